@@ -98,8 +98,8 @@ record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSample
 
   @Override
   public CompletableFuture<KvSnapshot> beginStaleSnapshot(
-      long schemaVersion, List<Span> spans, Duration maxStaleness) {
-    return store.beginStaleSnapshot(schemaVersion, spans, maxStaleness);
+      long schemaVersion, List<Span> spans, Duration maxStaleness, long preferredTimestamp) {
+    return store.beginStaleSnapshot(schemaVersion, spans, maxStaleness, preferredTimestamp);
   }
 
   @Override

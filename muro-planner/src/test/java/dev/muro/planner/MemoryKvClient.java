@@ -108,7 +108,7 @@ final class MemoryKvClient implements KvClient {
 
   @Override
   public CompletableFuture<KvSnapshot> beginStaleSnapshot(
-      long schemaVersion, List<Span> spans, Duration maxStaleness) {
+      long schemaVersion, List<Span> spans, Duration maxStaleness, long preferredTimestamp) {
     throw new UnsupportedOperationException();
   }
 

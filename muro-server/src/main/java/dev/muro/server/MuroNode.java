@@ -63,6 +63,9 @@ public final class MuroNode implements AutoCloseable {
   private static final Duration STORE_RELEASE_TIMEOUT = Duration.ofSeconds(5);
   private static final Duration REFRESH_INTERVAL = Duration.ofSeconds(5);
 
+  /** A stale transaction at a cut-off site reads the rows as of the last refresh. */
+  private static final Duration CATALOG_REFRESH_INTERVAL = Duration.ofMillis(500);
+
   /** Hints may take the heap's size divided by this, outside the heap. */
   private static final int HINT_HEAP_DIVISOR = 2;
 
@@ -313,7 +316,10 @@ public final class MuroNode implements AutoCloseable {
                 } catch (RuntimeException e) {
                   LOG.warn("refreshing the {} failed", subject, e);
                 }
-                Thread.sleep(REFRESH_INTERVAL);
+                Thread.sleep(
+                    subject.equals(SqlServices.CATALOG_TASK)
+                        ? CATALOG_REFRESH_INTERVAL
+                        : REFRESH_INTERVAL);
               }
               return null;
             });

@@ -36,6 +36,8 @@ import java.util.concurrent.Executor;
  * @param refreshTasks by subject, the blocking tasks that the node must repeat every few seconds
  */
 public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTasks) {
+  /** The key in {@code refreshTasks} of the refresh of the cached catalog. */
+  static final String CATALOG_TASK = "catalog";
 
   /** What the services may use. */
   public record Resources(ExecutionLimits limits, long hintBytes, LocalStorage storage) {}
@@ -113,7 +115,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             resources.storage(),
             limits);
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
-    refreshTasks.put("catalog", data.rewrites().getCatalogLease()::refreshCache);
+    refreshTasks.put(CATALOG_TASK, data.rewrites().getCatalogLease()::refreshCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);

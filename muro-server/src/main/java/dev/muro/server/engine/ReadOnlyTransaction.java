@@ -20,6 +20,7 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.types.SqlType;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
@@ -32,6 +33,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction that reads one snapshot and takes no locks. */
 final class ReadOnlyTransaction extends AbstractTransaction {
+  /** How much older a block's rows may be so that it can still read the cached catalog later. */
+  private static final Duration MAX_CATALOG_LAG = Duration.ofSeconds(10);
+
   /** Opened by the first statement that reads a table, unless that is the only one and fresh. */
   private @Nullable KvSnapshot snapshot;
 
@@ -40,6 +44,11 @@ final class ReadOnlyTransaction extends AbstractTransaction {
 
   /** Whether an attempt has had an irreversible effect, which must not depend on stale rows. */
   private boolean needsFreshRows;
+
+  private boolean hasReadRows;
+
+  /** Whether a statement has read a system catalog that may lack changes of the snapshot. */
+  private boolean hasReadEarlierCatalog;
 
   ReadOnlyTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
@@ -88,9 +97,10 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     boolean usesSnapshot = hasUnfencedViews || (readsTables && !(isSingleStatement && isFresh));
 
     boolean fixesDefinitions = !isSingleStatement && plan.readsDefinitions();
+    boolean readsCatalog = !plan.getCatalogTables().isEmpty();
     if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
       requestTableLeases(statement);
-      snapshot = openSnapshot(statement, plan.getReadSpans());
+      snapshot = openSnapshot(statement, plan.getReadSpans(), readsCatalog);
       if (!protectSnapshot(snapshot, this::discardSnapshot)) {
         return openCursor(pinSchema(statement), context);
       }
@@ -112,16 +122,18 @@ final class ReadOnlyTransaction extends AbstractTransaction {
             && fixesDefinitions
             && !usesSnapshot
             && !services.rewrites().getCatalogLease().isValid();
-    if (snapshot != null && (needsCatalogTime || !plan.getCatalogTables().isEmpty())) {
+    if (snapshot != null && (needsCatalogTime || readsCatalog)) {
       if (!isFresh) {
-        staleTime =
-            LongStream.concat(staleTime.stream(), findEarlierCatalogTime(snapshot).stream()).min();
+        OptionalLong catalogTime = findEarlierCatalogTime(snapshot, readsCatalog);
+        recordReads(usesSnapshot, readsCatalog && catalogTime.isPresent());
+        staleTime = LongStream.concat(staleTime.stream(), catalogTime.stream()).min();
       }
       statement = isFresh ? confirmSystemCatalog(statement) : bindToSnapshotSchema(statement);
       plan = statement.getPlan(false, context.getEvaluationContext());
     } else if (!isFresh && !usesSnapshot && staleTime.isEmpty() && dependsOnCatalog(statement)) {
       staleTime = findStaleCatalogTime(statement);
     }
+    recordReads(usesSnapshot, false);
     if (hasUnfencedViews) {
       // A change that this check misses commits above the timestamp that is already chosen.
       confirmViews(statement);
@@ -133,6 +145,17 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     StatementPlan finalPlan = plan;
     return executeWithCurrentRelations(
         statement, () -> executePlan(finalPlan, usesSnapshot, context));
+  }
+
+  /** Fails with 57P03 if the transaction would show rows beside a catalog that is older. */
+  private void recordReads(boolean readsRows, boolean readsEarlierCatalog) {
+    if ((hasReadRows || readsRows) && (hasReadEarlierCatalog || readsEarlierCatalog)) {
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "cannot reach a majority for the catalog, and the cached catalog is older than the rows of the snapshot");
+    }
+    hasReadRows |= readsRows;
+    hasReadEarlierCatalog |= readsEarlierCatalog;
   }
 
   private ResultCursor executePlan(
@@ -172,13 +195,14 @@ final class ReadOnlyTransaction extends AbstractTransaction {
   /**
    * Brings the cached catalog up to {@code target}, or else returns its earlier time. May block.
    */
-  private OptionalLong findEarlierCatalogTime(KvSnapshot target) {
+  private OptionalLong findEarlierCatalogTime(KvSnapshot target, boolean readsCatalog) {
     CatalogLease lease = services.rewrites().getCatalogLease();
     OptionalLong timestamp = lease.findCacheTimestamp(options.maxStaleness());
-    if (timestamp.isPresent() && timestamp.getAsLong() >= target.getEpochNanos()) {
+    if (timestamp.isPresent() && lease.getConfirmedTimestamp() >= target.getTimestamp()) {
       return OptionalLong.empty();
     }
-    if (timestamp.isPresent() && !lease.isValid()) {
+    if (timestamp.isPresent()
+        && (readsCatalog ? lease.isSystemGroupUnavailable() : !lease.isValid())) {
       return timestamp;
     }
     try {
@@ -189,13 +213,14 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     }
   }
 
-  private KvSnapshot openSnapshot(CompiledStatement statement, List<Span> readSpans) {
+  private KvSnapshot openSnapshot(
+      CompiledStatement statement, List<Span> readSpans, boolean readsCatalog) {
     StoredCatalog schema = statement.getSchema();
     Span blockSpan = options.maxStaleness().isZero() ? Span.ALL : Span.USER;
     List<Span> spans = isSingleStatement ? readSpans : List.of(blockSpan);
     long version = schema.catalog().version();
     if (!options.maxStaleness().isZero() && !needsFreshRows) {
-      KvSnapshot candidate = openStaleSnapshot(version, spans);
+      KvSnapshot candidate = openSnapshotForCatalog(version, spans, readsCatalog);
       if (!isSingleStatement && candidate.isAheadOfCopies(readSpans)) {
         candidate.close();
         candidate = openStaleSnapshot(version, readSpans);
@@ -248,6 +273,28 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     }
     result.close();
     return null;
+  }
+
+  /**
+   * Without the system group, prefers the cached catalog's timestamp if the transaction can read
+   * that.
+   */
+  private KvSnapshot openSnapshotForCatalog(long version, List<Span> spans, boolean readsCatalog) {
+    KvSnapshot newest = openStaleSnapshot(version, spans);
+    CatalogLease lease = services.rewrites().getCatalogLease();
+    long catalogTimestamp = lease.getConfirmedTimestamp();
+    long lagNanos = newest.getTimestamp() - catalogTimestamp;
+    boolean prefersCatalog =
+        readsCatalog
+            || (!isSingleStatement && newest.isStale() && lagNanos <= MAX_CATALOG_LAG.toNanos());
+    if (lagNanos <= 0 || !prefersCatalog || !lease.isSystemGroupUnavailable()) {
+      return newest;
+    }
+    newest.close();
+    return Futures.await(
+        services
+            .client()
+            .beginStaleSnapshot(version, spans, options.maxStaleness(), catalogTimestamp));
   }
 
   private KvSnapshot openStaleSnapshot(long version, List<Span> spans) {

@@ -92,6 +92,13 @@ public final class CatalogCache {
     if (stored == null
         || stored.version() < latest.version()
         || latest.uptimeNanos() - stored.uptimeNanos() >= CONFIRMATION_WRITE_INTERVAL.toNanos()) {
+      saveConfirmation();
+    }
+  }
+
+  synchronized void saveConfirmation() {
+    CatalogConfirmation latest = confirmation;
+    if (latest != null && !latest.equals(storedConfirmation)) {
       storedConfirmation = latest;
       scheduleWrite(CONFIRMATION_FILE_NAME, () -> CatalogConfirmation.CODEC.encode(latest));
     }

@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.common.Clock;
+import dev.muro.txn.api.GroupUnavailableException;
 import java.time.Duration;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
@@ -22,6 +23,7 @@ public final class CatalogLease {
   private final Clock clock;
   private final CatalogStore store;
   private final RenewedLease<Long> versionLease;
+  private volatile boolean hasRefreshFailed;
 
   CatalogLease(Clock clock, CatalogStore store, Executor executor) {
     this.clock = clock;
@@ -44,11 +46,31 @@ public final class CatalogLease {
     return findRequiredVersion().state() == Future.State.SUCCESS;
   }
 
+  /** Returns whether {@link #refreshCache} would probably fail. */
+  public boolean isSystemGroupUnavailable() {
+    return hasRefreshFailed || !store.reachesSystemGroup();
+  }
+
+  /** Returns the highest timestamp up to which the cache is known to have every change. */
+  public long getConfirmedTimestamp() {
+    CatalogConfirmation last = store.getCache().getConfirmation();
+    return Math.max(
+        last == null ? 0 : last.timestamp(), store.getCache().getCurrent().minimumTimestamp());
+  }
+
   /** Brings the cache up to the newest version. Blocks. */
   public void refreshCache() {
     long uptimeNanos = clock.getUptimeNanos();
     long wallNanos = clock.getWallNanos();
-    long timestamp = store.refreshCache();
+    long timestamp;
+    try {
+      timestamp = store.refreshCache();
+    } catch (GroupUnavailableException e) {
+      hasRefreshFailed = true;
+      store.getCache().saveConfirmation();
+      throw e;
+    }
+    hasRefreshFailed = false;
     CatalogCache cache = store.getCache();
     // Wrong wall clocks can have left timestamps ahead of real time.
     cache.recordConfirmation(

@@ -9,6 +9,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
@@ -328,6 +329,14 @@ public final class CatalogStore {
         ? new MuroException(
             SqlState.CANNOT_CONNECT_NOW, "cannot reach a majority for " + subject, error)
         : error;
+  }
+
+  /**
+   * Returns whether this node has connections to a majority of the system group. Does not block.
+   */
+  boolean reachesSystemGroup() {
+    List<NodeId> voters = directory.getLayout().locateKey(SystemKeys.CATALOG).descriptor().voters();
+    return voters.stream().filter(transport::isReachable).count() > voters.size() / 2;
   }
 
   /** Fails with 57P03 unless the system group can commit. */

@@ -76,6 +76,13 @@ final class SqlSession implements StatementContext {
     return transaction;
   }
 
+  /** Executes {@code queries} in one transaction that allows stale reads. Blocks. */
+  static Result runStaleQueries(SqlNode node, String... queries) {
+    SqlSession session = new SqlSession(node);
+    session.allowsStaleReads = true;
+    return session.runWithReplays(true, true, List.of(queries));
+  }
+
   /** Begins a stale read-only transaction, and returns the executor of its queries. */
   static Consumer<String> beginStaleReader(SqlNode node) {
     SqlSession session = new SqlSession(node);
@@ -105,7 +112,7 @@ final class SqlSession implements StatementContext {
                   !mayDefer,
                   statements.size() == 1,
                   defersChecks,
-                  Duration.ZERO,
+                  allowsStaleReads ? Duration.ofMinutes(2) : Duration.ZERO,
                   transaction));
       try {
         Result result = executeStatements(transaction, statements, !defersChecks);

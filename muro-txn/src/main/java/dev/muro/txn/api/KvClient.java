@@ -50,8 +50,17 @@ public interface KvClient {
    * maxStaleness} ago, on the nearest copies. It needs no other site if this site has the copies.
    * Falls back to a fresh snapshot (see {@link KvSnapshot#isStale}) if they are too old.
    */
+  default CompletableFuture<KvSnapshot> beginStaleSnapshot(
+      long schemaVersion, List<Span> spans, Duration maxStaleness) {
+    return beginStaleSnapshot(schemaVersion, spans, maxStaleness, Long.MAX_VALUE);
+  }
+
+  /**
+   * As above, at {@code preferredTimestamp} if the copies can serve that within {@code
+   * maxStaleness}.
+   */
   CompletableFuture<KvSnapshot> beginStaleSnapshot(
-      long schemaVersion, List<Span> spans, Duration maxStaleness);
+      long schemaVersion, List<Span> spans, Duration maxStaleness, long preferredTimestamp);
 
   /**
    * Opens a view at the timestamp of a fresh snapshot that is open on any node. Reads prefer a copy

@@ -121,10 +121,11 @@ public final class Gateway implements KvClient {
 
   @Override
   public CompletableFuture<KvSnapshot> beginStaleSnapshot(
-      long schemaVersion, List<Span> spans, Duration maxStaleness) {
+      long schemaVersion, List<Span> spans, Duration maxStaleness, long preferredTimestamp) {
     List<Span> normalized = SpanSets.normalize(spans);
     long nanos = Collections.min(List.of(maxStaleness, MAX_STALENESS)).toNanos();
-    return openSnapshot(opener -> opener.openStale(schemaVersion, normalized, nanos));
+    return openSnapshot(
+        opener -> opener.openStale(schemaVersion, normalized, nanos, preferredTimestamp));
   }
 
   @Override

@@ -131,7 +131,7 @@ final class SnapshotOpener {
 
   /** Takes a timestamp that the copies in this site have closed, or else the nearest copies. */
   CompletableFuture<FixedSnapshot> openStale(
-      long schemaVersion, List<Span> spans, long maxStalenessNanos) {
+      long schemaVersion, List<Span> spans, long maxStalenessNanos, long preferredTimestamp) {
     long beganNanos = node.getMonotonicNanos();
     long beganEpochNanos = node.getClock().getPhysicalTime();
     return CopyBounds.probeCopies(node, spans, maxStalenessNanos, true, _ -> {})
@@ -143,12 +143,14 @@ final class SnapshotOpener {
               }
               long lowest = bounds.stream().mapToLong(b -> b.lowest()).max().orElseThrow();
               // A copy that has fallen behind the others is left out; its reads go to its leader.
-              long timestamp =
+              long highest =
                   bounds.stream()
                       .mapToLong(b -> b.closed())
                       .filter(closed -> closed >= lowest)
                       .min()
                       .orElseThrow();
+              long timestamp =
+                  preferredTimestamp >= lowest ? Math.min(preferredTimestamp, highest) : highest;
               long ageNanos = bounds.stream().mapToLong(b -> b.ageNanos()).max().orElseThrow();
               long fencedVersion =
                   bounds.stream().mapToLong(b -> b.fencedVersion()).max().orElseThrow();
