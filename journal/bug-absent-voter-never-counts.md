@@ -1,11 +1,12 @@
-# A voter that has never had its replica does not count
+# A voter that had never had its replica did not count
 
 - **Found by:** the second tester of the recovery fixes.
 - **Symptom:** An index of a [constrained table](bug-constrained-table-change-during-outage.md) was created while C was cut off.
   A was then lost, and C returned. The table refused writes until `muro recover --force`.
-- **Cause:** C has no replica, exactly as if it had committed with A and then been rolled back. So it waits for A.
-- **State:** Open; no fix was built. `--force` on C loses nothing. Release 0.3.0 served, since it left the index at a forbidden site.
-  After a restart of C, no fix keeps P6. Otherwise C could skip recovery if its process had fetched the layout from all other voters
-  before they knew the group. That must not bypass a [token of the parent group](bug-restart-during-layout-change.md), which
-  assumes that a replica from a snapshot probes the token's holders.
-- **Test:** `ReturnedAbsentVoterTest.groupServes`, an expected failure.
+- **Cause:** The index stayed a group of its own, since a merge needed all voters. C had no replica of it, exactly as if it had
+  committed with A and then been rolled back. So it waited for A.
+- **Fix:** The new group is merged without C into one that C has, before any row is written. C stores entries and votes there at once,
+  and applies them after a snapshot. If C alone has the merge's entry, it copies the frozen source from B instead.
+- **Rejected:** Letting C skip recovery in the new group, which could bypass a [token of the parent](bug-restart-during-layout-change.md).
+- **Cost:** C copies the whole target group on its return, and cannot lead it until then.
+- **Tests:** `ReturnedAbsentVoterTest`, `AllowedSiteOutageTest`.

@@ -5,8 +5,7 @@
   succeeded, by writing to a forbidden site.
 - **Cause:** The [fix of that leak](bug-constraint-lifted-by-schema-change.md) moves new key spaces to the allowed sites, and a
   group took no new voter that had not caught up.
-- **Fix:** This move promotes the unreachable minority without waiting. The node gets its copy when it returns.
+- **Fix:** This move promotes the unreachable minority without waiting. The new group is then [merged without it](bug-absent-voter-never-counts.md).
   A group of two voters would break the site rule.
-- **Cost:** The key spaces stay a group of their own until the allocator merges it. If another voter is lost before the node has
-  its copy, the group [waits for that voter](bug-absent-voter-never-counts.md), as the tester of this fix showed.
+- **Cost:** The returning node needs a snapshot of the merged group.
 - **Test:** `AllowedSiteOutageTest`.

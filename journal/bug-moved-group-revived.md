@@ -1,27 +1,30 @@
-# A moved group can be revived by its former replicas
+# A moved group could be revived by its former replicas
 
-**Found by** a review of recovery. It is reproduced in the simulator, not on real processes.
+**Found by** a review of recovery. It was reproduced in the simulator, not on real processes.
 
-**Symptom.** A group moves from the nodes 1, 2 and 3 to three others, while node 3 and most witnesses are cut off. Nodes 1 and 2 are then restored from
+**Symptom.** A group moves from the nodes 1, 2 and 3 to three others, while node 3 and most other nodes are cut off. Nodes 1 and 2 are then restored from
 copies taken before the move, and start on the cut-off side. The group has two leaders.
 
-**Cause.** Only the gossiped layout tells former replicas of a move, and nobody on that side has it.
+**Cause.** Only the gossiped layout told former replicas of a move, and nobody on that side had it.
 
-**Fix.** Voters that recover from each other also wait while the nodes that have not sent their layout could hold the whole group, that is, while
-they span three sites. So one of the current voters always answers.
+**Fix.** Two rules ensure that some node reports the move:
 
-**Cost.** If most voters of a group restart at once while nodes in three other sites are down, the group waits for one of those sites, or for
-`--force`. Each such process fetches the layout from every node once.
+1. Voters change only after enough of the new set have stored the entry that names them all: without any one site, they are still half of the set.
+2. Voters that recover from each other ask all nodes for their layouts and for the members in their logs. At most one site may stay silent. Each
+   node that is named must then answer a recovery probe.
 
-**Cannot be fixed:** the case in which every current voter that answers has missed the move, or is rolled back too. The running nodes then see
-exactly what they see after a restart on intact disks while two sites are down. Refusing that would not suffice: a group can move from A, B, C to
-A, B, D without B, so that only D knows once A and C are rolled back. Only waiting for every node rules a move out, and one lost machine would then
-block each restart of a cluster. [The opposite bug](bug-restart-waits-for-witness.md) is the price of waiting as much as now.
+Fewer than half of the current voters are rolled back, so one that has the entry answers. It may have missed its own promotion, but a majority of the
+nodes that it names has that. With fewer than three sites, each node counts as a site.
 
-| Considered, not built | Effect |
+The group of a [new key space](bug-absent-voter-never-counts.md) must move while a voter is down. Its split marks it as *provisional*, which
+exempts its first move from rule 1 and allows no silent node in rule 2.
+
+| Rejected | Why |
 |---|---|
-| Record each move in the system group first, and ask its leader | Covers the other groups, but not the system group's own moves. No group could restart or be repaired without the system group. |
-| Commit a move only once most witnesses have stored it | Covers this trace, but not witnesses that are restored from the same backup. Outages would block the repairs that they need. |
+| Ask half of five witnesses, and allow two silent sites | The one current voter that answers can be rolled back too. |
+| Record each move in the system group first | It misses that group's own moves, and no group could restart without it. |
 
-**Tests.** In `FormerVoterTest`: `formerVotersDoNotReviveTheirGroupIfTheWitnessesMissedTheMove` and, expected to fail,
-`formerVotersDoNotReviveTheirGroupIfACurrentVoterIsRolledBackToo`.
+**Cost.** If most voters of a group restart at once while nodes in two other sites are down, the group [waits](bug-restart-waits-for-witness.md).
+A group cannot move to three voters of which one is down. Replacing that voter works, and so does adding a fourth.
+
+**Tests.** `FormerVoterTest`.

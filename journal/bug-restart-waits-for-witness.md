@@ -1,14 +1,12 @@
-# Restarted voters wait for a node without copies
+# Restarted voters wait for nodes without copies
 
 - **Found by:** the tester of the core, and the tester of operations.
-- **Symptom:** Of four nodes, D has no copy and is down. A and C restart on intact disks, and all groups wait for D.
-- **Cause:** The running nodes see the same as after this run: B is cut off, the group moves from A, B, C to A, B, D and
-  commits on A and D, and then A and the former voter C are rolled back. That is one old disk among the fragment's three, so
-  serving would break P6. Only D knows.
-- **Why no fix keeps P6** with five or more nodes: while B is cut off, the group can move to nodes that include neither B nor C. That
-  move cannot wait for B, since it also repairs B's loss, so only outsiders know of it.
-- **Tried** for four nodes: a move waits until all retained voters have stored its learner, and a restart asks D only if a log names
-  it. That served the restart and survived the run above. But `TRUNCATE` and `CREATE INDEX` of a
-  [constrained table](bug-constrained-table-change-during-outage.md) need exactly that move while B is down, and
-  `AllowedSiteOutageTest` failed. One lost site is the commoner fault, so the change was dropped.
-- **Test:** `BlockedMajorityTest.twoVotersRestartWhileTheNodesWithoutCopiesAreDown`, an expected failure.
+- **Symptom:** Of four nodes, D had no copy and was down. A and C restarted on intact disks, and all groups waited for D.
+- **Cause:** The group could have moved from A, B, C to A, B, D while B was cut off. After a rollback of A and C, only D would know.
+- **Fix:** [Such a move now needs B](bug-moved-group-revived.md), so the nodes of any one site may be down.
+- **Cannot be fixed** if nodes D and E of two sites are down. Take this run: B is cut off, the group moves to A, D, E and commits,
+  and then A and the former voter C are rolled back. That is one old disk among the fragment's three, which P6 allows. A, B and C
+  have the same disks and messages as after a mere restart, so serving would lose the commit. The move cannot wait for B, since its
+  first step is also the repair of B's loss.
+- **Tests:** `FormerVoterTest.votersRestartWithoutTheOnlyOtherNodeUnlessTheirGroupIsProvisional` and, expected to fail,
+  `BlockedMajorityTest.twoVotersRestartWhileTheNodesWithoutCopiesAreDown`.

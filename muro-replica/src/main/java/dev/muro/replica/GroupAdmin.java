@@ -35,7 +35,14 @@ public interface GroupAdmin {
    * Moves {@code spans}, which {@code groupId} must own, to a new group on the same nodes. Copies
    * no data. If the group owns exactly {@code spans}, it is returned as both halves.
    */
-  CompletableFuture<SplitResult> split(GroupId groupId, long expectedGeneration, List<Span> spans);
+  default CompletableFuture<SplitResult> split(
+      GroupId groupId, long expectedGeneration, List<Span> spans) {
+    return split(groupId, expectedGeneration, spans, /* provisional= */ false);
+  }
+
+  /** As above, and sets {@link GroupDescriptor#provisional} of the new group. */
+  CompletableFuture<SplitResult> split(
+      GroupId groupId, long expectedGeneration, List<Span> spans, boolean provisional);
 
   /**
    * Moves all spans of {@code sourceId} to {@code targetId}, which keeps its leader and its read
@@ -45,13 +52,23 @@ public interface GroupAdmin {
    *
    * @return the group that owns the spans of both
    */
-  CompletableFuture<GroupDescriptor> merge(GroupId targetId, GroupId sourceId);
+  default CompletableFuture<GroupDescriptor> merge(GroupId targetId, GroupId sourceId) {
+    return merge(targetId, sourceId, List.of());
+  }
+
+  /**
+   * As above, but does not wait for {@code absentVoters}, a minority. On their return they count in
+   * the target's quorums at once, and apply its entries again after a snapshot.
+   */
+  CompletableFuture<GroupDescriptor> merge(
+      GroupId targetId, GroupId sourceId, List<NodeId> absentVoters);
 
   /**
    * Makes {@code voters} the group's voters: adds learners, sends them snapshots, and promotes them
    * in one joint change. If the leader is not listed, the first listed node takes over. It runs for
    * as long as the copy takes; if the future is cancelled or its node dies, a repeated call within
-   * 15 s continues the copy. After that the learners are removed.
+   * 15 s continues the copy. After that the learners are removed. It fails while too many of {@code
+   * voters} are down; see {@link SiteRule#isChangeDiscoverable}.
    */
   default CompletableFuture<ReplicaChangeResult> changeReplicas(
       GroupId groupId, long expectedGeneration, List<NodeId> voters) {
@@ -59,8 +76,8 @@ public interface GroupAdmin {
   }
 
   /**
-   * As above, but does not wait for {@code absentVoters}, a minority of {@code voters}. They get
-   * their copies when they return, like nodes that have lost their disks.
+   * As above, but a {@link GroupDescriptor#provisional} group does not wait for {@code
+   * absentVoters}, a minority of {@code voters}. They count as lost disks, so merge the group next.
    */
   CompletableFuture<ReplicaChangeResult> changeReplicas(
       GroupId groupId, long expectedGeneration, List<NodeId> voters, List<NodeId> absentVoters);

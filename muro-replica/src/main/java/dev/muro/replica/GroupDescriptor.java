@@ -23,6 +23,8 @@ import org.jspecify.annotations.Nullable;
  *     exist, and this group owns their records
  * @param freeze if not null, the group serves nothing until its merge has succeeded or failed
  * @param mergedForks for the {@code mergedGroups} that have had a forced recovery
+ * @param provisional whether the group was split off for new key spaces and has not been placed
+ *     yet. It can move without informing all its voters, so its recovery asks every node
  */
 public record GroupDescriptor(
     GroupId groupId,
@@ -32,7 +34,8 @@ public record GroupDescriptor(
     List<NodeId> readLeaseHolders,
     List<GroupId> mergedGroups,
     @Nullable Freeze freeze,
-    @AddedField List<MergedFork> mergedForks) {
+    @AddedField List<MergedFork> mergedForks,
+    @AddedField boolean provisional) {
   /**
    * A pending merge. It succeeds or fails with the target's next change after {@code
    * targetGeneration}.
@@ -70,7 +73,22 @@ public record GroupDescriptor(
       List<Span> spans,
       List<NodeId> voters,
       List<NodeId> readLeaseHolders) {
-    this(groupId, generation, spans, voters, readLeaseHolders, List.of(), null, List.of());
+    this(groupId, generation, spans, voters, readLeaseHolders, List.of(), null, List.of(), false);
+  }
+
+  /** Returns the group that a split of {@code movedSpans} from this generation creates. */
+  public GroupDescriptor createChild(
+      GroupId childId, List<Span> movedSpans, boolean isProvisional) {
+    return new GroupDescriptor(
+        childId,
+        generation + 1,
+        movedSpans,
+        voters,
+        readLeaseHolders,
+        List.of(),
+        null,
+        List.of(),
+        isProvisional);
   }
 
   public boolean containsKey(Bytes key) {
@@ -93,20 +111,37 @@ public record GroupDescriptor(
         readLeaseHolders,
         mergedGroups,
         freeze,
-        mergedForks);
+        mergedForks,
+        false);
   }
 
   /** Returns the next generation with {@code newVoters}. Removed voters lose their read leases. */
   public GroupDescriptor withVoters(List<NodeId> newVoters) {
     List<NodeId> holders = readLeaseHolders.stream().filter(newVoters::contains).toList();
     return new GroupDescriptor(
-        groupId, generation + 1, spans, newVoters, holders, mergedGroups, freeze, mergedForks);
+        groupId,
+        generation + 1,
+        spans,
+        newVoters,
+        holders,
+        mergedGroups,
+        freeze,
+        mergedForks,
+        false);
   }
 
   /** Returns the next generation with {@code newHolders}. */
   public GroupDescriptor withReadLeaseHolders(List<NodeId> newHolders) {
     return new GroupDescriptor(
-        groupId, generation + 1, spans, voters, newHolders, mergedGroups, freeze, mergedForks);
+        groupId,
+        generation + 1,
+        spans,
+        voters,
+        newHolders,
+        mergedGroups,
+        freeze,
+        mergedForks,
+        false);
   }
 
   /** Returns the next generation with {@code newFreeze}. */
@@ -119,7 +154,8 @@ public record GroupDescriptor(
         readLeaseHolders,
         mergedGroups,
         newFreeze,
-        mergedForks);
+        mergedForks,
+        provisional);
   }
 
   /** Returns the next generation, which also owns everything of {@code source}. */
@@ -140,7 +176,8 @@ public record GroupDescriptor(
         readLeaseHolders,
         merged,
         freeze,
-        forks);
+        forks,
+        false);
   }
 
   /** Returns the next generation, which lists {@code abandoned} as merged and keeps its spans. */
@@ -153,7 +190,8 @@ public record GroupDescriptor(
         readLeaseHolders,
         Stream.concat(mergedGroups.stream(), abandoned.stream().map(MergedFork::groupId)).toList(),
         freeze,
-        Stream.concat(mergedForks.stream(), abandoned.stream()).toList());
+        Stream.concat(mergedForks.stream(), abandoned.stream()).toList(),
+        false);
   }
 
   /** Returns the latest fork of the merged group {@code mergedId}, or null without one. */

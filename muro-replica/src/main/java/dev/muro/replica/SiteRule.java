@@ -22,11 +22,30 @@ public final class SiteRule {
     return Math.min(MIN_VOTER_COUNT, topology.getNodeIds().size());
   }
 
-  /** Returns whether some of the distinct {@code nodes} are a legal placement. */
-  public static boolean includesLegalVoters(ClusterTopology topology, List<NodeId> nodes) {
-    return nodes.size() >= getMinVoterCount(topology)
-        && (topology.getSites().size() < MIN_SITE_COUNT
-            || nodes.stream().map(topology::getSiteOf).distinct().count() >= MIN_SITE_COUNT);
+  /** Returns whether {@code nodes} are in one site, or are one node with fewer than three sites. */
+  public static boolean isOneFailureDomain(ClusterTopology topology, List<NodeId> nodes) {
+    return countSurvivors(topology, nodes) == 0;
+  }
+
+  /**
+   * Returns whether one of {@code informedVoters} can still report a change to {@code voterCount}
+   * voters after the loss of a failure domain and the rollback of a minority of their disks.
+   */
+  public static boolean isChangeDiscoverable(
+      ClusterTopology topology, List<NodeId> informedVoters, int voterCount) {
+    return 2 * countSurvivors(topology, informedVoters) >= voterCount;
+  }
+
+  /** Returns how many of {@code nodes} are outside the failure domain that has most of them. */
+  private static int countSurvivors(ClusterTopology topology, List<NodeId> nodes) {
+    Map<SiteId, Integer> nodeCounts = new TreeMap<>();
+    int largestCount = 0;
+    for (NodeId node : nodes) {
+      largestCount =
+          Math.max(largestCount, nodeCounts.merge(topology.getSiteOf(node), 1, Integer::sum));
+    }
+    return nodes.size()
+        - (topology.getSites().size() < MIN_SITE_COUNT ? Math.min(1, largestCount) : largestCount);
   }
 
   /** Returns why {@code voters} is not a legal placement, or null if it is. */

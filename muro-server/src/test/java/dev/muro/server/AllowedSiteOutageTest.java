@@ -39,6 +39,16 @@ class AllowedSiteOutageTest extends ClusterTestBase {
     assertThat(executeSql("TRUNCATE customers", "SELECT * FROM customers")).isEmpty();
   }
 
+  /** The absent site would have no replica of a new group, and would not count in it. */
+  @Test
+  void newKeySpacesJoinAnExistingGroup() throws SQLException {
+    String query = "SELECT DISTINCT group_id FROM muro.fragments";
+    List<String> groupIds = executeSql(query);
+    executeSql("TRUNCATE customers");
+
+    assertThat(executeSql(query)).isEqualTo(groupIds).hasSize(1);
+  }
+
   @Test
   void returnedSiteGetsTheNewKeySpaces() throws Exception {
     executeSql("TRUNCATE customers", "INSERT INTO customers VALUES (2, 'second')");

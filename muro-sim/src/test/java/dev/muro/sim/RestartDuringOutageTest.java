@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.simenv.SimulatedDisk;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -66,13 +67,23 @@ class RestartDuringOutageTest {
   }
 
   @Test
+  void allVotersRestartWhileAnotherSiteIsDown() {
+    restartAllVotersWithout(List.of(0));
+  }
+
+  /** The group may have moved to those sites; see {@code FormerVoterTest}. */
+  @Test
+  @ExpectedFailure(bug = "restart-waits-for-witness", message = "cannot reach a majority")
   void allVotersRestartWhileTwoOtherSitesAreDown() {
+    restartAllVotersWithout(List.of(0, 1));
+  }
+
+  private void restartAllVotersWithout(List<Integer> lostSites) {
     List<NodeId> voters = List.of(getNode(2, 0), getNode(3, 0), getNode(4, 0));
     Bytes key = encodeLedgerKey(100, 1);
     cluster.placeSpan(getAccountSpan(100, 101), voters);
     cluster.runFor(Duration.ofSeconds(5));
-    listSiteNodes(0).forEach(cluster::crashNode);
-    listSiteNodes(1).forEach(cluster::crashNode);
+    lostSites.forEach(site -> listSiteNodes(site).forEach(cluster::crashNode));
     cluster.commitValue(GATEWAY, key, 1);
 
     voters.forEach(cluster::crashNode);

@@ -27,8 +27,11 @@ final class DirectoryProtocol {
     }
   }
 
-  /** {@code digest} is a hash of the versions of all routes that the responder knows. */
-  record Response(long digest, List<GroupRoute> routes) {}
+  /**
+   * {@code digest} is a hash of the versions of all routes that the responder knows. Only the
+   * answer to a {@link Fetch} has the {@code pendingMoves} of its replicas.
+   */
+  record Response(long digest, List<GroupRoute> routes, List<PendingMove> pendingMoves) {}
 
   record Cache(List<GroupRoute> routes) {}
 }

@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The directory of one node: announcements, pull-based anti-entropy and a cache in the store. */
@@ -57,7 +58,10 @@ public final class GossipDirectory implements GroupDirectory {
   private final Rpc<Request, Response> rpc;
   private final List<Consumer<Layout>> listeners = new ArrayList<>();
   private final Set<NodeId> runningRefreshes = new LinkedHashSet<>();
-  private final Set<NodeId> fetchedPeers = new LinkedHashSet<>();
+
+  /** The latest answer of each peer that this process has fetched from. */
+  private final Map<NodeId, List<PendingMove>> pendingMovesByPeer = new LinkedHashMap<>();
+
   private volatile Layout layout;
   private boolean notificationScheduled;
   private boolean cacheStale;
@@ -91,11 +95,14 @@ public final class GossipDirectory implements GroupDirectory {
   }
 
   /** Starts answering peers. */
-  public void start() {
-    rpc.serve((source, request) -> CompletableFuture.completedFuture(answer(source, request)));
+  public void start(Supplier<List<PendingMove>> pendingMoves) {
+    rpc.serve(
+        (source, request) ->
+            CompletableFuture.completedFuture(answer(source, request, pendingMoves)));
   }
 
-  private Response answer(NodeId source, Request request) {
+  private Response answer(
+      NodeId source, Request request, Supplier<List<PendingMove>> pendingMoves) {
     List<GroupRoute> routes =
         switch (request) {
           case GetDigest _ -> List.of();
@@ -108,7 +115,8 @@ public final class GossipDirectory implements GroupDirectory {
             yield List.of();
           }
         };
-    return new Response(table.getDigest(), routes);
+    return new Response(
+        table.getDigest(), routes, request instanceof Fetch ? pendingMoves.get() : List.of());
   }
 
   private List<GroupRoute> findNewerRoutes(List<RouteVersion> knownVersions) {
@@ -213,7 +221,15 @@ public final class GossipDirectory implements GroupDirectory {
 
   /** Returns whether this process has merged the routes of {@code peer} at least once. */
   public boolean hasFetchedFrom(NodeId peer) {
-    return fetchedPeers.contains(peer);
+    return pendingMovesByPeer.containsKey(peer);
+  }
+
+  /** Returns the moves of {@code groupId} that the fetched peers have reported. */
+  public List<PendingMove> listPendingMoves(GroupId groupId) {
+    return pendingMovesByPeer.values().stream()
+        .flatMap(List::stream)
+        .filter(move -> move.groupId().equals(groupId))
+        .toList();
   }
 
   /** Fetches from {@code nodes} in parallel. The result is the number of them that answered. */
@@ -232,7 +248,7 @@ public final class GossipDirectory implements GroupDirectory {
             (response, failure) -> {
               if (failure == null) {
                 mergeRoutes(response.routes());
-                fetchedPeers.add(peer);
+                pendingMovesByPeer.put(peer, response.pendingMoves());
               }
               return failure == null;
             });

@@ -45,8 +45,8 @@ final class AdminClient implements GroupAdmin {
 
   @Override
   public CompletableFuture<SplitResult> split(
-      GroupId groupId, long expectedGeneration, List<Span> spans) {
-    Request request = new Split(groupId, expectedGeneration, List.copyOf(spans));
+      GroupId groupId, long expectedGeneration, List<Span> spans, boolean provisional) {
+    Request request = new Split(groupId, expectedGeneration, List.copyOf(spans), provisional);
     return runOnLoop(
         caller ->
             caller
@@ -56,8 +56,9 @@ final class AdminClient implements GroupAdmin {
   }
 
   @Override
-  public CompletableFuture<GroupDescriptor> merge(GroupId targetId, GroupId sourceId) {
-    Request request = new AdminProtocol.Merge(sourceId, targetId);
+  public CompletableFuture<GroupDescriptor> merge(
+      GroupId targetId, GroupId sourceId, List<NodeId> absentVoters) {
+    Request request = new AdminProtocol.Merge(sourceId, targetId, List.copyOf(absentVoters));
     return runOnLoop(
         caller -> caller.call(request).thenApply(outcome -> ((Changed) outcome).descriptor()));
   }

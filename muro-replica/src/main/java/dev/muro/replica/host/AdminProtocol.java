@@ -22,7 +22,8 @@ final class AdminProtocol {
     GroupId groupId();
   }
 
-  record Split(GroupId groupId, long expectedGeneration, List<Span> spans) implements Request {}
+  record Split(GroupId groupId, long expectedGeneration, List<Span> spans, boolean provisional)
+      implements Request {}
 
   record ChangeReplicas(
       GroupId groupId, long expectedGeneration, List<NodeId> voters, List<NodeId> absentVoters)
@@ -31,7 +32,7 @@ final class AdminProtocol {
   record CancelReplicaChange(GroupId groupId) implements Request {}
 
   /** Asks the leader of the source {@code groupId} to merge it into {@code targetId}. */
-  record Merge(GroupId groupId, GroupId targetId) implements Request {}
+  record Merge(GroupId groupId, GroupId targetId, List<NodeId> absentVoters) implements Request {}
 
   /** Asks a voter to make its replicas of a merge's frozen {@code source} and target durable. */
   record ConfirmFreeze(GroupId groupId, GroupDescriptor source) implements Request {}

@@ -83,7 +83,7 @@ final class AdminServer {
                       context, replica, change, () -> snapshotSender.getSentBytes(groupId)));
       case CancelReplicaChange _ -> pollOperation(request, CancelReplicaChangeOperation::new);
       case Merge merge ->
-          pollOperation(request, replica -> new MergeOperation(context, replica, merge.targetId()));
+          pollOperation(request, replica -> new MergeOperation(context, replica, merge));
       case ConfirmFreeze confirm -> merges.confirmFreeze(confirm.source());
       case DecideMerge decision ->
           runOnLeader(groupId, replica -> MergeParticipant.decideMerge(replica, decision));

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Adds the new voters as learners, waits until they have caught up, and promotes them together. */
@@ -79,6 +80,14 @@ final class ChangeReplicasOperation implements GroupOperation {
     if (mismatch != null) {
       return mismatch;
     }
+    List<NodeId> silentVoters =
+        listVoters(
+            follower ->
+                follower.silenceNanos() > SILENCE_TIMEOUT_NANOS
+                    && configuration.isVoter(follower.node()));
+    if (!isDiscoverableWithout(silentVoters)) {
+      return new Failed(Reason.UNAVAILABLE, "retained voters " + silentVoters + " are silent");
+    }
     if (adjustLearners(configuration)) {
       membershipIndex = 0;
       return null;
@@ -87,6 +96,25 @@ final class ChangeReplicasOperation implements GroupOperation {
       membershipIndex = replica.getRaftGroup().getAppliedIndex();
     }
     return promoteIfCaughtUp(configuration);
+  }
+
+  private List<NodeId> listVoters(Predicate<FollowerStatus> condition) {
+    return replica.getRaftGroup().getFollowers().stream()
+        .filter(condition)
+        .map(FollowerStatus::node)
+        .filter(voters::contains)
+        .toList();
+  }
+
+  /**
+   * Former voters that are rolled back must be able to learn of the move; see {@link
+   * MoveWitnesses}.
+   */
+  private boolean isDiscoverableWithout(List<NodeId> uninformedVoters) {
+    List<NodeId> informedVoters =
+        voters.stream().filter(voter -> !uninformedVoters.contains(voter)).toList();
+    return replica.getDescriptor().provisional()
+        || SiteRule.isChangeDiscoverable(context.topology(), informedVoters, voters.size());
   }
 
   /** Proposes one missing change of the learners. Returns false if none is missing. */
@@ -126,8 +154,9 @@ final class ChangeReplicasOperation implements GroupOperation {
         }
       }
     }
-    // A retained voter may be down, as long as the new configuration has a working majority.
-    if (learnersCaughtUp && caughtUpCount > voters.size() / 2) {
+    if (learnersCaughtUp
+        && caughtUpCount > voters.size() / 2
+        && isDiscoverableWithout(listVoters(follower -> follower.matchIndex() < membershipIndex))) {
       replica.getRaftGroup().changeVoters(voters);
       return null;
     }

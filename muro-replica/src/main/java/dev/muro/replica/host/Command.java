@@ -1,5 +1,6 @@
 package dev.muro.replica.host;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -13,7 +14,11 @@ sealed interface Command {
   /** A command of the {@link dev.muro.replica.ReplicaStateMachine}. */
   record Application(Bytes payload) implements Command {}
 
-  record Split(long expectedGeneration, GroupId newGroupId, List<Span> movedSpans)
+  record Split(
+      long expectedGeneration,
+      GroupId newGroupId,
+      List<Span> movedSpans,
+      @AddedField boolean provisional)
       implements Command {}
 
   record SetReadLeaseHolders(long expectedGeneration, List<NodeId> holders) implements Command {}

@@ -19,16 +19,20 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Replica;
 import dev.muro.replica.ReplicaStateMachine;
+import dev.muro.replica.directory.PendingMove;
 import dev.muro.replica.host.StoredReplica.AppliedPosition;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -82,6 +86,9 @@ final class HostedReplica implements Replica, StateMachine {
 
   /** The index of a freeze that this replica proposed in its current leadership, or 0. */
   private long freezeIndex;
+
+  /** The voters that need not confirm the freeze at {@code freezeIndex}. */
+  private List<NodeId> freezeAbsentVoters = List.of();
 
   /** For other threads: true whenever {@link #isFrozen} is, at a leader. */
   private volatile boolean mayBeFrozen;
@@ -220,9 +227,9 @@ final class HostedReplica implements Replica, StateMachine {
     }
   }
 
-  /** Returns whether the next entry is a merge that only a snapshot can get this replica past. */
-  boolean isStoppedAtMerge() {
-    return missingSource != null;
+  /** Returns the source of the next entry, if that is a merge that waits for a snapshot. */
+  @Nullable GroupDescriptor getMissingSource() {
+    return missingSource;
   }
 
   /** Applies the postponed merge if the local replica of its source has caught up meanwhile. */
@@ -241,12 +248,7 @@ final class HostedReplica implements Replica, StateMachine {
     GroupDescriptor remainder =
         descriptor.withSpans(SpanSets.subtract(descriptor.spans(), split.movedSpans()));
     GroupDescriptor child =
-        new GroupDescriptor(
-            split.newGroupId(),
-            remainder.generation(),
-            split.movedSpans(),
-            remainder.voters(),
-            remainder.readLeaseHolders());
+        descriptor.createChild(split.newGroupId(), split.movedSpans(), split.provisional());
     if (child.voters().contains(context.self())
         && !context.directory().isMerged(child.groupId())
         && !host.isPresent(child.groupId())) {
@@ -357,14 +359,32 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
-    awaitedWitnesses = MoveWitnesses.findAwaited(context, voters);
+    awaitedWitnesses = MoveWitnesses.findAwaited(context, descriptor);
     GroupRoute newest = context.directory().findNewestRoute(getGroupId());
     if (newest == null || !awaitedWitnesses.isEmpty()) {
       return null;
     }
-    return newest.descriptor().generation() > descriptor.generation()
-        ? newest.descriptor().voters()
-        : List.of();
+    Set<NodeId> nodes = new LinkedHashSet<>(getRaftGroup().getConfiguration().learners());
+    if (newest.descriptor().generation() > descriptor.generation()) {
+      nodes.addAll(newest.descriptor().voters());
+    }
+    for (PendingMove move : context.directory().listPendingMoves(getGroupId())) {
+      if (move.lastIndex() > getAppliedIndex()) {
+        nodes.addAll(move.members());
+      }
+    }
+    return List.copyOf(nodes);
+  }
+
+  /** Returns the members that the log names, or null if the descriptor shows them. */
+  @Nullable PendingMove findPendingMove() {
+    Configuration latest = getRaftGroup().getConfiguration();
+    return hasOnlyVoters() && latest.equals(appliedConfiguration)
+        ? null
+        : new PendingMove(
+            getGroupId(),
+            getLastIndex(),
+            Stream.concat(latest.voters().stream(), latest.learners().stream()).toList());
   }
 
   /** Returns the nodes whose silence blocks the recovery of this replica. */
@@ -398,13 +418,20 @@ final class HostedReplica implements Replica, StateMachine {
   }
 
   /** Proposes {@code command}, and serves nothing from now on unless it turns out to be void. */
-  Proposal proposeFreeze(Command.Freeze command) {
+  Proposal proposeFreeze(Command.Freeze command, List<NodeId> absentVoters) {
     Proposal proposal = proposeCommand(command);
     if (proposal instanceof Proposal.Accepted accepted) {
       freezeIndex = accepted.index();
+      freezeAbsentVoters = absentVoters;
       mayBeFrozen = true;
     }
     return proposal;
+  }
+
+  List<NodeId> listFreezeConfirmers() {
+    return descriptor.voters().stream()
+        .filter(voter -> !freezeAbsentVoters.contains(voter))
+        .toList();
   }
 
   boolean isFrozen() {

@@ -20,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
  * after the generation that the freeze names, so any later descriptor of the target proves the
  * outcome. It is proposed only once <em>all</em> voters hold the frozen source durably: each
  * replica of the target takes the rows over from its own node, and one that cannot is unable to
- * lead.
+ * lead. Only the placement of new key spaces exempts an unreachable minority.
  */
 final class MergeCoordinator {
   private static final long CONFIRM_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
@@ -60,7 +60,7 @@ final class MergeCoordinator {
     void collectConfirmations() {
       Request request = new AdminProtocol.ConfirmFreeze(source.groupId(), source);
       CompletableFuture<Boolean> confirmed = CompletableFuture.completedFuture(true);
-      for (NodeId voter : source.voters()) {
+      for (NodeId voter : leader.listFreezeConfirmers()) {
         confirmed =
             confirmed.thenCombine(
                 rpc.call(voter, request, TrafficClass.FOREGROUND, CONFIRM_TIMEOUT_NANOS)

@@ -1,6 +1,7 @@
 package dev.muro.replica.host;
 
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.raft.FollowerStatus;
 import dev.muro.raft.Proposal;
 import dev.muro.replica.GroupAdminException.Reason;
@@ -19,13 +20,15 @@ final class MergeOperation implements GroupOperation {
   private final NodeContext context;
   private final HostedReplica replica;
   private final GroupId targetId;
+  private final List<NodeId> absentVoters;
   private final SpanDrain drain;
   private boolean started;
 
-  MergeOperation(NodeContext context, HostedReplica replica, GroupId targetId) {
+  MergeOperation(NodeContext context, HostedReplica replica, AdminProtocol.Merge request) {
     this.context = context;
     this.replica = replica;
-    this.targetId = targetId;
+    targetId = request.targetId();
+    absentVoters = request.absentVoters();
     drain = new SpanDrain(context, replica);
   }
 
@@ -71,8 +74,10 @@ final class MergeOperation implements GroupOperation {
       return new Failed(Reason.UNAVAILABLE, "target " + targetId + " is being merged itself");
     }
     for (FollowerStatus follower : replica.getRaftGroup().getFollowers()) {
-      if (follower.needsSnapshot()
-          || follower.silenceNanos() > MergeParticipant.CATCH_UP_TIMEOUT_NANOS
+      boolean lagging =
+          follower.needsSnapshot()
+              || follower.silenceNanos() > MergeParticipant.CATCH_UP_TIMEOUT_NANOS;
+      if ((lagging && !absentVoters.contains(follower.node()))
           || !source.voters().contains(follower.node())) {
         return new Failed(
             Reason.UNAVAILABLE, "member " + follower.node() + " is silent, behind or a learner");
@@ -87,10 +92,8 @@ final class MergeOperation implements GroupOperation {
         new Command.Freeze(
             source.generation(),
             new GroupDescriptor.Freeze(
-                targetId,
-                target.generation(),
-                handoffTimestamp,
-                replica.getRaftGroup().getFork())));
+                targetId, target.generation(), handoffTimestamp, replica.getRaftGroup().getFork())),
+        absentVoters);
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
+import dev.muro.raft.SnapshotMetadata;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.host.SnapshotProtocol.Request;
@@ -113,19 +114,28 @@ final class ReplicaReconciler {
     return target == null || target.getDescriptor().generation() <= freeze.targetGeneration();
   }
 
-  /** Asks for a snapshot of each group whose replica is stopped at a merge. */
+  /**
+   * Asks for a snapshot of each group whose replica is stopped at a merge. Without a leader, it
+   * also asks for the source, since the other voters may never get to apply the merge.
+   */
   void repairPostponedMerges() {
     for (HostedReplica replica : replicas.getActiveReplicas()) {
       replica.retryPostponedMerge();
       GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
-      if (replica.isStoppedAtMerge()
-          && route != null
-          && !receiver.isReceiving(route.getGroupId())) {
+      GroupDescriptor source = replica.getMissingSource();
+      if (source != null && route != null && !receiver.isReceiving(route.getGroupId())) {
         List<NodeId> voters = route.descriptor().voters();
+        NodeId voter = voters.get(context.environment().random().nextInt(voters.size()));
         snapshotRpc.send(
-            voters.get(context.environment().random().nextInt(voters.size())),
+            voter,
             new SnapshotProtocol.Solicit(route.getGroupId(), replica.getAppliedIndex() + 1),
             TrafficClass.BULK);
+        if (replica.getLeaderHint() == null && !receiver.isReceiving(source.groupId())) {
+          snapshotRpc.send(
+              voter,
+              new SnapshotProtocol.Solicit(source.groupId(), SnapshotMetadata.INITIAL_INDEX),
+              TrafficClass.BULK);
+        }
       }
     }
   }

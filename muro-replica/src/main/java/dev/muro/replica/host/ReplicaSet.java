@@ -12,6 +12,7 @@ import dev.muro.raft.host.MultiRaft;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.ReplicaStateMachine;
+import dev.muro.replica.directory.PendingMove;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.WriteBatch;
 import java.util.LinkedHashMap;
@@ -189,7 +190,7 @@ final class ReplicaSet implements HostedReplica.Host {
     if (context.diskSpace().get() != DiskSpace.AVAILABLE) {
       return "the receiver's disk is full";
     }
-    if (context.directory().isMerged(descriptor.groupId())) {
+    if (isObsoletedByMerge(descriptor)) {
       return "the group has been merged into another";
     }
     if (StoredReplica.listRecordOwners(descriptor).stream().anyMatch(reservations::containsKey)) {
@@ -223,6 +224,17 @@ final class ReplicaSet implements HostedReplica.Host {
       removeIfDeadlocked(conflict);
     }
     return "its spans overlap the local replica of " + conflict;
+  }
+
+  /** A replica that is stopped at a merge still needs exactly the frozen source. */
+  private boolean isObsoletedByMerge(GroupDescriptor group) {
+    for (HostedReplica target : getActiveReplicas()) {
+      GroupDescriptor source = target.getMissingSource();
+      if (source != null && source.groupId().equals(group.groupId())) {
+        return !source.equals(group);
+      }
+    }
+    return context.directory().isMerged(group.groupId());
   }
 
   /**
@@ -328,6 +340,13 @@ final class ReplicaSet implements HostedReplica.Host {
   @Nullable HostedReplica findActiveReplica(GroupId groupId) {
     HostedReplica replica = replicas.get(groupId);
     return replica != null && replica.isActive() ? replica : null;
+  }
+
+  List<PendingMove> listPendingMoves() {
+    return replicas.values().stream()
+        .map(HostedReplica::findPendingMove)
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   List<HostedReplica> getActiveReplicas() {

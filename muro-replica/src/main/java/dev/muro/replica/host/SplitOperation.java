@@ -24,6 +24,7 @@ final class SplitOperation implements GroupOperation {
   private final HostedReplica replica;
   private final long expectedGeneration;
   private final List<Span> spans;
+  private final boolean provisional;
   private final SpanDrain drain;
 
   SplitOperation(NodeContext context, HostedReplica replica, AdminProtocol.Split request) {
@@ -31,6 +32,7 @@ final class SplitOperation implements GroupOperation {
     this.replica = replica;
     expectedGeneration = request.expectedGeneration();
     spans = SpanSets.normalize(request.spans());
+    provisional = request.provisional();
     drain = new SpanDrain(context, replica);
   }
 
@@ -74,7 +76,7 @@ final class SplitOperation implements GroupOperation {
   private Proposal proposeSplit(long generation) {
     GroupId newGroupId =
         new GroupId(context.environment().random().nextLong(MIN_GROUP_ID, MAX_GROUP_ID));
-    return replica.proposeCommand(new Command.Split(generation, newGroupId, spans));
+    return replica.proposeCommand(new Command.Split(generation, newGroupId, spans, provisional));
   }
 
   @Override

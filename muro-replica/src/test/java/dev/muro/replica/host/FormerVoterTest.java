@@ -3,12 +3,14 @@ package dev.muro.replica.host;
 import static dev.muro.replica.GroupDescriptor.INITIAL_USER_GROUP;
 import static dev.muro.replica.host.SimulatedCluster.toNodeIds;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.raft.RaftGroup;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
-import dev.muro.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -33,7 +35,6 @@ final class FormerVoterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "moved-group-revived", message = "lease holders of key")
   void formerVotersDoNotReviveTheirGroupIfACurrentVoterIsRolledBackToo() {
     SimulatedCluster cluster = new SimulatedCluster(1, 9);
     cluster.runForSeconds(3);
@@ -51,14 +52,80 @@ final class FormerVoterTest {
         .noneMatch(group -> group.descriptor().groupId().equals(INITIAL_USER_GROUP));
   }
 
+  @Test
+  void formerVotersDoNotReviveTheirGroupIfTheAnsweringVoterMissedItsPromotion() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 6);
+    Simulation simulation = cluster.getSimulation();
+    cluster.runForSeconds(3);
+    simulation.getNetwork().partition(toNodeIds(3));
+    Map<NodeId, SimulatedDisk.Snapshot> oldDisks = copyDisks(cluster, toNodeIds(1, 2, 5));
+    var move = cluster.getAdmin(6).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(6, 5, 4));
+    RaftGroup leader =
+        ((HostedReplica) cluster.getManager(1).findReplica(INITIAL_USER_GROUP)).getRaftGroup();
+    simulation.runUntil(() -> leader.getConfiguration().isJoint(), SimulatedCluster.TIMEOUT);
+    simulation.getNetwork().partition(toNodeIds(4));
+    cluster.await(move);
+    rollBackDisks(cluster, oldDisks);
+    cluster.crashNode(6);
+    toNodeIds(1, 2, 5).forEach(node -> cluster.startNode(node.value()));
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start())).isFalse();
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
+  }
+
+  /** Only node 4 would know of that move after a rollback of the nodes 1 and 2. */
+  @Test
+  void groupOfThreeDoesNotMoveWithoutARetainedVoter() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    cluster.runForSeconds(3);
+    cluster.crashNode(3);
+
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    cluster.getAdmin(1).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(1, 3, 4))))
+        .hasStackTraceContaining("retained voters");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void votersRestartWithoutTheOnlyOtherNodeUnlessTheirGroupIsProvisional(boolean provisional) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    Span region = SimulatedCluster.getRegion(0);
+    cluster.await(cluster.getAdmin(1).split(INITIAL_USER_GROUP, 0, List.of(region), provisional));
+    cluster.crashNode(4);
+    cluster.runForSeconds(3);
+    for (int node = 1; node <= 2; node++) {
+      cluster.crashNode(node);
+      cluster.startNode(node);
+    }
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.isServed(region.start())).isEqualTo(!provisional);
+  }
+
   private static void moveGroupAndRollBack(SimulatedCluster cluster, List<NodeId> absentNodes) {
     Simulation simulation = cluster.getSimulation();
     cluster.runForSeconds(3);
     simulation.getNetwork().partition(absentNodes);
-    Map<NodeId, SimulatedDisk.Snapshot> oldDisks = new TreeMap<>();
-    toNodeIds(1, 2)
-        .forEach(node -> oldDisks.put(node, simulation.getNode(node).getDisk().takeSnapshot()));
+    Map<NodeId, SimulatedDisk.Snapshot> oldDisks = copyDisks(cluster, toNodeIds(1, 2));
     cluster.await(cluster.getAdmin(7).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(7, 8, 9)));
+    rollBackDisks(cluster, oldDisks);
+  }
+
+  private static Map<NodeId, SimulatedDisk.Snapshot> copyDisks(
+      SimulatedCluster cluster, List<NodeId> nodes) {
+    Map<NodeId, SimulatedDisk.Snapshot> disks = new TreeMap<>();
+    nodes.forEach(
+        node -> disks.put(node, cluster.getSimulation().getNode(node).getDisk().takeSnapshot()));
+    return disks;
+  }
+
+  private static void rollBackDisks(
+      SimulatedCluster cluster, Map<NodeId, SimulatedDisk.Snapshot> oldDisks) {
+    Simulation simulation = cluster.getSimulation();
     cluster.runForSeconds(3);
 
     oldDisks.forEach(

@@ -1,49 +1,99 @@
 package dev.muro.replica.host;
 
+import static dev.muro.replica.GroupAdmin.ANY_GENERATION;
 import static dev.muro.replica.GroupDescriptor.INITIAL_USER_GROUP;
+import static dev.muro.replica.host.SimulatedCluster.getRegion;
 import static dev.muro.replica.host.SimulatedCluster.toNodeIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
-import org.junit.jupiter.api.BeforeEach;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.Replica;
+import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Node 4 becomes a voter while it is cut off, and returns after another voter was lost. */
+/**
+ * New keys move to a group on the nodes 1, 2 and 4 while one of these is cut off. It returns after
+ * the leader was lost. The cluster's client fails on any lost increment.
+ */
 final class ReturnedAbsentVoterTest {
-  private final SimulatedCluster cluster = new SimulatedCluster(1, 4);
+  private static final List<NodeId> VOTERS = toNodeIds(1, 2, 4);
 
-  @BeforeEach
-  void loseAnotherVoter() {
-    cluster.getSimulation().getNetwork().partition(toNodeIds(4));
-    cluster.runForSeconds(3);
-    cluster.await(
-        cluster
-            .getAdmin(1)
-            .changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(1, 2, 4), toNodeIds(4)));
+  private final SimulatedCluster cluster = new SimulatedCluster(1, 4);
+  private final GroupAdmin admin = cluster.getAdmin(1);
+
+  /** The client does not write to this region, so the absent voter needs no snapshot for it. */
+  private final GroupId target = moveRegion(SimulatedCluster.REGION_COUNT, List.of());
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 4})
+  void groupServes(int absentNode) {
+    GroupId source = moveRegionWithout(absentNode);
+    cluster.await(admin.merge(target, source, toNodeIds(absentNode)));
     cluster.runForSeconds(1);
-    cluster.crashNode(2);
+
+    assertKeysAreServedWithoutTheLeader();
+  }
+
+  @Test
+  void groupServesIfOnlyTheReturnedVoterHasTheMergeEntry() {
+    GroupId source = moveRegionWithout(4);
+    Replica leader = cluster.getManager(1).findReplica(target);
+    long lastIndex = leader.getLastIndex();
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setMessageFilter(
+            (_, destination, _, _) ->
+                destination.value() == 2 && leader.getLastIndex() > lastIndex);
+    var merge = admin.merge(target, source, toNodeIds(4));
+    cluster
+        .getSimulation()
+        .runUntil(() -> leader.getLastIndex() > lastIndex, Duration.ofSeconds(5));
+    cluster.getSimulation().getNetwork().heal();
+    cluster.await(merge);
+    assertThat(cluster.getManager(4).findReplica(source)).isNull();
+    assertThat(cluster.getManager(2).findReplica(target).getLastIndex()).isEqualTo(lastIndex);
+
+    assertKeysAreServedWithoutTheLeader();
+  }
+
+  private GroupId moveRegionWithout(int absentNode) {
+    cluster.runForSeconds(1);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(absentNode));
+    cluster.runForSeconds(3);
+    return moveRegion(0, toNodeIds(absentNode));
+  }
+
+  private GroupId moveRegion(int region, List<NodeId> absentVoters) {
+    GroupId groupId =
+        cluster
+            .await(
+                admin.split(
+                    INITIAL_USER_GROUP,
+                    ANY_GENERATION,
+                    List.of(getRegion(region)),
+                    /* provisional= */ true))
+            .newGroup()
+            .groupId();
+    cluster.await(admin.changeReplicas(groupId, ANY_GENERATION, VOTERS, absentVoters));
+    return groupId;
+  }
+
+  private void assertKeysAreServedWithoutTheLeader() {
+    cluster.crashNode(1);
+    cluster.getSimulation().getNetwork().setMessageFilter((_, _, _, _) -> false);
     cluster.getSimulation().getNetwork().heal();
     cluster.runForSeconds(20);
-  }
 
-  @Test
-  @ExpectedFailure(bug = "absent-voter-never-counts", message = "service with two of three voters")
-  void groupServes() {
-    assertGroupServes();
-  }
-
-  /** The cluster's client fails on any lost increment. */
-  @Test
-  void forcedRecoveryLosesNothing() {
-    cluster.getManager(4).forceRecovery();
-    cluster.runForSeconds(10);
-
-    assertGroupServes();
-  }
-
-  private void assertGroupServes() {
-    assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start()))
+    assertThat(cluster.isServed(getRegion(0).start()))
         .as("service with two of three voters")
         .isTrue();
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
   }
 }

@@ -61,14 +61,14 @@ final class AllowedSitePlacer {
   private boolean tryPlaceSpans(
       TableDescriptor table, List<Span> spans, List<SiteId> allowedSites) {
     Layout layout = context.directory().getLayout();
-    Optional<GroupRoute> target = findTarget(layout, table, allowedSites);
+    Optional<GroupRoute> target = findTarget(layout, table, spans, allowedSites);
     // Without such a group, the allocator has yet to enforce the constraint, for these keys too.
     if (target.isEmpty()) {
       return true;
     }
     for (GroupRoute owner : layout.getRoutes()) {
       List<Span> owned = SpanSets.intersect(owner.descriptor().spans(), spans);
-      if (owned.isEmpty() || isAllowed(owner, allowedSites)) {
+      if (owned.isEmpty() || (isAllowed(owner, allowedSites) && !needsMerge(owner, spans))) {
         continue;
       }
 
@@ -83,6 +83,14 @@ final class AllowedSitePlacer {
       }
     }
     return true;
+  }
+
+  /**
+   * An unreachable voter may never have had a replica of a new group, and would not count in it.
+   */
+  private boolean needsMerge(GroupRoute group, List<Span> newSpans) {
+    return SpanSets.subtract(group.descriptor().spans(), newSpans).isEmpty()
+        && !context.listReachableNodes().containsAll(group.descriptor().voters());
   }
 
   private List<NodeId> listAbsentVoters(GroupRoute target, TableDescriptor table) {
@@ -101,7 +109,7 @@ final class AllowedSitePlacer {
 
   /** Prefers a group whose voters are all reachable, then one of the table, then of an ancestor. */
   private Optional<GroupRoute> findTarget(
-      Layout layout, TableDescriptor table, List<SiteId> allowedSites) {
+      Layout layout, TableDescriptor table, List<Span> newSpans, List<SiteId> allowedSites) {
     Stream<GroupRoute> familyGroups =
         Stream.iterate(table, Objects::nonNull, catalog::findParent)
             .flatMap(member -> member.listSpans().stream())
@@ -109,7 +117,7 @@ final class AllowedSitePlacer {
     List<NodeId> reachableNodes = context.listReachableNodes();
     return Stream.concat(familyGroups, layout.getRoutes().stream())
         .filter(group -> !group.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP))
-        .filter(group -> isAllowed(group, allowedSites))
+        .filter(group -> isAllowed(group, allowedSites) && !needsMerge(group, newSpans))
         .sorted(
             Comparator.comparing(group -> !reachableNodes.containsAll(group.descriptor().voters())))
         .findFirst();

@@ -145,8 +145,8 @@ final class KeySpacePlacer {
   }
 
   /**
-   * Blocks for the split, since a group runs one at a time, and returns the rest of the move. A
-   * merge needs all voters, so with {@code absentVoters} the spans stay a group of their own.
+   * Blocks for the split, since a group runs one at a time, and returns the rest of the move. It
+   * does not wait for {@code absentVoters}.
    */
   static CompletableFuture<Boolean> moveSpans(
       GroupAdmin admin,
@@ -155,7 +155,7 @@ final class KeySpacePlacer {
       GroupRoute target,
       List<NodeId> absentVoters) {
     CompletableFuture<GroupAdmin.SplitResult> split =
-        admin.split(owner, GroupAdmin.ANY_GENERATION, spans);
+        admin.split(owner, GroupAdmin.ANY_GENERATION, spans, /* provisional= */ true);
     Futures.await(split.handle((_, _) -> true));
     return split
         .thenCompose(
@@ -166,10 +166,7 @@ final class KeySpacePlacer {
                     target.descriptor().voters(),
                     absentVoters))
         .thenCompose(
-            result ->
-                absentVoters.isEmpty()
-                    ? admin.merge(target.getGroupId(), result.descriptor().groupId())
-                    : CompletableFuture.completedFuture(result.descriptor()))
+            result -> admin.merge(target.getGroupId(), result.descriptor().groupId(), absentVoters))
         .handle(
             (_, failure) -> {
               if (failure != null) {
