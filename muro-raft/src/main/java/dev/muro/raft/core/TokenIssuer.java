@@ -276,7 +276,10 @@ final class TokenIssuer {
     }
     if (holders.contains(sender)) {
       renewals.put(sender, new Renewal(receipt, replica.getNowNanos()));
-      if (!receipt.held()) {
+      if (receipt.held()) {
+        // A replaced token now lacks a holder, so no process can redeem it.
+        boundAppliedIndex = current.appliedIndex();
+      } else {
         replica.send(sender, createOffer(current, sender));
       }
     }

@@ -79,6 +79,11 @@ final class AdminClient implements GroupAdmin {
         caller -> {
           GroupRoute before = context.directory().findNewestRoute(groupId);
           boolean removesLeader = before != null && !request.voters().contains(before.leader());
+          NodeId nextLeader =
+              request.voters().stream()
+                  .filter(voter -> !request.absentVoters().contains(voter))
+                  .findFirst()
+                  .orElse(context.self());
           return caller
               .call(request)
               .thenApply(Changed.class::cast)
@@ -88,7 +93,7 @@ final class AdminClient implements GroupAdmin {
                       removesLeader
                           // The voters have changed, so a failed transfer does not fail the call.
                           ? caller
-                              .call(new TransferLeader(groupId, request.voters().getFirst()))
+                              .call(new TransferLeader(groupId, nextLeader))
                               .handle((_, _) -> result)
                           : CompletableFuture.completedFuture(result));
         });
