@@ -9,7 +9,11 @@ also followed a first `setval`. They now use the identifier of the sequence's fi
 and their errors replaced that of the first invalid row. Checking each row first would take a round trip per row. After a failure, the statement
 now finds the first invalid row, reports its error, and returns the later sequence values as a replay does.
 
-**Open:** notices and `setval` calls of the later rows still take effect. Checking the earlier rows before each such effect
-would raise their violation inside the function, whose handler could catch it.
+**Notices and `setval` calls of the later rows took effect.** Each such effect now first checks the pending rows of all calling statements, without
+writing them. A violation travels in an exception that no handler inside the statement catches. Writing each row ahead of the next was rejected:
+it costs a round per row even if the function never raises its notice.
 
-**Tests.** `SequenceDifferenceTest`, with one expected failure, and `teller-first-error.sql`.
+**Cost.** One round per effect in a multi-row `INSERT` whose checks are not deferred. The check remembers 8 MiB of unwritten keys; only the final write
+finds a duplicate of a further one.
+
+**Tests.** `SequenceDifferenceTest`, `teller-first-error.sql` and `teller-statement-effects.sql`.

@@ -2,6 +2,7 @@ package dev.muro.exec;
 
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.RowProjector;
@@ -12,7 +13,9 @@ import dev.muro.types.AttemptAccess;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,9 +37,16 @@ public final class RowChanges {
   private final TaskContext context;
 
   /** Each stored row, followed by its assigned values unless it is deleted. */
-  private final RowSpool replacedRows;
+  private RowSpool replacedRows;
 
-  private final RowSpool insertedRows;
+  private RowSpool insertedRows;
+
+  /** Null unless {@link #checkPendingRows} has run since the last write. */
+  private @Nullable CheckedRows checkedRows;
+
+  /** Adds the rows of ON CONFLICT that still wait for their lookups. */
+  private Runnable proposalResolver = () -> {};
+
   private final List<@Nullable Object[]> returnedRows = new ArrayList<>();
   private long rowCount;
   private final @Nullable AttemptAccess attempt;
@@ -62,6 +72,10 @@ public final class RowChanges {
     this.insertedRows = new RowSpool(context, groupBytes);
   }
 
+  public TableDescriptor getTable() {
+    return table;
+  }
+
   public long getRowCount() {
     return rowCount;
   }
@@ -71,11 +85,55 @@ public final class RowChanges {
   }
 
   /**
+   * Checks NOT NULL and CHECK for the changes so far, and with {@code checksKeys} the unique keys
+   * of plain insertions. Writes nothing.
+   */
+  public void checkPendingRows(TableWriter writer, boolean checksKeys) {
+    // After a violation, an attempt with deferred checks is replayed without them.
+    if (writer.defersChecks()) {
+      return;
+    }
+    proposalResolver.run();
+    if (replacedRows.isEmpty() && insertedRows.isEmpty()) {
+      return;
+    }
+    CheckedRows checked = checkedRows == null ? new CheckedRows() : checkedRows;
+    checkedRows = checked;
+    replacedRows.moveGroups(
+        checked.replacements,
+        rows -> {
+          List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
+          rows.forEach(
+              row ->
+                  newRows.add(assignValues(Arrays.copyOf(row, getRowWidth()), row, getRowWidth())));
+          writer.checkUpdatedRows(table, newRows, loadedColumns);
+        });
+    insertedRows.moveGroups(
+        checked.insertions,
+        rows -> {
+          if (checksKeys && checked.replacements.isEmpty()) {
+            checked.checkInsertions(writer, rows);
+          } else {
+            rows.forEach(row -> writer.checkRow(table, row));
+          }
+        });
+  }
+
+  /**
    * Writes the changes so far and checks their constraints. Further ones can follow.
    *
    * @param mayHaveMoved whether a write to an ancestor has followed the reads
    */
   public void writePendingRows(TableWriter writer, boolean mayHaveMoved) {
+    CheckedRows checked = checkedRows;
+    if (checked != null) {
+      checkedRows = null;
+      context.memory().free(checked.keyBytes);
+      replacedRows.moveGroups(checked.replacements, _ -> {});
+      insertedRows.moveGroups(checked.insertions, _ -> {});
+      replacedRows = checked.replacements;
+      insertedRows = checked.insertions;
+    }
     if (!replacedRows.isEmpty() || !insertedRows.isEmpty()) {
       writeRows(writer, mayHaveMoved);
       replacedRows.reset();
@@ -136,18 +194,29 @@ public final class RowChanges {
                         || Arrays.stream(assignedColumns).anyMatch(index.columns()::contains)));
   }
 
-  /** Returns the sequence values of the rows after a failing one, which PostgreSQL never takes. */
+  /**
+   * Returns the sequence values of the rows after a failing one, which PostgreSQL never takes. The
+   * rows that {@code writer} was given start at the pending insertion {@code firstIndex}.
+   */
+  private void returnLaterValues(TableWriter writer, long firstIndex) {
+    long index = firstIndex + writer.getFailedRowIndex();
+    if (attempt != null && index >= firstIndex && index < actionCounts.size()) {
+      attempt.runReplayActions(actionCounts.get((int) index));
+    }
+  }
+
   private void insertGroup(TableWriter writer, List<@Nullable Object[]> rows) {
     try {
       writer.insertRows(table, rows);
     } catch (ConstraintViolationException violation) {
-      int index = writer.getFailedRowIndex();
-      if (attempt != null && index >= 0 && index < actionCounts.size()) {
-        attempt.runReplayActions(actionCounts.get(index));
-      }
+      returnLaterValues(writer, 0);
       throw violation;
     }
     actionCounts.subList(0, Math.min(rows.size(), actionCounts.size())).clear();
+  }
+
+  void setProposalResolver(Runnable resolver) {
+    proposalResolver = resolver;
   }
 
   void addInsertion(@Nullable Object[] row) {
@@ -190,5 +259,35 @@ public final class RowChanges {
 
   private int getRowWidth() {
     return table.columns().size() + 1;
+  }
+
+  /** The pending rows that have passed their early check. They precede the others. */
+  private final class CheckedRows {
+    /** Further keys are not retained, so only the write finds their duplicates. */
+    private static final long MAX_KEY_HEAP_BYTES = 8 << 20;
+
+    private static final long ENTRY_HEAP_BYTES = 96;
+
+    final RowSpool replacements = replacedRows.createEmptyCopy();
+    final RowSpool insertions = insertedRows.createEmptyCopy();
+    final Set<Bytes> keys = new HashSet<>();
+    long keyBytes;
+    long insertionCount;
+
+    void checkInsertions(TableWriter writer, List<@Nullable Object[]> rows) {
+      try {
+        for (Bytes key : writer.checkNewRows(table, rows, keys)) {
+          if (keyBytes < MAX_KEY_HEAP_BYTES) {
+            context.memory().allocate(ENTRY_HEAP_BYTES + key.length());
+            keyBytes += ENTRY_HEAP_BYTES + key.length();
+            keys.add(key);
+          }
+        }
+      } catch (ConstraintViolationException violation) {
+        returnLaterValues(writer, insertionCount);
+        throw violation;
+      }
+      insertionCount += rows.size();
+    }
   }
 }

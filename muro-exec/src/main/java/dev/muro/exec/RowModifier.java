@@ -6,11 +6,11 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
+import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.RowFailures;
 import dev.muro.exec.operator.RowProjector;
-import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.FunctionEffects;
@@ -18,6 +18,7 @@ import dev.muro.table.TableWriter;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -100,16 +101,11 @@ public final class RowModifier {
   }
 
   /**
-   * Returns {@code source} in full batches if each takes a round of lookups and no row's
-   * expressions can tell.
+   * Returns whether rows can wait for a full round of lookups, since no later row's expressions can
+   * tell.
    */
-  public Operator mergeLookups(Operator source, FunctionEffects effects) {
-    return conflicts != null
-            && effects.needsGateway()
-            && effects.readSpans().isEmpty()
-            && !hasSideEffects
-        ? Rows.mergeBatches(source)
-        : source;
+  private boolean canMergeLookups(FunctionEffects effects) {
+    return effects.needsGateway() && effects.readSpans().isEmpty() && !hasSideEffects;
   }
 
   /** Returns whether it changes no stored row, so that its checks can wait for the commit. */
@@ -147,6 +143,7 @@ public final class RowModifier {
    */
   public RowChanges computeChanges(
       Operator source,
+      FunctionEffects effects,
       TaskContext context,
       TableWriter writer,
       @Nullable ModifiedRows otherChanges,
@@ -158,7 +155,17 @@ public final class RowModifier {
             ? new ModifiedRows(context.memory(), conflicts == null ? Set.of() : Set.of(table.id()))
             : otherChanges;
     try {
-      addChanges(source, context, writer, modified, changes);
+      if (conflicts == null) {
+        for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
+          batch.forEach(row -> addChange(row, context.evaluation(), modified, changes));
+        }
+      } else {
+        addProposals(
+            source,
+            canMergeLookups(effects),
+            changes,
+            rows -> resolveConflicts(rows, context, writer, requireNonNull(modified), changes));
+      }
     } catch (MuroException error) {
       if (otherChanges == null && RowFailures.isCausedByRow(error)) {
         // PostgreSQL would have failed at an earlier row that violates a constraint.
@@ -169,25 +176,51 @@ public final class RowModifier {
     return changes;
   }
 
-  private void addChanges(
+  private static void addProposals(
       Operator source,
+      boolean mergesLookups,
+      RowChanges changes,
+      Consumer<List<@Nullable Object[]>> resolver) {
+    List<@Nullable Object[]> proposals = new ArrayList<>();
+    Runnable flush =
+        () -> {
+          if (!proposals.isEmpty()) {
+            List<@Nullable Object[]> rows = new ArrayList<>(proposals);
+            proposals.clear();
+            resolver.accept(rows);
+          }
+        };
+    changes.setProposalResolver(flush);
+    long heapBytes = 0;
+    for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
+      proposals.addAll(batch.getRows());
+      heapBytes +=
+          mergesLookups
+              ? batch.getRows().stream().mapToLong(MemoryAccount::estimateRowBytes).sum()
+              : 0;
+      if (!mergesLookups
+          || proposals.size() >= RowBatch.TARGET_ROW_COUNT
+          || heapBytes >= RowBatch.TARGET_BYTES) {
+        flush.run();
+        heapBytes = 0;
+      }
+    }
+    flush.run();
+  }
+
+  private void resolveConflicts(
+      List<@Nullable Object[]> rows,
       TaskContext context,
       TableWriter writer,
-      @Nullable ModifiedRows modified,
+      ModifiedRows modified,
       RowChanges changes) {
-    for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
-      if (conflicts == null) {
-        batch.forEach(row -> addChange(row, context.evaluation(), modified, changes));
-        continue;
-      }
-      // As in PostgreSQL, even a row that conflicts must satisfy NOT NULL and CHECK.
-      batch.forEach(row -> writer.checkRow(table, row));
-      Map<Bytes, @Nullable Object[]> storedRows =
-          conflicts.findStoredRows(batch.getRows(), context.tableReader(), writer.defersChecks());
-      for (@Nullable Object[] row : batch) {
-        conflicts.resolveRow(
-            row, storedRows, context.evaluation(), requireNonNull(modified), changes);
-      }
+    // As in PostgreSQL, even a row that conflicts must satisfy NOT NULL and CHECK.
+    rows.forEach(row -> writer.checkRow(table, row));
+    Map<Bytes, @Nullable Object[]> storedRows =
+        requireNonNull(conflicts)
+            .findStoredRows(rows, context.tableReader(), writer.defersChecks());
+    for (@Nullable Object[] row : rows) {
+      conflicts.resolveRow(row, storedRows, context.evaluation(), modified, changes);
     }
   }
 

@@ -4,9 +4,13 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.exec.RowChanges;
 import dev.muro.exec.RowModifier;
 import dev.muro.sql.SqlErrors;
 import dev.muro.table.PostponedChecks;
+import dev.muro.table.TableWriter;
+import dev.muro.types.PendingRowAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,8 +18,30 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that a statement has computed, which its volatile routines must see. */
-final class PendingChanges {
-  private record Entry(TableDescriptor table, Runnable writer) {}
+final class PendingChanges implements PendingRowAccess {
+  /** Carries the error of a pending row past the handlers of its statement's routines. */
+  static final class CheckFailedException extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    private final transient PendingChanges owner;
+    private final MuroException error;
+
+    CheckFailedException(PendingChanges owner, MuroException error) {
+      super(error);
+      this.owner = owner;
+      this.error = error;
+    }
+
+    /** Returns the exception that ends the statement of {@code changes}. */
+    RuntimeException unwrapFor(PendingChanges changes) {
+      return changes.equals(owner) ? error : this;
+    }
+  }
+
+  private record Entry(RowChanges changes, TableWriter checker, Runnable writer) {}
+
+  private final StatementPlan caller;
+  private final @Nullable PendingChanges outer;
 
   private final List<Entry> entries = new ArrayList<>(1);
   private final boolean isVisible;
@@ -30,6 +56,8 @@ final class PendingChanges {
   /** {@code outer} belongs to the statement whose routine runs {@code caller}. */
   PendingChanges(
       StatementPlan caller, PostponedChecks postponedChecks, @Nullable PendingChanges outer) {
+    this.caller = caller;
+    this.outer = outer;
     this.canRestoreParents =
         caller.getSteps() != null
             || caller.getEffects().writesRows()
@@ -58,10 +86,32 @@ final class PendingChanges {
         .findFirst();
   }
 
-  /** Adds a modification of {@code table}, whose changes so far {@code writer} writes. */
-  void addWriter(TableDescriptor table, Runnable writer) {
-    if (isVisible) {
-      entries.add(new Entry(table, writer));
+  /** Adds a modification, whose {@code changes} so far {@code writer} writes. */
+  void addWriter(RowChanges changes, TableWriter checker, Runnable writer) {
+    if (caller.getEffects().needsGateway()) {
+      entries.add(new Entry(changes, checker, writer));
+    }
+  }
+
+  @Override
+  public void checkPendingRows() {
+    if (outer != null) {
+      outer.checkPendingRows();
+    }
+    try {
+      for (Entry entry : entries) {
+        // Another modification of the table may vacate a unique key.
+        boolean checksKeys =
+            caller.listModifiers().stream()
+                    .filter(
+                        other ->
+                            other.mayChangeTable(entry.changes().getTable(), caller.getCatalog()))
+                    .count()
+                == 1;
+        entry.changes().checkPendingRows(entry.checker(), checksKeys);
+      }
+    } catch (MuroException error) {
+      throw new CheckFailedException(this, error);
     }
   }
 
@@ -70,8 +120,9 @@ final class PendingChanges {
    * rounds.
    */
   void writeIfVisibleTo(StatementPlan plan) {
-    if (!entries.isEmpty()
-        && entries.stream().anyMatch(entry -> plan.dependsOnTable(entry.table()))) {
+    if (isVisible
+        && !entries.isEmpty()
+        && entries.stream().anyMatch(entry -> plan.dependsOnTable(entry.changes().getTable()))) {
       writeAll();
     }
     if (canRestoreParents && !allowsOrphans && postponedChecks.hasPendingChecks()) {
@@ -89,6 +140,8 @@ final class PendingChanges {
   }
 
   void writeAll() {
-    entries.forEach(entry -> entry.writer().run());
+    if (isVisible) {
+      entries.forEach(entry -> entry.writer().run());
+    }
   }
 }

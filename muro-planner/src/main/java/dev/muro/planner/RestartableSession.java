@@ -32,6 +32,11 @@ record RestartableSession(SessionAccess session) implements SessionAccess {
   }
 
   @Override
+  public boolean admitsSeverity(String severity) {
+    return session.admitsSeverity(severity);
+  }
+
+  @Override
   public String setVariable(String name, @Nullable String value, boolean isLocal) {
     throw new EffectException();
   }

@@ -184,10 +184,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     if (!(source instanceof KvTransaction transaction)) {
       return engine.executeOnSnapshot(plan, (KvSnapshot) source, arguments, cancellationCheck);
     }
-    SessionAccess session = evaluation.findAttachment(SessionAccess.class);
-    if (session != null && session.isReadOnly()) {
-      StatementExecution.checkReadOnly(plan);
-    }
+    StatementExecution.checkAccessMode(plan, evaluation);
     if (plan.needsFixedSnapshot()) {
       // On a wrong branch, a long statement could exhaust the memory or the timeout.
       verifyAssumptions();

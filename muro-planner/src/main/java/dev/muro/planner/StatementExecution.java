@@ -31,6 +31,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SessionAccess;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -112,6 +113,9 @@ final class StatementExecution {
    * their own.
    */
   ResultCursor runInTransaction(KvTransaction transaction, KvReader reader, boolean deferChecks) {
+    if (plan.getEffects().writesRows()) {
+      checkAccessMode(plan, evaluation);
+    }
     // A routine takes the rows that it needs before its next statement.
     boolean isInRoutine = evaluation.findAttachment(RoutineExecution.class) != null;
     boolean runsOnDemand = isInRoutine || plan.getEffects().hasSideEffects();
@@ -123,15 +127,29 @@ final class StatementExecution {
     attachFunctions(transaction, snapshot, deferChecks);
     return run(
         this::releaseResources,
-        () ->
-            executeActions(
-                transaction, snapshot == null ? reader : snapshot, deferChecks, runsOnDemand));
+        () -> {
+          try {
+            return executeActions(
+                transaction, snapshot == null ? reader : snapshot, deferChecks, runsOnDemand);
+          } catch (PendingChanges.CheckFailedException failure) {
+            throw failure.unwrapFor(pendingChanges);
+          }
+        });
+  }
+
+  /** Calls {@link #checkReadOnly} if the session of {@code evaluation} is read-only. */
+  static void checkAccessMode(StatementPlan plan, EvaluationContext evaluation) {
+    SessionAccess session = evaluation.findAttachment(SessionAccess.class);
+    if (session != null && session.isReadOnly()) {
+      checkReadOnly(plan);
+    }
   }
 
   /** Fails with 25006 unless {@code plan} can run in a read-only transaction. */
-  static void checkReadOnly(StatementPlan plan) {
-    if (plan.needsTransaction()
-        && !(plan.getEffects().writesRows() && plan.listModifiers().isEmpty())) {
+  private static void checkReadOnly(StatementPlan plan) {
+    // The statements of its routines are checked when they run.
+    if (plan.getOutput() != StatementPlan.Output.EXPLAIN
+        && (plan.getEffects().hasLockingClause() || !plan.listModifiers().isEmpty())) {
       throw new MuroException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot write or lock rows in a read-only transaction");
@@ -193,13 +211,14 @@ final class StatementExecution {
     TableWriter writer = createWriter(modifier, transaction, deferChecks);
     RowChanges changes =
         modifier.computeChanges(
-            modifier.mergeLookups(source, plan.getEffects()),
+            source,
+            plan.getEffects(),
             context,
             writer,
             null,
             pending ->
                 pendingChanges.addWriter(
-                    modifier.getTable(), () -> pending.writePendingRows(writer, false)));
+                    pending, writer, () -> pending.writePendingRows(writer, false)));
     closeSnapshot();
     changes.writePendingRows(writer, false);
     postponedChecks.finishChecks();

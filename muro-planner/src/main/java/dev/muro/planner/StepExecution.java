@@ -81,6 +81,7 @@ final class StepExecution {
   ResultCursor runSteps(Runnable afterReads) {
     List<StepResult> results = new ArrayList<>();
     StepResult mainResult = null;
+    postponedChecks.setRestrictedTables(plans.restrictedTableIds());
     for (StepPlans.Step step : plans.steps()) {
       StepResult result = evaluateStep(step);
       results.add(result);
@@ -134,12 +135,13 @@ final class StepExecution {
             pending.writePendingRows(writer, writesAncestor || postponedChecks.mayHaveMovedRows());
     RowChanges changes =
         modifier.computeChanges(
-            modifier.mergeLookups(source, step.plan().getEffects()),
+            source,
+            step.plan().getEffects(),
             context,
             writer,
             modified,
             pending ->
-                pendingChanges.addWriter(modifier.getTable(), () -> changeWriter.accept(pending)));
+                pendingChanges.addWriter(pending, writer, () -> changeWriter.accept(pending)));
     return new StepResult(
         changes.getReturnedRows(), changes.getRowCount(), () -> changeWriter.accept(changes));
   }

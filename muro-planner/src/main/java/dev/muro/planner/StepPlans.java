@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.ForeignKey;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.sql.plan.BoundStatement;
@@ -15,8 +16,13 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writeOrder indexes into {@code steps}
  * @param conflictTableIds the tables with an ON CONFLICT clause
+ * @param restrictedTableIds the tables that a step's new rows can reference under RESTRICT
  */
-record StepPlans(List<Step> steps, List<Integer> writeOrder, Set<Integer> conflictTableIds) {
+record StepPlans(
+    List<Step> steps,
+    List<Integer> writeOrder,
+    Set<Integer> conflictTableIds,
+    Set<Integer> restrictedTableIds) {
   /** The plans of a {@link BoundStatement.Step}. */
   record Step(BoundStatement.Step bound, StatementPlan plan, @Nullable Points points) {}
 
@@ -39,6 +45,7 @@ record StepPlans(List<Step> steps, List<Integer> writeOrder, Set<Integer> confli
                   new Step(
                       new BoundStatement.Step(update, 0), planner.planStep(update, false), points)),
               List.of(0),
+              Set.of(),
               Set.of());
     }
     if (!(action instanceof BoundStatement.ModifyingWith with)) {
@@ -73,7 +80,21 @@ record StepPlans(List<Step> steps, List<Integer> writeOrder, Set<Integer> confli
                   ? null
                   : planPoints(update, planner)));
     }
-    return new StepPlans(steps, with.writeOrder(), conflictTableIds);
+    return new StepPlans(steps, with.writeOrder(), conflictTableIds, findRestrictedTables(with));
+  }
+
+  private static Set<Integer> findRestrictedTables(BoundStatement.ModifyingWith with) {
+    Set<Integer> tableIds = new HashSet<>();
+    for (BoundStatement.Step step : with.steps()) {
+      if (step.action() instanceof BoundStatement.Modification change
+          && !(change instanceof BoundStatement.Delete)) {
+        change.table().foreignKeys().stream()
+            .filter(key -> key.restrictsDelete() || key.restrictsUpdate())
+            .map(ForeignKey::referencedTableId)
+            .forEach(tableIds::add);
+      }
+    }
+    return tableIds;
   }
 
   private static @Nullable Points planPoints(

@@ -3,17 +3,15 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.server.differential.SqlClient;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.testpg.PostgresServer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Shows queries whose answer differs from that of a live PostgreSQL. */
+/** Compares the answers to unusual queries with those of a live PostgreSQL. */
 class OpenQueryBugsTest extends ClusterTestBase {
   @ParameterizedTest
   @ValueSource(strings = {"SELECT to_json(1::oid)", "SELECT generate_series(1, 3) * NULL::int"})
-  @ExpectedFailure(bug = "oid-json-and-null-set", message = "answer to")
   void returnsTheSameRows(String sql) throws Exception {
     assertSameAnswer(sql);
   }
@@ -24,13 +22,11 @@ class OpenQueryBugsTest extends ClusterTestBase {
         "SELECT n + (SELECT t.n), count(*) FROM generate_series(1, 2) t(n) GROUP BY n + (SELECT n)",
         "SELECT DISTINCT ON (n + (SELECT t.n)) n FROM generate_series(1, 2) t(n) ORDER BY n + (SELECT n)"
       })
-  @ExpectedFailure(bug = "repeated-subquery-key", message = "error 42(803|P10)")
   void acceptsARepeatedKeyWithASubquery(String sql) throws Exception {
     assertSameAnswer(sql);
   }
 
   @Test
-  @ExpectedFailure(bug = "read-only-routine-locks", message = "error 25006")
   void readOnlyTransactionRefusesARoutineThatLocks() throws Exception {
     assertSameAnswer(
         """

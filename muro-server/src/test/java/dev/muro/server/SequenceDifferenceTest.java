@@ -2,7 +2,6 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
@@ -40,7 +39,6 @@ class SequenceDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "sequence-differences", message = "value of the last setval")
   void failingInsertCallsSetvalForNoLaterRow() throws SQLException {
     executeSql("CREATE SEQUENCE marks", "CREATE TABLE marked (id int PRIMARY KEY, mark bigint)");
     assertSqlState(

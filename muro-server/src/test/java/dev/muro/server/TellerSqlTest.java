@@ -55,6 +55,8 @@ class TellerSqlTest extends ClusterTestBase {
         "statement-rows",
         "statement-references",
         "statement-snapshots",
+        "statement-effects",
+        "repeated-keys",
         "first-error",
         "assumptions"
       })

@@ -24,6 +24,7 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -189,15 +190,9 @@ final class ConstraintChecker {
                   .toList();
       for (ForeignKey key : keys) {
         if (key.referencedTableId() == table.id()) {
-          Map<Bytes, @Nullable Object[]> removedRows = new LinkedHashMap<>();
-          selectRowsWithKey(
-                  newRows.isEmpty()
-                      ? oldRows
-                      : IndexKeys.selectChanged(
-                          /* oldRows= */ newRows, /* newRows= */ oldRows, key.referencedColumns()),
-                  key.referencedColumns())
-              .forEach(row -> removedRows.put(encodeKey(row, key.referencedColumns()), row));
-          if (!(newRows.isEmpty() ? key.restrictsDelete() : key.restrictsUpdate())) {
+          Map<Bytes, @Nullable Object[]> removedRows =
+              indexByKey(selectRemovedRows(key, oldRows, newRows), key);
+          if (!isRestricted(key, newRows)) {
             presentRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
           }
           if (!removedRows.isEmpty()) {
@@ -214,6 +209,52 @@ final class ConstraintChecker {
     if (referencedRow != null) {
       throw violations.createReferencedKeyViolation(source, key, referencedRow);
     }
+  }
+
+  /** Checks RESTRICT for the rows that now have a key which {@code oldRows} have lost. */
+  void checkRestrictedSuccessors(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    for (TableDescriptor source : catalog.tables().values()) {
+      for (ForeignKey key : source.foreignKeys()) {
+        if (key.referencedTableId() == table.id() && isRestricted(key, newRows)) {
+          List<@Nullable Object[]> successors = new ArrayList<>();
+          reader
+              .findRows(
+                  table,
+                  key.referencedColumns(),
+                  selectKeys(selectRemovedRows(key, oldRows, newRows), key.referencedColumns()),
+                  TableScan.ofWholeRows(table, false).projection())
+              .stream()
+              .filter(Objects::nonNull)
+              .forEach(successors::add);
+          if (!successors.isEmpty()) {
+            checkUnreferenced(source, key, indexByKey(successors, key));
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isRestricted(ForeignKey key, List<@Nullable Object[]> newRows) {
+    return newRows.isEmpty() ? key.restrictsDelete() : key.restrictsUpdate();
+  }
+
+  /** Returns those of {@code oldRows} that lose a value which {@code key} can reference. */
+  private static List<@Nullable Object[]> selectRemovedRows(
+      ForeignKey key, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    return selectRowsWithKey(
+        newRows.isEmpty()
+            ? oldRows
+            : IndexKeys.selectChanged(
+                /* oldRows= */ newRows, /* newRows= */ oldRows, key.referencedColumns()),
+        key.referencedColumns());
+  }
+
+  private static Map<Bytes, @Nullable Object[]> indexByKey(
+      List<@Nullable Object[]> rows, ForeignKey key) {
+    Map<Bytes, @Nullable Object[]> rowsByKey = new LinkedHashMap<>();
+    rows.forEach(row -> rowsByKey.put(encodeKey(row, key.referencedColumns()), row));
+    return rowsByKey;
   }
 
   private @Nullable Object @Nullable [] findReferencedRow(
@@ -251,8 +292,7 @@ final class ConstraintChecker {
         }
       }
     }
-    Map<Bytes, @Nullable Object[]> missingByKey = new LinkedHashMap<>();
-    missingRows.forEach(row -> missingByKey.put(encodeKey(row, key.referencedColumns()), row));
+    Map<Bytes, @Nullable Object[]> missingByKey = indexByKey(missingRows, key);
     return missingRows.isEmpty() || findReferencedRow(table, key, missingByKey) == null
         ? List.of()
         : rows;

@@ -4,8 +4,10 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Shadow;
+import dev.muro.catalog.TableDescriptor;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,8 @@ import org.jspecify.annotations.Nullable;
 public final class PostponedChecks {
   private final Predicate<List<@Nullable Object[]>> rowReserver;
   private final List<Runnable> checks = new ArrayList<>(0);
+  private final List<Runnable> restrictionChecks = new ArrayList<>(0);
+  private Set<Integer> restrictedTableIds = Set.of();
   private boolean isFinishing;
   private boolean mayHaveMovedRows;
 
@@ -45,6 +49,24 @@ public final class PostponedChecks {
   public void finishChecks() {
     isFinishing = true;
     retryChecks();
+    restrictionChecks.forEach(Runnable::run);
+  }
+
+  /**
+   * Names the tables whose removed keys another part of the statement may reference under RESTRICT.
+   */
+  public void setRestrictedTables(Set<Integer> tableIds) {
+    restrictedTableIds = tableIds;
+  }
+
+  /**
+   * Keeps {@code check}, which holds {@code rows}, for the end if {@code table} is restricted. It
+   * is dropped if memory is short, since it only refuses references that are valid.
+   */
+  void addRestrictionCheck(TableDescriptor table, List<@Nullable Object[]> rows, Runnable check) {
+    if (restrictedTableIds.contains(table.id()) && rowReserver.test(rows)) {
+      restrictionChecks.add(check);
+    }
   }
 
   /**

@@ -11,6 +11,7 @@ import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A new row's violation of NOT NULL, CHECK or a unique key, which PostgreSQL checks row by row. */
@@ -21,6 +22,17 @@ record RowViolation(int rowIndex, MuroException error) {
       ConstraintChecker checker,
       TableReader reader,
       ViolationFactory violations) {
+    return findFirst(table, rows, checker, reader, violations, new HashSet<Bytes>()::add);
+  }
+
+  /** As above. {@code keyClaimer} returns false for a unique key of an earlier unwritten row. */
+  static @Nullable RowViolation findFirst(
+      TableDescriptor table,
+      List<@Nullable Object[]> rows,
+      ConstraintChecker checker,
+      TableReader reader,
+      ViolationFactory violations,
+      Predicate<Bytes> keyClaimer) {
     RowViolation invalidValue = null;
     for (int index = 0; index < rows.size() && invalidValue == null; index++) {
       try {
@@ -32,12 +44,12 @@ record RowViolation(int rowIndex, MuroException error) {
     List<List<Bytes>> keysByRow =
         listUniqueKeys(
             table, invalidValue == null ? rows : rows.subList(0, invalidValue.rowIndex()), checker);
-    Set<Bytes> usedKeys =
+    Set<Bytes> storedKeys =
         new HashSet<>(
             reader.lockStoredKeys(keysByRow.stream().flatMap(List::stream).distinct().toList()));
     for (int index = 0; index < keysByRow.size(); index++) {
       for (Bytes key : keysByRow.get(index)) {
-        if (!usedKeys.add(key)) {
+        if (storedKeys.contains(key) || !keyClaimer.test(key)) {
           return new RowViolation(index, violations.createUniqueViolation(key));
         }
       }

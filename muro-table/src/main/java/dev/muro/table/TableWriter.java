@@ -98,6 +98,36 @@ public final class TableWriter {
     checker.checkValues(table, Collections.singletonList(row));
   }
 
+  /**
+   * As {@link #checkRow} for all {@code rows}. Also checks and returns their unique keys, which
+   * must be neither stored nor among {@code pendingKeys}.
+   */
+  public Set<Bytes> checkNewRows(
+      TableDescriptor table, List<@Nullable Object[]> rows, Set<Bytes> pendingKeys) {
+    generateKeys(table, rows);
+    Set<Bytes> keys = new LinkedHashSet<>();
+    RowViolation first =
+        RowViolation.findFirst(
+            table,
+            rows,
+            checker,
+            reader,
+            violations,
+            key -> !pendingKeys.contains(key) && keys.add(key));
+    if (first != null) {
+      failedRowIndex = first.rowIndex();
+      throw first.error();
+    }
+    return keys;
+  }
+
+  /** As {@link #checkRow}, for the {@code newRows} of {@link #updateRows}. */
+  public void checkUpdatedRows(
+      TableDescriptor table, List<@Nullable Object[]> newRows, @Nullable BitSet loadedColumns) {
+    newRows.forEach(TableBackfill.createColumnFiller(table, evaluation));
+    checker.checkUpdatedValues(table, newRows, loadedColumns);
+  }
+
   /** Inserts {@code rows}, and fills in their generated column and their storage key. */
   public void insertRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     try {
@@ -148,8 +178,7 @@ public final class TableWriter {
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
       @Nullable BitSet loadedColumns) {
-    newRows.forEach(TableBackfill.createColumnFiller(table, evaluation));
-    checker.checkUpdatedValues(table, newRows, loadedColumns);
+    checkUpdatedRows(table, newRows, loadedColumns);
     table.listDroppedColumns().forEach(column -> newRows.forEach(row -> row[column] = null));
     assignStorageKeys(
         table, IndexKeys.selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
@@ -186,6 +215,8 @@ public final class TableWriter {
    */
   private void replaceReferencedRows(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    postponed.addRestrictionCheck(
+        table, oldRows, () -> checker.checkRestrictedSuccessors(table, oldRows, newRows));
     if (reader.allowsOrphans()) {
       replaceDependentRows(table, oldRows, newRows);
       checkUnreferenced(table, oldRows, newRows);

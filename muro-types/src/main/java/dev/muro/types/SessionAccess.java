@@ -7,6 +7,9 @@ public interface SessionAccess {
   /** Sends a message with {@code severity}, such as NOTICE, unless the client suppresses it. */
   void sendNotice(String severity, String sqlStateCode, String message);
 
+  /** Returns false if the client suppresses the messages with {@code severity}. */
+  boolean admitsSeverity(String severity);
+
   /** Runs SET, or RESET for a null {@code value}, and returns the new value. */
   String setVariable(String name, @Nullable String value, boolean isLocal);
 

@@ -11,7 +11,7 @@ public final class RowBatch implements Iterable<@Nullable Object[]> {
   public static final int TARGET_ROW_COUNT = 1024;
 
   /** The heap bytes at which a producer of computed strings hands a batch over. */
-  static final long TARGET_BYTES = 1 << 20;
+  public static final long TARGET_BYTES = 1 << 20;
 
   private final List<@Nullable Object[]> rows;
 

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.exec.column.ColumnBatch;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Holds rows until all are known, in memory up to one group of them and then in a spill file. */
@@ -57,6 +58,23 @@ public final class RowSpool {
       merged.addAll(next);
     }
     return merged;
+  }
+
+  /** Passes each group to {@code visitor}, and then moves its rows to {@code target}. */
+  public void moveGroups(RowSpool target, Consumer<List<@Nullable Object[]>> visitor) {
+    for (var group = takeGroup(); group != null; group = takeGroup()) {
+      visitor.accept(group);
+      if (rows.isEmpty()) {
+        reset();
+      }
+      group.forEach(target::addRow);
+    }
+    reset();
+  }
+
+  /** Returns an empty spool with the same group size. */
+  public RowSpool createEmptyCopy() {
+    return new RowSpool(context, groupBytes);
   }
 
   public boolean isEmpty() {

@@ -17,6 +17,8 @@ import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.PendingRowAccess;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -441,9 +443,12 @@ final class Interpreter {
     if (isError) {
       throw new RaisedException(code, message, options.get("detail"), options.get("hint"));
     }
-    host.createEvaluation(Rows.EMPTY)
-        .getAttachment(SessionAccess.class)
-        .sendNotice(raise.severity(), code, message);
+    EvaluationContext evaluation = host.createEvaluation(Rows.EMPTY);
+    SessionAccess session = evaluation.getAttachment(SessionAccess.class);
+    if (session.admitsSeverity(raise.severity())) {
+      PendingRowAccess.checkEarlierRows(evaluation);
+    }
+    session.sendNotice(raise.severity(), code, message);
   }
 
   private @Nullable String readDiagnostics(RoutineBody.DiagnosticsItem item) {

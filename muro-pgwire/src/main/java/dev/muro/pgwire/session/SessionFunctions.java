@@ -41,6 +41,11 @@ final class SessionFunctions implements SessionAccess {
   }
 
   @Override
+  public boolean admitsSeverity(String severity) {
+    return transactions.getState().settings().admitsSeverity(severity);
+  }
+
+  @Override
   public String setVariable(String name, @Nullable String value, boolean isLocal) {
     commands.setVariable(name, value, isLocal);
     return commands.getVariable(name);

@@ -69,6 +69,7 @@ final class BindContext {
   private final Set<String> namedRelations = new LinkedHashSet<>();
   private int viewReferenceCount;
   private int optionalOperatorCount;
+  private int setCallCount;
 
   /** The innermost view whose text is being bound. */
   private @Nullable ViewDescriptor view;
@@ -171,7 +172,13 @@ final class BindContext {
   ColumnReference defer(DeferredValue value, SqlType type) {
     ColumnReference column = createColumn(type);
     deferredValues.put(column, value);
+    setCallCount += value instanceof DeferredValue.Element ? 1 : 0;
     return column;
+  }
+
+  /** Returns how many calls of set-returning functions outside FROM were bound so far. */
+  int getSetCallCount() {
+    return setCallCount;
   }
 
   @Nullable DeferredValue findDeferredValue(Expression expression) {
@@ -452,9 +459,7 @@ final class BindContext {
 
   void recordRowLocking(boolean exclusive) {
     locksRows = true;
-    if (!exclusive) {
-      routineUsage.recordShareLock();
-    }
+    routineUsage.recordLockingClause(exclusive);
   }
 
   boolean locksRows() {

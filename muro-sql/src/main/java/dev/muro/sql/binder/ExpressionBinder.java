@@ -16,6 +16,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.expr.NullFolding;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.PlanFunctions;
@@ -80,7 +81,12 @@ final class ExpressionBinder {
 
   Expression bind(Expr expr) {
     context.countExpressionNode();
-    return computeGuardsOnce(context.bindNested(() -> bindNode(expr)));
+    int earlierSetCount = context.getSetCallCount();
+    Expression value = context.bindNested(() -> bindNode(expr));
+    // As in PostgreSQL, a set-returning function that is folded away yields no further rows.
+    return (context.getSetCallCount() > earlierSetCount && NullFolding.isAlwaysNull(value))
+        ? Constant.of(null, value.type())
+        : computeGuardsOnce(value);
   }
 
   /** Lets a volatile operand guard a later subquery with side effects, by making it a column. */
@@ -453,9 +459,7 @@ final class ExpressionBinder {
     }
     Expression result =
         call.name().equals("nullif")
-            ? countNodes(
-                builder.buildFunction(
-                    call.name(), call.arguments().stream().map(this::bindOnce).toList()))
+            ? bindNullIf(call.arguments().stream().map(this::bindOnce).toList())
             : builder.buildFunction(call.name(), bindArguments(call));
     context.editViewDefinition(definition -> definition.recordBuiltInCall(call, result));
     if (GatewayFunctions.isGatewayFunction(call.name())) {
@@ -471,6 +475,14 @@ final class ExpressionBinder {
     }
 
     return result;
+  }
+
+  private Expression bindNullIf(List<Expression> arguments) {
+    Expression result = countNodes(builder.buildFunction("nullif", arguments));
+    return (!context.collectRowSetValues(arguments).isEmpty()
+            && NullFolding.isAlwaysNull(arguments.getFirst()))
+        ? Constant.of(null, result.type())
+        : result;
   }
 
   /**

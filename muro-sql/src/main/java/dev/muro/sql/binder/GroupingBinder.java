@@ -40,7 +40,7 @@ final class GroupingBinder {
 
   private QueryBlock.@Nullable GroupingSets sets;
   private boolean sharesVolatileCalls;
-  private boolean hasSetKey;
+  private boolean hasDeferredKey;
 
   /** Keeps a select item and the sort key that names it equal after rewriting. */
   private final Map<ColumnReference, Expression> rewrittenDeferredValues = new HashMap<>();
@@ -65,14 +65,18 @@ final class GroupingBinder {
     if (!arguments.isEmpty() && arguments.stream().noneMatch(input.columns()::contains)) {
       throw SqlErrors.createUnsupported("aggregate over only an enclosing query's columns");
     }
-    if (!calls.contains(call)
+    int index =
+        call.listExpressions().stream().anyMatch(context::hasDeferredValue) && sharesVolatileCalls
+            ? ValueEquivalence.findIndex(context, calls, call)
+            : calls.indexOf(call);
+    if (index < 0
         || (!sharesVolatileCalls
             && call.listExpressions().stream().anyMatch(Expressions::isVolatile))) {
       calls.add(call);
       callColumns.add(context.createColumn(call.type()));
       return callColumns.getLast();
     }
-    return callColumns.get(calls.indexOf(call));
+    return callColumns.get(index);
   }
 
   /** Returns the column that stands for {@code GROUPING(arguments)} until it is rewritten. */
@@ -99,7 +103,11 @@ final class GroupingBinder {
 
   /** Looks up the bit mask of the {@code arguments} that are not in a group's set. */
   private Expression buildGroupingMask(List<Expression> arguments) {
-    if (!keys.containsAll(arguments)) {
+    List<Integer> keyIndexes =
+        arguments.stream()
+            .map(argument -> ValueEquivalence.findIndex(context, keys, argument))
+            .toList();
+    if (keyIndexes.contains(-1)) {
       throw new MuroException(
           SqlState.GROUPING_ERROR,
           "arguments to GROUPING must be grouping expressions of the associated query level");
@@ -110,8 +118,8 @@ final class GroupingBinder {
     List<Long> masks = new ArrayList<>();
     for (Set<Integer> set : sets.keyIndexes()) {
       long mask = 0;
-      for (Expression argument : arguments) {
-        mask = 2 * mask + (set.contains(keys.indexOf(argument)) ? 0 : 1);
+      for (int keyIndex : keyIndexes) {
+        mask = 2 * mask + (set.contains(keyIndex) ? 0 : 1);
       }
       masks.add(mask);
     }
@@ -136,7 +144,7 @@ final class GroupingBinder {
     SqlType type = context.getBuilder().requireComparable(key).type();
     if (Expressions.isVolatile(key) ? findIdenticalKey(key) < 0 : findKey(key) < 0) {
       keys.add(key);
-      hasSetKey |= !context.collectRowSetValues(List.of(key)).isEmpty();
+      hasDeferredKey |= context.hasDeferredValue(key);
       // A plain column keeps its id, so subqueries that refer to it need no rewriting.
       keyColumns.add(
           key instanceof ColumnReference column && input.columns().contains(column)
@@ -170,8 +178,8 @@ final class GroupingBinder {
   /** Rewrites an expression over the input into one over the group keys and aggregates. */
   Expression rewrite(Expression expression) {
     int keyIndex = findKey(expression);
-    if (keyIndex < 0 && hasSetKey && context.hasDeferredValue(expression)) {
-      keyIndex = keys.stream().map(this::inlineSets).toList().indexOf(inlineSets(expression));
+    if (keyIndex < 0 && hasDeferredKey && context.hasDeferredValue(expression)) {
+      keyIndex = ValueEquivalence.findIndex(context, keys, expression);
     }
     if (keyIndex >= 0) {
       return keyColumns.get(keyIndex);
@@ -186,16 +194,6 @@ final class GroupingBinder {
       rewrittenDeferredValues.put(column, result);
     }
     return result;
-  }
-
-  /** Returns a form for comparisons, in which equal calls of a set-returning function are equal. */
-  private Expression inlineSets(Expression expression) {
-    return Expressions.replaceColumns(
-        expression,
-        column ->
-            context.findDeferredValue(column) instanceof DeferredValue.Element(Expression array)
-                ? new Expression.Cast(inlineSets(array), column.type(), false)
-                : column);
   }
 
   private Expression rewriteDeferredValue(ColumnReference column) {

@@ -38,6 +38,7 @@ final class RoutineUsage {
   private boolean needsGateway;
   private boolean writesRows;
   private boolean sharesLocks;
+  private boolean hasLockingClause;
 
   RoutineUsage(RelationResolver relations) {
     this.relations = relations;
@@ -64,8 +65,9 @@ final class RoutineUsage {
     catalogTables.add(table);
   }
 
-  void recordShareLock() {
-    sharesLocks = true;
+  void recordLockingClause(boolean exclusive) {
+    hasLockingClause = true;
+    sharesLocks |= !exclusive;
   }
 
   boolean needsGateway() {
@@ -120,7 +122,7 @@ final class RoutineUsage {
   }
 
   FunctionEffects getEffects() {
-    return needsGateway || sharesLocks || readsCatalog
+    return needsGateway || hasLockingClause || readsCatalog
         ? new FunctionEffects(
             needsGateway,
             callsRoutines,
@@ -129,6 +131,7 @@ final class RoutineUsage {
             hasSideEffects,
             writesRows,
             sharesLocks,
+            hasLockingClause,
             List.copyOf(readSpans),
             List.copyOf(stableReadSpans),
             relations.systemViews())

@@ -22,14 +22,7 @@ import org.jspecify.annotations.Nullable;
 final class SelectBinder {
   private static final int MAX_OUTPUT_COLUMN_COUNT = 1664;
 
-  private record DeferredItem(Expr syntax, Expression value, ExpressionBinder binder) {}
-
   private final BindContext context;
-
-  /**
-   * The select items that would get other columns if a key bound them again, as a subquery does.
-   */
-  private final List<DeferredItem> deferredItems = new ArrayList<>();
 
   SelectBinder(BindContext context) {
     this.context = context;
@@ -59,7 +52,6 @@ final class SelectBinder {
     if (!select.groupingSets().isEmpty()) {
       List<List<Expression>> sets = bindGroupingSets(select.groupingSets(), outputs, scope);
       groups.addSets(sets, select.hasDistinctSets());
-      outputs = outputs.stream().map(output -> shareGroupedItem(output, sets)).toList();
     }
     QueryBlock.Grouping grouping = null;
     if (!groups.isEmpty() || select.having() != null) {
@@ -73,6 +65,13 @@ final class SelectBinder {
       context.editViewDefinition(
           definition -> definition.addGroupingKeys(select, groups.listDependentColumns()));
     }
+    List<Expression> sharedValues =
+        new ArrayList<>(outputs.stream().map(NamedValue::value).toList());
+    orderKeys =
+        orderKeys.stream()
+            .map(key -> key.mapValue(value -> shareValue(value, sharedValues)))
+            .toList();
+    distinctOn = distinctOn.stream().map(key -> shareValue(key, sharedValues)).toList();
     if (query.locking() != null
         && (grouping != null
             || select.distinct()
@@ -94,11 +93,13 @@ final class SelectBinder {
   private List<List<Expression>> bindGroupingSets(
       List<List<Expr>> sets, List<NamedValue> outputs, Scope scope) {
     Map<Expr, Expression> keys = new HashMap<>();
-    List<NamedValue> namedValues = new ArrayList<>(outputs);
+    List<Expression> sharedValues =
+        new ArrayList<>(outputs.stream().map(NamedValue::value).toList());
     // The text of a view is adapted only where it is bound, so each occurrence of a key is.
     IdentityHashMap<Expr, Expression> occurrences = new IdentityHashMap<>();
     Function<Expr, Expression> binder =
-        key -> keys.merge(key, bindGroupKey(key, outputs, namedValues, scope), (first, _) -> first);
+        key ->
+            keys.merge(key, bindGroupKey(key, outputs, sharedValues, scope), (first, _) -> first);
     return sets.stream()
         .map(set -> set.stream().map(key -> occurrences.computeIfAbsent(key, binder)).toList())
         .toList();
@@ -125,9 +126,6 @@ final class SelectBinder {
                   ? value.alias()
                   : ColumnNames.deriveName(context, value.expression(), bound);
           outputs.add(new NamedValue(name, bound));
-          if (context.hasDeferredValue(bound)) {
-            deferredItems.add(new DeferredItem(value.expression(), bound, values));
-          }
         }
       }
       if (outputs.size() > MAX_OUTPUT_COLUMN_COUNT) {
@@ -165,6 +163,23 @@ final class SelectBinder {
     return outputs.stream().map(NamedValue::value).filter(key::equals).findFirst().orElse(key);
   }
 
+  /**
+   * Returns the one of {@code values} that {@code key} repeats, or else adds {@code key} to them.
+   */
+  @SuppressWarnings("ReferenceEquality") // Equal select items can be different keys.
+  private Expression shareValue(Expression key, List<Expression> values) {
+    boolean isDeferred = context.hasDeferredValue(key);
+    if (isDeferred ? values.contains(key) : values.stream().anyMatch(value -> value == key)) {
+      return key;
+    }
+    int index = isDeferred ? ValueEquivalence.findIndex(context, values, key) : values.indexOf(key);
+    if (index >= 0) {
+      return values.get(index);
+    }
+    values.add(key);
+    return key;
+  }
+
   Ordering bindOrdering(
       List<OrderKey> keys, List<Expression> distinctOn, Query query, Scope outer) {
     List<Expression> leadingKeys =
@@ -192,10 +207,10 @@ final class SelectBinder {
 
   /**
    * A name in GROUP BY means an input column first, and an output column otherwise. Another key is
-   * the first equal one of {@code namedValues}, to which it is added.
+   * the first equal one of {@code sharedValues}, to which it is added.
    */
   private Expression bindGroupKey(
-      Expr key, List<NamedValue> outputs, List<NamedValue> namedValues, Scope scope) {
+      Expr key, List<NamedValue> outputs, List<Expression> sharedValues, Scope scope) {
     boolean isInputColumn =
         key instanceof Expr.Column column
             && scope.columns().stream().anyMatch(input -> input.name().equals(column.name()));
@@ -203,12 +218,12 @@ final class SelectBinder {
     if (output != null) {
       return output;
     }
-    Expression value = new ExpressionBinder(context, scope, "GROUP BY").bind(key);
-    namedValues.add(new NamedValue("", value));
-    return matchOutput(value, namedValues);
+    ExpressionBinder binder =
+        new ExpressionBinder(context, scope, "GROUP BY", null, new WindowBinder(context, Map.of()));
+    return shareValue(binder.bind(key), sharedValues);
   }
 
-  /** Returns the output that {@code key} selects by position, name or repetition, if it does. */
+  /** Returns the output that {@code key} selects by position or name, if it does. */
   private @Nullable Expression findOutput(Expr key, List<NamedValue> outputs, String clauseName) {
     if (key instanceof Expr.NumberLiteral(String text) && text.matches("-?[0-9]{1,9}")) {
       int position = Integer.parseInt(text);
@@ -225,7 +240,7 @@ final class SelectBinder {
       throw SqlErrors.createSyntaxError("non-integer constant in " + clauseName);
     }
     if (!(key instanceof Expr.Column column) || column.table() != null) {
-      return findRepeatedItem(key);
+      return null;
     }
     List<Expression> matches =
         outputs.stream()
@@ -238,34 +253,6 @@ final class SelectBinder {
           SqlState.AMBIGUOUS_COLUMN, clauseName + " \"" + column.name() + "\" is ambiguous");
     }
     return matches.isEmpty() ? null : matches.getFirst();
-  }
-
-  /** Returns {@code output} with the value of the item in {@code sets} that it repeats, if any. */
-  private NamedValue shareGroupedItem(NamedValue output, List<List<Expression>> sets) {
-    if (sets.stream().anyMatch(set -> set.contains(output.value()))) {
-      return output;
-    }
-    return deferredItems.stream()
-        .filter(item -> item.value().equals(output.value()))
-        .flatMap(
-            item ->
-                deferredItems.stream()
-                    .filter(other -> SyntaxEquality.isSameSyntax(item.syntax(), other.syntax())))
-        .filter(item -> sets.stream().anyMatch(set -> set.contains(item.value())))
-        .findFirst()
-        .map(item -> new NamedValue(output.name(), item.value()))
-        .orElse(output);
-  }
-
-  private @Nullable Expression findRepeatedItem(Expr key) {
-    for (DeferredItem item : deferredItems) {
-      if (SyntaxEquality.isSameSyntax(item.syntax(), key)) {
-        // The text of a view is adapted only where it is bound.
-        item.binder().bind(key);
-        return item.value();
-      }
-    }
-    return null;
   }
 
   private static void requireKeysInOutputs(List<OrderKey> keys, List<NamedValue> outputs) {

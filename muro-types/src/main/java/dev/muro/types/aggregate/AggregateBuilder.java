@@ -127,14 +127,14 @@ public final class AggregateBuilder {
   /** Makes {@code aggregate} of {@code arguments}, whose additions round, follow {@code order}. */
   private Aggregate applyInputOrder(
       Aggregate aggregate, List<Expression> arguments, List<InputOrder> order) {
-    if (order.isEmpty()) {
+    if (order.isEmpty() && !distinct) {
       return aggregate;
     }
     Aggregate ordered =
         buildCollection(
             "accumulate",
             arguments,
-            order,
+            completeOrder(order, arguments),
             List.of(
                 Constant.of(aggregate.call().function().name(), SqlType.TEXT),
                 Constant.of(arguments.getFirst().type().kind().name(), SqlType.TEXT),
@@ -157,11 +157,21 @@ public final class AggregateBuilder {
           case "array_agg" -> fields.getFirst().type().withoutModifiers().getArrayType();
           default -> SqlType.of(name.startsWith("jsonb") ? TypeKind.JSONB : TypeKind.JSON);
         };
+    return buildCollection(
+        name,
+        name.startsWith("json") ? fields.stream().map(builder::coerceForJson).toList() : fields,
+        completeOrder(order, fields),
+        List.of(),
+        type);
+  }
+
+  /** PostgreSQL removes duplicates by sorting, so DISTINCT also orders by {@code fields}. */
+  private List<InputOrder> completeOrder(List<InputOrder> order, List<Expression> fields) {
     List<InputOrder> keys = new ArrayList<>(order);
     if (distinct) {
       fields.forEach(field -> keys.add(new InputOrder(field, false, false)));
     }
-    return buildCollection(name, fields, keys, List.of(), type);
+    return keys;
   }
 
   private Aggregate buildOrderedSet(List<Expression> arguments, List<InputOrder> order) {

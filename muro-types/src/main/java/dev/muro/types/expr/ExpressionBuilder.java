@@ -29,6 +29,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
@@ -39,6 +40,15 @@ import org.jspecify.annotations.Nullable;
  * gives a type to literals and parameters of type unknown. Errors carry PostgreSQL's SQLSTATEs.
  */
 public final class ExpressionBuilder {
+  private static final Set<String> JSON_CONSTRUCTOR_NAMES =
+      Set.of(
+          "to_json",
+          "to_jsonb",
+          "json_build_array",
+          "jsonb_build_array",
+          "json_build_object",
+          "jsonb_build_object");
+
   private final ParameterTypeListener listener;
   private final Function<Cast, Expression> timeLiteralResolver;
 
@@ -135,7 +145,19 @@ public final class ExpressionBuilder {
         name.equals("concat") || name.equals("concat_ws")
             ? arguments.stream().map(this::formatAsText).toList()
             : arguments;
+    if (JSON_CONSTRUCTOR_NAMES.contains(name)) {
+      converted = arguments.stream().map(this::coerceForJson).toList();
+    }
     return buildCall(FunctionRegistry.resolveFunction(name, getKinds(converted)), converted);
+  }
+
+  /** Converts an {@code oid}, which JSON has as a string, although its value is a number. */
+  public Expression coerceForJson(Expression value) {
+    SqlType type = value.type();
+    if (type.kind().isArray() && type.getElementType().kind() == TypeKind.OID) {
+      return cast(value, SqlType.TEXT.getArrayType());
+    }
+    return type.kind() == TypeKind.OID ? castToText(value) : value;
   }
 
   /** Builds a searched CASE. A missing {@code defaultResult} is NULL. */

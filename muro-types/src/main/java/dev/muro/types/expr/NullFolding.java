@@ -22,6 +22,15 @@ public final class NullFolding {
     return Expressions.rewrite(Expressions.foldConstants(expression), NullFolding::foldNode);
   }
 
+  /** Returns whether a constant operand makes {@code expression} NULL for every row. */
+  public static boolean isAlwaysNull(Expression expression) {
+    return isNullConstant(
+        Expressions.foldConstants(
+            Expressions.rewrite(
+                Expressions.foldConstants(expression),
+                node -> hasStrictNullOperand(node) ? Constant.of(null, node.type()) : node)));
+  }
+
   private static Expression foldNode(Expression node) {
     // A comparison of a column stays, since it can select an empty range of an index.
     boolean isKept =

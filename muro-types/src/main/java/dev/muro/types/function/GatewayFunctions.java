@@ -11,6 +11,7 @@ import dev.muro.common.SqlState;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
+import dev.muro.types.PendingRowAccess;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.SequenceAccess;
 import dev.muro.types.SequenceValues;
@@ -239,6 +240,7 @@ public final class GatewayFunctions {
   }
 
   private static void prepareIrreversibleEffect(EvaluationContext context) {
+    PendingRowAccess.checkEarlierRows(context);
     // COPY and schema changes, which evaluate defaults, have no attempt.
     AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
     if (attempt != null) {
