@@ -34,7 +34,7 @@ public final class ModifiedRows {
    * already was.
    */
   public boolean claimKey(TableDescriptor table, @Nullable Object[] primaryKey) {
-    return addEntry(replacedRows, encodeIdentity(table, primaryKey));
+    return addEntry(replacedRows, encodeIdentity(table.id(), primaryKey));
   }
 
   boolean claimRow(TableDescriptor table, @Nullable Object[] row) {
@@ -42,7 +42,7 @@ public final class ModifiedRows {
   }
 
   boolean isReplaced(TableDescriptor table, @Nullable Object[] row) {
-    return replacedRows.contains(encodeIdentity(table, selectPrimaryKey(table, row)));
+    return replacedRows.contains(encodeIdentity(table.id(), selectPrimaryKey(table, row)));
   }
 
   void addNewRow(TableDescriptor table, @Nullable Object[] row) {
@@ -66,8 +66,7 @@ public final class ModifiedRows {
     return isNew;
   }
 
-  private static @Nullable Object[] selectPrimaryKey(
-      TableDescriptor table, @Nullable Object[] row) {
+  static @Nullable Object[] selectPrimaryKey(TableDescriptor table, @Nullable Object[] row) {
     @Nullable Object[] values = new Object[table.primaryKey().size()];
     for (int index = 0; index < values.length; index++) {
       values[index] = row[table.primaryKey().get(index)];
@@ -75,7 +74,7 @@ public final class ModifiedRows {
     return values;
   }
 
-  private static Bytes encodeIdentity(TableDescriptor table, @Nullable Object[] primaryKey) {
-    return StorageKeys.createKey(table.id(), KeyCodec.encode(primaryKey));
+  static Bytes encodeIdentity(int tableId, @Nullable Object[] primaryKey) {
+    return StorageKeys.createKey(tableId, KeyCodec.encode(primaryKey));
   }
 }

@@ -156,6 +156,11 @@ public final class RowChanges {
       TableWriter writer, List<@Nullable Object[]> rows, boolean mayHaveMoved) {
     List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
     rows.forEach(row -> oldRows.add(Arrays.copyOf(row, getRowWidth())));
+    ReplacedRowTracker tracker = ReplacedRowTracker.findActive(context.evaluation());
+    if (tracker != null) {
+      oldRows.forEach(
+          row -> tracker.recordReplacement(table, ModifiedRows.selectPrimaryKey(table, row)));
+    }
     if (mayHaveMoved) {
       writer.relocateRows(table, oldRows);
     }

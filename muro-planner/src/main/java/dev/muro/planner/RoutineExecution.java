@@ -5,6 +5,7 @@ import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.exec.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.routine.CompiledRoutine;
@@ -23,7 +24,6 @@ import dev.muro.types.RoutineAccess;
 import dev.muro.types.SessionAccess;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +62,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   private final EvaluationContext evaluation;
   private int callDepth;
 
+  /** Null until the statement first uses a sequence. */
+  private @Nullable Catalog sequenceCatalog;
+
   /**
    * Whether the running routine is volatile, so that each of its statements sees all writes so far.
    */
@@ -94,9 +97,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     this.evaluation =
         (parent == null
                 ? engine
-                    .attachSequences(
-                        callerEvaluation,
-                        () -> Objects.requireNonNullElse(findOwnCatalog(), caller.getCatalog()))
+                    .attachSequences(callerEvaluation, this::chooseSequenceCatalog)
                     .attach(
                         new PostgresCatalog(
                             caller.getCatalog(),
@@ -202,6 +203,27 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
         plan, transaction, deferChecks, arguments, cancellationCheck);
   }
 
+  /**
+   * Sequences are outside a transaction's snapshot, so an old catalog's counters may be replaced. A
+   * default needs no newer catalog, since such a change fences its table.
+   */
+  private Catalog chooseSequenceCatalog() {
+    Catalog own = findOwnCatalog();
+    if (own != null) {
+      return own;
+    }
+    if (sequenceCatalog == null) {
+      OwnCatalogSource catalogs = evaluation.findAttachment(OwnCatalogSource.class);
+      Catalog newest =
+          (catalogs != null && caller.getEffects().readsCatalog())
+              ? catalogs.awaitNewestCatalog()
+              : caller.getCatalog();
+      sequenceCatalog =
+          newest.version() > caller.getCatalog().version() ? newest : caller.getCatalog();
+    }
+    return sequenceCatalog;
+  }
+
   private @Nullable Catalog findOwnCatalog() {
     OwnCatalogSource access = evaluation.findAttachment(OwnCatalogSource.class);
     return access == null ? null : access.findOwnCatalog();
@@ -235,6 +257,8 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     }
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
     Runnable settingsRestorer = session == null ? () -> {} : session.saveSettings();
+    ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
+    Runnable trackerRestorer = tracker == null ? () -> {} : tracker.createUndoAction();
     KvSavepoint savepoint =
         source instanceof KvTransaction transaction ? transaction.createSavepoint() : null;
     try {
@@ -254,6 +278,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       if (savepoint != null) {
         savepoint.undoWrites();
       }
+      trackerRestorer.run();
       settingsRestorer.run();
       return error;
     } finally {

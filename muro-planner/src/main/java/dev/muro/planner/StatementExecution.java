@@ -5,6 +5,7 @@ import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.exec.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.RowChanges;
 import dev.muro.exec.RowModifier;
@@ -62,6 +63,9 @@ final class StatementExecution {
 
   /** Present if the transaction can write while the statement is still reading. */
   private @Nullable StatementSnapshot ownSnapshot;
+
+  /** Present if such a statement has a locking clause. */
+  private ReplacedRowTracker.@Nullable Subscription replacedRows;
 
   StatementExecution(
       QueryEngine engine,
@@ -121,6 +125,15 @@ final class StatementExecution {
     boolean runsOnDemand = isInRoutine || plan.getEffects().hasSideEffects();
     if (!(reader instanceof StatementSnapshot) && needsOwnSnapshot(isInRoutine)) {
       ownSnapshot = transaction.openStatementSnapshot(plan.getSnapshotSpans());
+      ReplacedRowTracker.Owner owner = evaluation.findAttachment(ReplacedRowTracker.Owner.class);
+      if (owner != null && plan.getEffects().hasLockingClause()) {
+        replacedRows =
+            owner
+                .getReplacedRowTracker()
+                .subscribeTo(
+                    plan.getReadColumns().keySet(), new MemoryAccount(tasks.getMemoryPool()));
+        evaluation = evaluation.attach(replacedRows);
+      }
     }
     StatementSnapshot snapshot =
         reader instanceof StatementSnapshot inherited ? inherited : ownSnapshot;
@@ -173,6 +186,9 @@ final class StatementExecution {
     if (ownSnapshot != null) {
       ownSnapshot.close();
     }
+    if (replacedRows != null) {
+      replacedRows.close();
+    }
   }
 
   private ResultCursor executeActions(
@@ -182,7 +198,12 @@ final class StatementExecution {
         update == null
             ? OptionalInt.empty()
             : update.tryExecute(transaction, deferChecks, node.hints(), evaluation);
-    if (rowCount.isPresent()) {
+    if (update != null && rowCount.isPresent()) {
+      ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
+      if (tracker != null && rowCount.getAsInt() > 0) {
+        tracker.recordReplacement(
+            plan.listModifiers().getFirst().getTable(), update.evaluatePrimaryKey(evaluation));
+      }
       return ResultCursor.ofRows(List.of(), rowCount.getAsInt(), memory::close);
     }
 

@@ -125,9 +125,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "locking-cursor-returns-changed-rows",
-      message = "a row after the deletion")
   void lockingCursorSkipsARowThatItsTransactionHasDeleted() throws SQLException {
     executeSql("CREATE TABLE jobs (id int PRIMARY KEY)", "INSERT INTO jobs VALUES (1), (2)");
     connection.setAutoCommit(false);

@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
@@ -27,6 +28,21 @@ class SequenceDifferenceTest extends ClusterTestBase {
                 "ALTER SEQUENCE taken RESTART 50",
                 "SELECT lastval() || ' ' || currval('assigned')"))
         .containsExactly("1 7");
+  }
+
+  @Test
+  void openTransactionUsesTheRestartedCounter() throws SQLException {
+    executeSql(
+        "CREATE SEQUENCE invoices; CREATE TABLE orders (id int)",
+        "BEGIN",
+        "SELECT count(*) FROM orders");
+    try (Connection other = cluster.connect(0)) {
+      TestCluster.executeSql(other, "ALTER SEQUENCE invoices RESTART 500");
+      assertThat(executeSql("SELECT nextval('invoices')")).containsExactly("500");
+      executeSql("SELECT setval('invoices', 900)", "COMMIT");
+      assertThat(TestCluster.executeSql(other, "SELECT nextval('invoices')"))
+          .containsExactly("901");
+    }
   }
 
   @Test

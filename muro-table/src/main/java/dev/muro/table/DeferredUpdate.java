@@ -166,6 +166,16 @@ public final class DeferredUpdate {
     return !increments.isEmpty();
   }
 
+  /** Returns the primary key of the row that the update selects. */
+  public @Nullable Object[] evaluatePrimaryKey(EvaluationContext evaluation) {
+    @Nullable Object[] key = new Object[keyValues.length];
+    for (int index = 0; index < key.length; index++) {
+      key[table.primaryKey().indexOf(keyColumns.get(index))] =
+          keyValues[index].evaluate(new Object[0], evaluation);
+    }
+    return key;
+  }
+
   /** Returns the row count, or empty if the update needs the ordinary execution. */
   public OptionalInt tryExecute(
       KvTransaction transaction,

@@ -28,6 +28,9 @@ public final class PlanCompiler {
   /** The operators so far that have side effects. Each computes one row per batch. */
   private int rowAtATimeCount;
 
+  /** The input of a recheck, which must lock no more rows than its consumer needs. */
+  private int recheckedNodeId = -1;
+
   private PlanCompiler(int firstNodeId, Map<Integer, PlanNode> replacements) {
     this.replacements = replacements;
     this.nextNodeId = firstNodeId;
@@ -86,7 +89,7 @@ public final class PlanCompiler {
             return () -> Rows.takeBatch(rows);
           };
       case PlanNode.Filter node -> compileFilter(node);
-      case PlanNode.Project node -> compileProject(node);
+      case PlanNode.Project node -> compileProject(node, nodeId == recheckedNodeId);
       case PlanNode.HashJoin node -> compileHashJoin(node);
       case PlanNode.PathJoin node -> compilePathJoin(node);
       case PlanNode.LookupJoin node -> compileLookupJoin(node);
@@ -163,6 +166,9 @@ public final class PlanCompiler {
   }
 
   private OperatorFactory compileFilter(PlanNode.Filter node) {
+    if (GatewayFunctions.isRowRecheck(node.condition())) {
+      recheckedNodeId = nextNodeId;
+    }
     OperatorFactory source = compileCounted(node.input());
     OperatorFactory input =
         recordSideEffects(Stream.of(node.condition())) ? splitBatches(source) : source;
@@ -177,11 +183,12 @@ public final class PlanCompiler {
     };
   }
 
-  private OperatorFactory compileProject(PlanNode.Project node) {
+  private OperatorFactory compileProject(PlanNode.Project node, boolean isRechecked) {
     OperatorFactory source = compileCounted(node.input());
     // The input must not see the writes of the calls for its own earlier rows.
     OperatorFactory rows =
         !(node.input() instanceof PlanNode.ValueRows)
+                && !isRechecked
                 && node.expressions().stream().anyMatch(GatewayFunctions::callsWritingRoutine)
             ? SharedRows.compileReadAhead(source)
             : source;

@@ -21,6 +21,11 @@ public interface StatementContext {
    */
   void reportStaleRead(Instant readTimestamp);
 
+  /** Returns whether other statements can run before the last row is fetched. */
+  default boolean isCursor() {
+    return false;
+  }
+
   /** Returns the session's {@code lock_timeout}, or zero for none. */
   default Duration getLockTimeout() {
     return Duration.ZERO;

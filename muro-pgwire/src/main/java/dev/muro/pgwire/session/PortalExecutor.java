@@ -168,7 +168,7 @@ final class PortalExecutor {
     List<ResultColumn> columns = portal.getStatement().getResultColumns().orElse(null);
     StatementResult result = portal.getResult();
     if (result == null) {
-      result = startStatement(portal, syntax, statementTime);
+      result = startStatement(portal, syntax, statementTime, maxRowCount > 0);
       portal.replaceResult(result);
     } else if (columns == null) {
       throw FailedResult.createRerunError();
@@ -222,7 +222,8 @@ final class PortalExecutor {
     return rowCount;
   }
 
-  private StatementResult startStatement(Portal portal, Statement syntax, Instant statementTime) {
+  private StatementResult startStatement(
+      Portal portal, Statement syntax, Instant statementTime, boolean maySuspend) {
     if (syntax instanceof Statement.SessionStatement sessionStatement) {
       return commands.execute(sessionStatement);
     }
@@ -236,7 +237,9 @@ final class PortalExecutor {
       portal.setMayWrite(prepared.writesWhenFetched());
       startBoundQueries(portal, statementTime);
     }
-    StatementContext context = createStatementContext(portal, prepared, statementTime);
+    StatementContext context =
+        createStatementContext(
+            portal, prepared, statementTime, maySuspend && !transactions.isSingleStatement());
     if (syntax instanceof Statement.CopyFrom copy) {
       CopySink sink = transaction.beginCopy(prepared, context);
       long rowCount = receiveCopy(copy, sink, context.getEvaluationContext());
@@ -253,14 +256,15 @@ final class PortalExecutor {
   }
 
   private StatementContext createStatementContext(
-      Portal portal, PreparedStatement prepared, Instant statementTime) {
+      Portal portal, PreparedStatement prepared, Instant statementTime, boolean isCursor) {
     @Nullable Object[] parameters =
         ParameterCodec.convertValues(portal, prepared.getParameterTypes());
     return new Context(
         portal
             .getStatement()
             .applyLiteralContext(createContext(parameters, statementTime))
-            .attach(functions));
+            .attach(functions),
+        isCursor);
   }
 
   /**
@@ -287,7 +291,8 @@ final class PortalExecutor {
           portal.replaceResult(
               transactions
                   .getEngineTransaction()
-                  .execute(prepared, createStatementContext(portal, prepared, statementTime)));
+                  .execute(
+                      prepared, createStatementContext(portal, prepared, statementTime, true)));
         }
       } catch (MuroException error) {
         if (FailureKind.of(error) != FailureKind.DATA
@@ -348,8 +353,16 @@ final class PortalExecutor {
   private final class Context implements StatementContext {
     private final EvaluationContext evaluationContext;
 
-    Context(EvaluationContext evaluationContext) {
+    private final boolean isCursor;
+
+    Context(EvaluationContext evaluationContext, boolean isCursor) {
       this.evaluationContext = evaluationContext;
+      this.isCursor = isCursor;
+    }
+
+    @Override
+    public boolean isCursor() {
+      return isCursor;
     }
 
     @Override

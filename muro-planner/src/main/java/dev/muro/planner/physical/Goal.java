@@ -9,12 +9,22 @@ import java.util.List;
 /**
  * What the consumer of a relation will do with it: sort it by {@code order}, which may be empty,
  * and read only {@code limit}. The column index of an order key is a variable.
+ *
+ * @param isEstimate whether the consumer may read beyond {@code limit}
  */
-record Goal(List<OrderKey> order, RowLimit limit) {
+record Goal(List<OrderKey> order, RowLimit limit, boolean isEstimate) {
   static final Goal NONE = new Goal(List.of(), RowLimit.NONE);
 
   /** The value assumed for a LIMIT or OFFSET that is a parameter. */
   private static final double DEFAULT_ROW_COUNT = 100;
+
+  Goal(List<OrderKey> order, RowLimit limit) {
+    this(order, limit, false);
+  }
+
+  Goal toEstimate() {
+    return new Goal(order, limit, true);
+  }
 
   boolean hasLimit() {
     return !limit.count().equals(RowLimit.ABSENT);

@@ -17,6 +17,7 @@ import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Comparison;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -65,7 +66,7 @@ final class RelationPlanner {
       case Relation.With with -> List.of(new SharedResultPlanner(search).planWith(with, required));
       case Relation.SharedScan scan ->
           List.of(new SharedResultPlanner(search).planScan(scan, required));
-      case Relation.Filter filter -> planFilter(filter, required);
+      case Relation.Filter filter -> planFilter(filter, required, goal);
       case Relation.Compute compute -> planCompute(compute, required, goal);
       case Relation.InnerJoin join -> planInnerJoin(join, required, null).plain().candidates();
       case Relation.Join join -> planJoin(join, required);
@@ -135,11 +136,17 @@ final class RelationPlanner {
     return search.prune(candidates);
   }
 
-  private List<Candidate> planFilter(Relation.Filter filter, BitSet required) {
+  private List<Candidate> planFilter(Relation.Filter filter, BitSet required, Goal goal) {
+    BitSet needed = Variables.addReferences(required, filter.conjuncts());
+    // A recheck rarely rejects a row, so the limit still says how many rows to lock at first.
+    Goal inputGoal =
+        goal.order().isEmpty()
+                && filter.conjuncts().stream().allMatch(GatewayFunctions::isRowRecheck)
+            ? goal.toEstimate()
+            : Goal.NONE;
     Expression condition = Expressions.combineConjuncts(filter.conjuncts());
     List<Candidate> candidates = new ArrayList<>();
-    for (Candidate input :
-        plan(filter.input(), Variables.addReferences(required, filter.conjuncts()), Goal.NONE)) {
+    for (Candidate input : plan(filter.input(), needed, inputGoal)) {
       candidates.add(
           input.addOperator(
               node -> new PlanNode.Filter(node, input.resolve(condition)),
@@ -292,6 +299,7 @@ final class RelationPlanner {
   private Candidate planSort(Relation.Sort sort, BitSet required, Goal outerGoal) {
     Goal goal =
         new Goal(sort.keys(), outerGoal.order().isEmpty() ? outerGoal.limit() : RowLimit.NONE);
+    Goal sortGoal = outerGoal.isEstimate() ? new Goal(sort.keys(), RowLimit.NONE) : goal;
     BitSet needed = (BitSet) required.clone();
     sort.keys().forEach(key -> needed.set(key.columnIndex()));
     return search
@@ -302,8 +310,8 @@ final class RelationPlanner {
                 return input;
               }
               Candidate reduced =
-                  input.isDistributed() && goal.hasLimit() ? addSort(input, goal) : input;
-              return addSort(search.gather(reduced, needed), goal);
+                  input.isDistributed() && sortGoal.hasLimit() ? addSort(input, sortGoal) : input;
+              return addSort(search.gather(reduced, needed), sortGoal);
             })
         .withDistribution(search.atGateway);
   }

@@ -40,6 +40,7 @@ final class CompiledStatement implements PreparedStatement {
   private final boolean hasUnfencedObjects;
   private volatile @Nullable StatementPlan snapshotPlan;
   private volatile @Nullable StatementPlan lockingPlan;
+  private volatile @Nullable CompiledStatement cursorForm;
   private volatile StatementRegistry.@Nullable Entry statistics;
 
   CompiledStatement(
@@ -47,7 +48,15 @@ final class CompiledStatement implements PreparedStatement {
       SourceStatement source,
       List<SqlType> declaredTypes,
       StoredCatalog schema) {
+    this(services, source, declaredTypes, schema, false);
+  }
 
+  private CompiledStatement(
+      EngineServices services,
+      SourceStatement source,
+      List<SqlType> declaredTypes,
+      StoredCatalog schema,
+      boolean isCursor) {
     this.services = services;
     this.source = source;
     this.declaredTypes = declaredTypes;
@@ -55,7 +64,8 @@ final class CompiledStatement implements PreparedStatement {
     this.bound =
         source.syntax() instanceof Statement.Call call && "muro".equals(call.name().schema())
             ? CallBinder.bindCall(call, services.procedures().listProcedures(), declaredTypes)
-            : Binder.bind(source.syntax(), schema.catalog(), services.systemViews(), declaredTypes);
+            : Binder.bind(
+                source.syntax(), schema.catalog(), services.systemViews(), declaredTypes, isCursor);
     List<ResultColumn> columns =
         bound.resultColumns().stream()
             .map(column -> new ResultColumn(column.name(), column.type()))
@@ -143,6 +153,19 @@ final class CompiledStatement implements PreparedStatement {
   /** Binds this statement to {@code otherSchema}, or fails as the binder does. */
   CompiledStatement bindTo(StoredCatalog otherSchema) {
     return new CompiledStatement(services, source, declaredTypes, otherSchema);
+  }
+
+  /** Returns the form for a cursor, between whose fetches its transaction can write. */
+  CompiledStatement getCursorForm() {
+    if (!isQuery() || !bound.effects().hasLockingClause()) {
+      return this;
+    }
+    CompiledStatement form = cursorForm;
+    if (form == null) {
+      form = new CompiledStatement(services, source, declaredTypes, schema, true);
+      cursorForm = form;
+    }
+    return form;
   }
 
   /** Binds this schema change to {@code lockedSchema}, for its execution in {@code session}. */

@@ -12,6 +12,7 @@ import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Timing;
+import dev.muro.exec.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.EngineSavepoint;
@@ -49,7 +50,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction that locks what it reads and buffers what it writes. */
-final class ReadWriteTransaction extends AbstractTransaction implements OwnCatalogSource {
+final class ReadWriteTransaction extends AbstractTransaction
+    implements OwnCatalogSource, ReplacedRowTracker.Owner {
   /** Later replays lock what they read, so that writers of leased rows cannot starve them. */
   private static final int MAX_LEASED_ATTEMPT_COUNT = 2;
 
@@ -57,6 +59,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(300);
 
   private final int attemptCount;
+  private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
 
   /** The attempt whose lock priority this one inherits. */
   private final @Nullable KvTransaction previousAttempt;
@@ -122,6 +125,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
         return lookup;
       }
       CompiledStatement statement = pinSchema(prepared);
+      statement = context.isCursor() ? statement.getCursorForm() : statement;
       isLocking |= !statement.isReadOnly();
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
         return StatementResult.ofTag(changeSchema(statement, change, context));
@@ -156,8 +160,12 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
       }
       hasOnlyReadCatalog &=
           !isLocking && !plan.callsRoutines() && statement.getRelationNames().isEmpty();
+      // An open locking cursor goes on reading after this statement.
       current.setLeasedReads(
-          attemptCount <= MAX_LEASED_ATTEMPT_COUNT && schemaChanges == null && !plan.sharesLocks());
+          attemptCount <= MAX_LEASED_ATTEMPT_COUNT
+              && schemaChanges == null
+              && !plan.sharesLocks()
+              && !replacedRows.isActive());
       if (deferChecks && schemaChanges == null) {
         current.allowSpeculativeReads();
       }
@@ -362,6 +370,11 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
   }
 
   @Override
+  public ReplacedRowTracker getReplacedRowTracker() {
+    return replacedRows;
+  }
+
+  @Override
   public void confirmReads() {
     awaitConfirmation(KvTransaction::confirmReads);
   }
@@ -405,6 +418,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
     needsInitialSavepoint |= transaction == null;
     KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
     StoredCatalog ownSchema = schemaChanges == null ? null : schemaChanges.getSchema();
+    Runnable trackerRestorer = replacedRows.createUndoAction();
     return new EngineSavepoint() {
       @Override
       public void undoChanges() {
@@ -412,6 +426,7 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
         if (savepoint != null) {
           savepoint.undoWrites();
         }
+        trackerRestorer.run();
         if (schemaChanges != null) {
           schemaChanges.restoreSchema(ownSchema);
           schema = schemaChanges.getSchema();
@@ -461,6 +476,12 @@ final class ReadWriteTransaction extends AbstractTransaction implements OwnCatal
   @Override
   public @Nullable Catalog findOwnCatalog() {
     return schemaChanges == null ? null : schemaChanges.getSchema().catalog();
+  }
+
+  @Override
+  public Catalog awaitNewestCatalog() {
+    Futures.await(services.rewrites().getCatalogLease().findRequiredVersion());
+    return services.catalogStore().getCache().getCatalog();
   }
 
   @Override

@@ -83,6 +83,8 @@ final class BindContext {
   private long checkedHeapBytes;
 
   private boolean locksRows;
+  private boolean isCursor;
+  private final LockedRows lockedRows = new LockedRows();
   private final RoutineUsage routineUsage;
   private @Nullable VariableScope variables;
 
@@ -460,6 +462,19 @@ final class BindContext {
   void recordRowLocking(boolean exclusive) {
     locksRows = true;
     routineUsage.recordLockingClause(exclusive);
+  }
+
+  LockedRows getLockedRows() {
+    return lockedRows;
+  }
+
+  /** Declares that other statements can run between the fetches of the statement's rows. */
+  void setCursor(boolean newIsCursor) {
+    isCursor = newIsCursor;
+  }
+
+  boolean isCursor() {
+    return isCursor;
   }
 
   boolean locksRows() {

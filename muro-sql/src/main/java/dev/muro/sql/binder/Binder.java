@@ -28,10 +28,21 @@ public final class Binder {
       Catalog catalog,
       List<SystemView> systemViews,
       List<SqlType> declaredTypes) {
+    return bind(statement, catalog, systemViews, declaredTypes, false);
+  }
+
+  /** As above. With {@code isCursor}, other statements can run between the fetches of its rows. */
+  public static BoundStatement bind(
+      Statement statement,
+      Catalog catalog,
+      List<SystemView> systemViews,
+      List<SqlType> declaredTypes,
+      boolean isCursor) {
     RelationResolver relations = new RelationResolver(catalog, systemViews);
     BindContext context =
         new BindContext(
             relations, declaredTypes.stream().map(relations::refreshLabels).toList(), null);
+    context.setCursor(isCursor);
     BoundStatement bound = bindStatement(statement, context);
     List<SqlType> types = bound.parameterTypes();
     if (types.contains(SqlType.UNKNOWN)) {
@@ -41,7 +52,9 @@ public final class Binder {
     }
     // A parameter may have been used before its type was inferred, as in "$1 IS NULL OR a = $1".
     if (!types.equals(declaredTypes)) {
-      bound = bindStatement(statement, new BindContext(relations, types, null));
+      BindContext typedContext = new BindContext(relations, types, null);
+      typedContext.setCursor(isCursor);
+      bound = bindStatement(statement, typedContext);
     }
     return new BoundStatement(
         bound.action(),

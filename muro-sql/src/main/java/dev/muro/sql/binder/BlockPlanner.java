@@ -26,6 +26,13 @@ final class BlockPlanner {
 
   /** Returns the relation whose columns are the outputs of {@code block}. */
   Relation planBlock(QueryBlock block) {
+    return planBlock(block, List.of());
+  }
+
+  /**
+   * As above. The {@code rechecks} of a locking block filter its rows between ORDER BY and LIMIT.
+   */
+  Relation planBlock(QueryBlock block, List<Expression> rechecks) {
     Relation relation = filter(block.from(), block.where());
     QueryBlock.Grouping grouping = block.grouping();
     if (grouping != null) {
@@ -51,18 +58,21 @@ final class BlockPlanner {
                     new SortKey(addKey.applyAsInt(key.value()), key.descending(), key.nullsFirst()))
             .toList();
     int[] distinctIndexes = ordering.distinctOn().stream().mapToInt(addKey).toArray();
+    if (!rechecks.isEmpty()) {
+      return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block, rechecks);
+    }
     if (!block.distinct()
         && distinctIndexes.length == 0
         && (!sortKeys.isEmpty() || ordering.limitsRows())
         && (hasSideEffects(values)
             || (ordering.limitsRows() && EvaluationGuard.mayFailWithSubqueries(context, values)))) {
-      return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block);
+      return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block, List.of());
     }
     if (distinctIndexes.length > 0
         && !sortKeys.isEmpty()
         && (hasSideEffects(values)
             || !new RowSetPlanner(context).findMissingSets(relation, values).isEmpty())) {
-      return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block);
+      return projectAfterOrdering(relation, values, sortKeys, distinctIndexes, block, List.of());
     }
     relation = project(relation, values);
     if (block.distinct()) {
@@ -89,7 +99,8 @@ final class BlockPlanner {
       List<Expression> values,
       List<SortKey> sortKeys,
       int[] distinctIndexes,
-      QueryBlock block) {
+      QueryBlock block,
+      List<Expression> rechecks) {
     List<Integer> keyIndexes =
         Stream.concat(
                 sortKeys.stream().map(SortKey::columnIndex), Arrays.stream(distinctIndexes).boxed())
@@ -103,7 +114,10 @@ final class BlockPlanner {
     Relation rows =
         addDeferredValues(
             postponesSets ? sets.addWindows(input, values) : sets.addValues(input, values),
-            keyValues);
+            // A later join would read, and so recheck, all rows at the first fetch.
+            (rechecks.isEmpty() || block.ordering().limitsRows() || hasSideEffects(values))
+                ? keyValues
+                : values);
     int inputWidth = rows.columns().size();
     List<Expression> outputs = new ArrayList<>(values);
     for (int index : keyIndexes) {
@@ -128,6 +142,10 @@ final class BlockPlanner {
     // PostgreSQL also evaluates the select list for the rows that OFFSET skips.
     boolean skipsLast = ordering.offset() != null && hasSideEffects(results);
     rows = sortRows(sets.addValues(rows, values), keys);
+    if (!rechecks.isEmpty() && rows.columns().containsAll(BindContext.collectColumns(results))) {
+      return recheckAfterProjection(rows, results, rechecks, ordering);
+    }
+    rows = rows.filter(rechecks);
     if (ordering.limitsRows()) {
       rows = limitRows(rows, skipsLast ? includeSkippedRows(ordering) : ordering);
     }
@@ -143,6 +161,25 @@ final class BlockPlanner {
                 rows, new QueryBlock.Ordering(List.of(), List.of(), null, ordering.offset()))
             : rows,
         ordering.listRowCounts());
+  }
+
+  /** As in PostgreSQL, the select list also runs for a row that its recheck then rejects. */
+  private Relation recheckAfterProjection(
+      Relation input,
+      List<Expression> results,
+      List<Expression> rechecks,
+      QueryBlock.Ordering ordering) {
+    List<ColumnReference> outputs = context.createColumnsFor(results);
+    Relation rows =
+        input
+            .project(
+                Relation.concatenate(results, input.columns()),
+                Relation.concatenate(outputs, input.columns()))
+            .filter(rechecks);
+    return (ordering.limitsRows()
+            ? supplyDeferredValues(limitRows(rows, ordering), ordering.listRowCounts())
+            : rows)
+        .project(outputs, outputs);
   }
 
   private boolean hasSideEffects(List<Expression> values) {

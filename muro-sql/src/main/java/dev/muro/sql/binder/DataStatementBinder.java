@@ -7,6 +7,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -93,7 +94,13 @@ final class DataStatementBinder {
                     query.offset(),
                     query.locking()),
                 scope);
-    Relation relation = new BlockPlanner(context).planBlock(block);
+    // As in PostgreSQL, a row that the transaction replaces before its fetch is not returned.
+    List<Expression> rechecks =
+        (items.isEmpty() && (context.isCursor() || context.getRoutineUsage().writesRows()))
+            ? context.getLockedRows().buildRechecks(block.from())
+            : List.of();
+    rechecks.forEach(context.getRoutineUsage()::recordGatewayCall);
+    Relation relation = new BlockPlanner(context).planBlock(block, rechecks);
     List<ResultColumn> columns =
         IntStream.range(0, block.outputs().size())
             .mapToObj(

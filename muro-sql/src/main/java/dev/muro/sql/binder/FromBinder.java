@@ -130,7 +130,15 @@ final class FromBinder {
     }
     TableDescriptor table = context.getRelations().resolveTable(name);
     context.recordFromItem(item, alias, table);
-    return bindTable(table, alias, lock != null && lock.exclusive());
+    Source source = bindTable(table, alias, lock != null && lock.exclusive());
+    if (lock != null) {
+      context
+          .getLockedRows()
+          .addKey(
+              table.id(),
+              table.primaryKey().stream().map(source.relation().columns()::get).toList());
+    }
+    return source;
   }
 
   /** Returns a scan of {@code table}, whose scope omits the hidden columns and the storage key. */
@@ -169,7 +177,13 @@ final class FromBinder {
               inherited);
     }
     QueryBlock block = new QueryBinder(context).bindQuery(query, scope);
-    return createSource(new BlockPlanner(context).planBlock(block), alias, block.getOutputNames());
+    BlockPlanner planner = new BlockPlanner(context);
+    return createSource(
+        lock == null
+            ? planner.planBlock(block)
+            : context.getLockedRows().planWithKeys(block, planner),
+        alias,
+        block.getOutputNames());
   }
 
   private Source bindFunction(FromItem.Function item, Scope scope) {

@@ -51,7 +51,7 @@ final class ValueEquivalence {
           right instanceof NamedValue other && areEquivalent(named.value(), other.value());
       case TableDescriptor table ->
           right instanceof TableDescriptor other && table.id() == other.id();
-      case SqlType _, Expression.Constant _ -> left.equals(right);
+      case SqlType _, Expression.Constant _ -> Objects.equals(left, right);
       case QueryBlock block when leftFirstId == Integer.MAX_VALUE ->
           right instanceof QueryBlock other && matchSubqueries(block, other);
       case List<?> nodes -> right instanceof List<?> others && matchLists(nodes, others);

@@ -31,6 +31,13 @@ final class WritingCallValidator {
 
   private static Stream<LogicalPlan> streamPartlyReadInputs(LogicalPlan operator) {
     return switch (operator) {
+      // A recheck reads the select list row by row.
+      case LogicalPlan.Limit(
+              LogicalPlan.Filter(LogicalPlan.Project outputs, var condition),
+              var count,
+              var _)
+          when count != null && GatewayFunctions.isRowRecheck(condition) ->
+          Stream.of(outputs.input());
       case LogicalPlan.Limit limit when limit.count() != null -> Stream.of(limit.input());
       case LogicalPlan.Join join
           when join.type() == JoinType.SEMI || join.type() == JoinType.ANTI ->

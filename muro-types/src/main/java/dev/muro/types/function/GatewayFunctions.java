@@ -12,6 +12,7 @@ import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.PendingRowAccess;
+import dev.muro.types.ReplacedRowAccess;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.SequenceAccess;
 import dev.muro.types.SequenceValues;
@@ -49,6 +50,8 @@ public final class GatewayFunctions {
   private static final String VOLATILE_CALL = "routine_volatile";
   private static final String WRITING_CALL = "routine_writing";
 
+  private static final String ROW_RECHECK = "is_row_current";
+
   private static final Set<String> SIDE_EFFECT_NAMES =
       Set.of(
           "nextval",
@@ -58,6 +61,7 @@ public final class GatewayFunctions {
           "set_config",
           "pg_cancel_backend",
           "pg_terminate_backend",
+          PlanFunctions.PREFIX + ROW_RECHECK,
           PlanFunctions.PREFIX + VOLATILE_CALL,
           PlanFunctions.PREFIX + WRITING_CALL);
 
@@ -118,6 +122,14 @@ public final class GatewayFunctions {
         List.of(TypeKind.INT4),
         BOOLEAN,
         (values, context) -> signalSession((Long) values[0], true, context));
+    functions.add(
+        new FunctionDefinition(
+            PlanFunctions.PREFIX + ROW_RECHECK,
+            List.of(ANY),
+            true,
+            BOOLEAN,
+            Volatility.VOLATILE,
+            (FunctionBody.NullAware) GatewayFunctions::isRowCurrent));
     FunctionBody.NullAware callBody =
         (values, context) ->
             context
@@ -160,6 +172,29 @@ public final class GatewayFunctions {
                 Stream.of(Expression.Constant.of(routineKey, SqlType.TEXT)), arguments.stream())
             .toList(),
         type);
+  }
+
+  /** Returns the negation of {@link ReplacedRowAccess#isReplaced}. */
+  public static Expression buildRowRecheck(int tableId, List<? extends Expression> primaryKey) {
+    return PlanFunctions.call(
+        ROW_RECHECK,
+        Stream.<Expression>concat(
+                Stream.of(Expression.Constant.of((long) tableId, SqlType.INT4)),
+                primaryKey.stream())
+            .toList(),
+        SqlType.BOOLEAN);
+  }
+
+  public static boolean isRowRecheck(Expression expression) {
+    return hasCall(expression, PlanFunctions.PREFIX + ROW_RECHECK);
+  }
+
+  private static Object isRowCurrent(@Nullable Object[] values, EvaluationContext context) {
+    return !context
+        .getAttachment(ReplacedRowAccess.class)
+        .isReplaced(
+            IntegerFunctions.toInt(requireNonNull(values[0])),
+            Arrays.copyOfRange(values, 1, values.length));
   }
 
   public static boolean callsRoutine(Expression expression) {
