@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the keys and spans of indexes. */
@@ -18,6 +19,16 @@ final class IndexKeys {
   private static final int TYPICAL_KEY_BYTES = 36;
 
   private IndexKeys() {}
+
+  static void generateKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
+    TableDescriptor keyed =
+        table.shadow() != null && table.shadow().table().hasGeneratedKey()
+            ? table.shadow().table()
+            : table;
+    if (keyed.hasGeneratedKey()) {
+      rows.forEach(row -> row[keyed.primaryKey().getFirst()] = UUID.randomUUID());
+    }
+  }
 
   /** Returns the key prefix of {@code values}, the leading columns of {@code index}. */
   static Bytes encodePrefix(IndexDescriptor index, Bytes parentSuffix, List<?> values) {

@@ -57,6 +57,25 @@ record RowViolation(int rowIndex, MuroException error) {
     return invalidValue;
   }
 
+  /**
+   * Fails with the violation that PostgreSQL would report ahead of a missing parent row, if any.
+   */
+  static void checkConstraintsBeforeParentKey(
+      TableDescriptor table,
+      List<@Nullable Object[]> rows,
+      ConstraintChecker checker,
+      TableReader reader,
+      ViolationFactory violations) {
+    RowViolation first = findFirst(table, rows, checker, reader, violations);
+    if (first != null) {
+      throw first.error();
+    }
+    table.foreignKeys().stream()
+        .takeWhile(key -> !key.equals(table.parentKey()))
+        .filter(key -> key.referencedTableId() != table.id())
+        .forEach(key -> checker.resolveReferences(table, key, rows));
+  }
+
   static List<List<Bytes>> listUniqueKeys(
       TableDescriptor table, List<@Nullable Object[]> rows, ConstraintChecker checker) {
     ForeignKey parentKey = table.parentKey();

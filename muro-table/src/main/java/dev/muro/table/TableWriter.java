@@ -28,7 +28,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.UUID;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -104,7 +103,7 @@ public final class TableWriter {
    */
   public Set<Bytes> checkNewRows(
       TableDescriptor table, List<@Nullable Object[]> rows, Set<Bytes> pendingKeys) {
-    generateKeys(table, rows);
+    IndexKeys.generateKeys(table, rows);
     Set<Bytes> keys = new LinkedHashSet<>();
     RowViolation first =
         RowViolation.findFirst(
@@ -133,7 +132,7 @@ public final class TableWriter {
     try {
       checker.checkValues(table, rows);
     } catch (ConstraintViolationException violation) {
-      generateKeys(table, rows);
+      IndexKeys.generateKeys(table, rows);
       throw findFirstViolation(table, rows, violation);
     }
     insertCheckedRows(table, rows);
@@ -141,7 +140,7 @@ public final class TableWriter {
 
   /** As {@link #insertRows}, for rows that have passed {@link #checkRow}. */
   public void insertCheckedRows(TableDescriptor table, List<@Nullable Object[]> rows) {
-    generateKeys(table, rows);
+    IndexKeys.generateKeys(table, rows);
     try {
       assignStorageKeys(table, rows);
     } catch (ConstraintViolationException missingParent) {
@@ -245,16 +244,6 @@ public final class TableWriter {
     return first == null ? anyViolation : first.error();
   }
 
-  private static void generateKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
-    TableDescriptor keyed =
-        table.shadow() != null && table.shadow().table().hasGeneratedKey()
-            ? table.shadow().table()
-            : table;
-    if (keyed.hasGeneratedKey()) {
-      rows.forEach(row -> row[keyed.primaryKey().getFirst()] = UUID.randomUUID());
-    }
-  }
-
   private void postponeInsertion(
       TableDescriptor table,
       List<@Nullable Object[]> rows,
@@ -262,7 +251,7 @@ public final class TableWriter {
     try {
       postponed.postponeCheck(missingParent, rows, () -> insertCheckedRows(table, rows));
     } catch (ConstraintViolationException violation) {
-      checkConstraintsBeforeParentKey(table, rows);
+      RowViolation.checkConstraintsBeforeParentKey(table, rows, checker, reader, violations);
       throw violation;
     }
   }
@@ -408,21 +397,6 @@ public final class TableWriter {
   private static boolean writesOtherPath(TableDescriptor table) {
     Shadow shadow = table.shadow();
     return shadow != null && shadow.changesPath() && shadow.isWritten();
-  }
-
-  /**
-   * Fails with the violation that PostgreSQL would report ahead of a missing parent row, if any.
-   */
-  private void checkConstraintsBeforeParentKey(
-      TableDescriptor table, List<@Nullable Object[]> rows) {
-    RowViolation first = RowViolation.findFirst(table, rows, checker, reader, violations);
-    if (first != null) {
-      throw first.error();
-    }
-    table.foreignKeys().stream()
-        .takeWhile(key -> !key.equals(table.parentKey()))
-        .filter(key -> key.referencedTableId() != table.id())
-        .forEach(key -> checker.resolveReferences(table, key, rows));
   }
 
   /**
