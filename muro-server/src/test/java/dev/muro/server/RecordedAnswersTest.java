@@ -31,6 +31,7 @@ class RecordedAnswersTest extends ClusterTestBase {
         "schema-changes",
         "alter-table",
         "stored-literals",
+        "rare-forms",
         "random-1",
         "random-2"
       })

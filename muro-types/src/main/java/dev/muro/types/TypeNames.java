@@ -12,7 +12,12 @@ final class TypeNames {
           ("timetz,time with time zone,jsonpath,xml,money,bit,varbit,bit varying,inet,cidr,"
                   + "macaddr,point,line,box,polygon,circle,tsvector,tsquery,"
                   + "serial,bigserial,smallserial,int4range,int8range,numrange,"
-                  + "tsrange,tstzrange,daterange")
+                  + "tsrange,tstzrange,daterange,int4multirange,int8multirange,nummultirange,"
+                  + "tsmultirange,tstzmultirange,datemultirange,macaddr8,lseg,path,tid,xid,xid8,cid,"
+                  + "aclitem,pg_lsn,pg_snapshot,txid_snapshot,refcursor,regprocedure,regoper,"
+                  + "regoperator,regcollation,regrole,regconfig,regdictionary,cstring,event_trigger,"
+                  + "anyarray,anyelement,anynonarray,anyenum,anyrange,anycompatible,"
+                  + "anycompatiblearray")
               .split(",", -1));
 
   private TypeNames() {}

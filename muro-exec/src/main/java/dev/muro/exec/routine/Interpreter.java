@@ -22,6 +22,7 @@ import dev.muro.types.PendingRowAccess;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
+import dev.muro.types.UnsupportedUnitException;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.CastContext;
@@ -161,6 +162,10 @@ final class Interpreter {
         && UNCATCHABLE_CLASSES.contains(error.getSqlState().getCode().substring(0, 2))) {
       return Optional.empty();
     }
+    // PostgreSQL would complete the block, so OTHERS would turn the error into a wrong result.
+    boolean isMissingFeature =
+        error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
+            && !(error instanceof UnsupportedUnitException);
     String code = RaisedException.getCode(error);
     return block.handlers().stream()
         .filter(
@@ -169,6 +174,7 @@ final class Interpreter {
                     || handler.codes().contains(code.substring(0, 2) + "000")
                     || (handler.codes().contains("")
                         && !isInterruption
+                        && !isMissingFeature
                         && !code.equals(SqlState.QUERY_CANCELED.getCode())
                         && !code.equals(SqlState.ASSERT_FAILURE.getCode())))
         .findFirst();
@@ -435,11 +441,11 @@ final class Interpreter {
             : raise.severity().equals("WARNING")
                 ? SqlState.WARNING
                 : SqlState.SUCCESSFUL_COMPLETION;
-    String code =
-        RaisedException.resolveCondition(
-            options.getOrDefault(
-                "errcode", Objects.requireNonNullElse(raise.code(), defaultState.getCode())));
-    String message = options.getOrDefault("message", code);
+    String condition =
+        options.getOrDefault(
+            "errcode", Objects.requireNonNullElse(raise.code(), defaultState.getCode()));
+    String code = RaisedException.resolveCondition(condition);
+    String message = options.getOrDefault("message", condition);
     if (isError) {
       throw new RaisedException(code, message, options.get("detail"), options.get("hint"));
     }

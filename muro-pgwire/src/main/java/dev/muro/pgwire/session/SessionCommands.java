@@ -7,6 +7,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SequenceValues;
+import dev.muro.types.SessionValues;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -164,7 +165,7 @@ final class SessionCommands {
     if (name == null) {
       transactions.setState(
           transactions.getState().withSettings(initialSettings::withNamesOf, false));
-    } else {
+    } else if (!name.equals(SessionValues.USER)) {
       setVariable(name, null, false);
     }
   }

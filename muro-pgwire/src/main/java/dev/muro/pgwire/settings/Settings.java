@@ -3,6 +3,7 @@ package dev.muro.pgwire.settings;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.SessionValues;
+import dev.muro.types.function.UnsupportedBuiltIns;
 import java.time.Duration;
 import java.time.ZoneId;
 import java.util.HashMap;
@@ -96,7 +97,7 @@ public final class Settings {
   public String getValue(String key) {
     String value = values.get(key);
     if (value == null) {
-      throw createUnrecognizedError(key);
+      throw UnsupportedBuiltIns.createUndefinedSettingError(key);
     }
     return value;
   }
@@ -168,7 +169,7 @@ public final class Settings {
     if (definition == null) {
       // The prefix muro is reserved, so that a misspelled name is an error.
       if (!values.containsKey(key) && (!key.contains(".") || key.startsWith("muro."))) {
-        throw createUnrecognizedError(key);
+        throw UnsupportedBuiltIns.createUndefinedSettingError(key);
       }
       return value;
     }
@@ -181,10 +182,5 @@ public final class Settings {
       return getValue(key);
     }
     return normalizer.normalize(definition.name(), value);
-  }
-
-  private static MuroException createUnrecognizedError(String key) {
-    return new MuroException(
-        SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + key + "\"");
   }
 }

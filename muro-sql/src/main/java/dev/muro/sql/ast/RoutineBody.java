@@ -91,6 +91,7 @@ public record RoutineBody(List<Variable> variables, int foundSlot, List<Step> st
    * RAISE.
    *
    * @param severity EXCEPTION, or that of a notice
+   * @param code the SQLSTATE or the name of its condition
    * @param options the values of USING, by lower-case name
    */
   public record Raise(

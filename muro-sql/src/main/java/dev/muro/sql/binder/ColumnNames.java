@@ -39,7 +39,13 @@ final class ColumnNames {
       case Expr.Call call -> call.name().replaceFirst("^public\\.", "");
       case Expr.Exists _ -> "exists";
       case Expr.Array _, Expr.ArraySubquery _ -> "array";
-      case Expr.Subscript subscript -> findOwnName(context, subscript.array(), value);
+      case Expr.Subscript subscript ->
+          findOwnName(
+              context,
+              subscript.array(),
+              removeCasts(value) instanceof Expression.Call call
+                  ? call.arguments().getFirst()
+                  : value);
       case Expr.Cast cast -> findOwnName(context, cast.operand(), value);
       case Expr.Case choice ->
           choice.otherwise() != null && removeCasts(value) instanceof Expression.Case bound

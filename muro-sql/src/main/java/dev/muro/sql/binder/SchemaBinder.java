@@ -225,8 +225,14 @@ final class SchemaBinder {
   private void collectConstraintNames(List<TableConstraint> constraints) {
     for (TableConstraint constraint : constraints) {
       if (constraint.name() != null && !constraintNames.add(constraint.name())) {
+        // The index of a key is a relation.
+        boolean isRelation =
+            (constraint instanceof TableConstraint.PrimaryKey
+                    || constraint instanceof TableConstraint.Unique)
+                && context.getRelations().catalog().containsName(constraint.name());
         throw new MuroException(
-            SqlState.DUPLICATE_OBJECT, "constraint \"" + constraint.name() + "\" already exists");
+            isRelation ? SqlState.DUPLICATE_TABLE : SqlState.DUPLICATE_OBJECT,
+            "constraint \"" + constraint.name() + "\" already exists");
       }
     }
   }

@@ -155,15 +155,15 @@ record SystemCatalogBinder(BindContext context) {
       if (argument == null || call.arguments().size() > inputs.size()) {
         return null;
       }
+      Expression value = binder.bindOnce(argument);
+      SqlType type = types.resolveType(parameter.type());
       arguments.add(
           new NamedValue(
               parameter.name(),
-              context
-                  .getBuilder()
-                  .coerce(
-                      binder.bindOnce(argument),
-                      types.resolveType(parameter.type()),
-                      CastContext.IMPLICIT)));
+              (type.kind() == TypeKind.REGCLASS
+                      && Casts.canCast(value.type().kind(), TypeKind.TEXT, CastContext.IMPLICIT))
+                  ? castValue(value, type)
+                  : context.getBuilder().coerce(value, type, CastContext.IMPLICIT)));
     }
     Expr body =
         ((SelectItem.Value)

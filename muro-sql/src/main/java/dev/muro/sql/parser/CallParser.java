@@ -150,6 +150,14 @@ final class CallParser {
         arguments.add(expressions.parseExpression());
       }
     }
+    if (arguments.size() == 3
+        && arguments.stream().skip(1).allMatch(Expr.StringLiteral.class::isInstance)) {
+      // Two strings are a pattern and its escape character, not a start and a length.
+      return Expr.Call.of(
+          "substring",
+          arguments.getFirst(),
+          Expr.Call.of("similar_to_escape", arguments.get(1), arguments.get(2)));
+    }
     return Expr.Call.of("substring", arguments.toArray(Expr[]::new));
   }
 

@@ -259,6 +259,9 @@ final class ExpressionParser {
   }
 
   private Expr parsePredicate(Expr operand) {
+    if (tokens.isAt("similar") && !tokens.peek(1).is("to")) {
+      throw SqlErrors.createUnsupported("SUBSTRING with SIMILAR");
+    }
     if (tokens.accept("similar", "to")) {
       Expr pattern = parseOperand();
       return createOperator(

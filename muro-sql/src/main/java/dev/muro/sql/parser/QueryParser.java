@@ -280,6 +280,9 @@ final class QueryParser {
     FromItem right = parseJoins();
     if (tokens.accept("using")) {
       List<String> using = tokens.parseParenthesizedList(tokens::parseIdentifier);
+      if (tokens.isAt("as")) {
+        throw SqlErrors.createUnsupported("alias for the columns of USING");
+      }
       return new FromItem.Join(kind, left, right, null, using, false);
     }
     tokens.expect("on");
@@ -314,6 +317,7 @@ final class QueryParser {
       }
       return joins;
     }
+    tokens.rejectUnsupported("rows", "from");
     CallParser calls = new CallParser(tokens, expressions);
     if (calls.isAtCall()) {
       Expr.Call call = calls.parseCall();
@@ -341,6 +345,10 @@ final class QueryParser {
     if (!tokens.accept("as") && !tokens.peek().isIdentifier()) {
       return null;
     }
-    return new FromItem.Alias(tokens.parseIdentifier(), tokens.parseOptionalColumnList());
+    String name = tokens.parseIdentifier();
+    if (tokens.isAt("(") && tokens.peek(1).isIdentifier() && tokens.peek(2).isIdentifier()) {
+      throw SqlErrors.createUnsupported("column definition list");
+    }
+    return new FromItem.Alias(name, tokens.parseOptionalColumnList());
   }
 }

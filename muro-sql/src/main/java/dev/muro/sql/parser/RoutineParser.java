@@ -177,15 +177,18 @@ public final class RoutineParser {
     List<String> codes = new ArrayList<>();
     tokens.expect("when");
     do {
-      codes.add(tokens.accept("others") ? "" : parseCondition());
+      codes.add(tokens.accept("others") ? "" : RaisedException.resolveCondition(parseCondition()));
     } while (tokens.accept("or"));
     tokens.expect("then");
     return codes;
   }
 
+  /** Returns a valid SQLSTATE or condition name as written, which is RAISE's default message. */
   private String parseCondition() {
-    return RaisedException.resolveCondition(
-        tokens.accept("sqlstate") ? tokens.expectKind(Kind.STRING) : tokens.parseIdentifier());
+    String condition =
+        tokens.accept("sqlstate") ? tokens.expectKind(Kind.STRING) : tokens.parseIdentifier();
+    var _ = RaisedException.resolveCondition(condition);
+    return condition;
   }
 
   private List<Step> parseSteps() {

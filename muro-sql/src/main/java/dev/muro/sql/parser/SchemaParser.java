@@ -107,6 +107,7 @@ final class SchemaParser {
       do {
         tokens.rejectUnsupported("like");
         tokens.rejectUnsupported("exclude", "using");
+        tokens.rejectUnsupported("exclude", "(");
         if (isAtTableConstraint()) {
           constraints.add(parseConstraint(parseConstraintName(), null));
         } else {
@@ -116,6 +117,7 @@ final class SchemaParser {
     }
     tokens.expect(")");
     tokens.rejectUnsupported("inherits");
+    tokens.rejectUnsupported("without", "oids");
     tokens.rejectUnsupported("partition", "by");
     skipStorageHints();
     return new Statement.CreateTable(
@@ -169,7 +171,9 @@ final class SchemaParser {
     } else if (tokens.accept("check", "(")) {
       constraint = new TableConstraint.Check(name, expressions.parseExpression());
       tokens.expect(")");
+      tokens.rejectUnsupported("no", "inherit");
     } else {
+      tokens.rejectUnsupported("exclude");
       if (column == null) {
         tokens.expect("foreign", "key");
       }

@@ -165,7 +165,7 @@ CREATE FUNCTION obj_description(_oid oid, _catalog name = NULL) RETURNS text
 CREATE FUNCTION col_description(_oid oid, _column int) RETURNS text
   RETURN (SELECT description FROM muro_catalog.comments WHERE objoid = _oid AND objsubid = _column);
 CREATE FUNCTION pg_get_expr(_text text, _oid oid, _pretty bool = false) RETURNS text RETURN _text;
-CREATE FUNCTION pg_get_viewdef(_oid oid, _pretty bool = false) RETURNS text
+CREATE FUNCTION pg_get_viewdef(_oid regclass, _pretty bool = false) RETURNS text
   RETURN (SELECT definition FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'v');
 CREATE FUNCTION pg_get_indexdef(_oid oid, _column int = 0, _pretty bool = false) RETURNS text
   RETURN CASE _column WHEN 0 THEN (SELECT definition FROM muro_catalog.relations WHERE oid = _oid AND relkind = 'i')

@@ -90,7 +90,7 @@ public final class TextFormat {
           case UUID -> parseUuid(text);
           case BYTEA -> parseBytea(text);
           case NAME -> truncateUtf8(text, MAX_NAME_BYTES);
-          case BYTE_CHAR -> truncateUtf8(text, 1);
+          case BYTE_CHAR -> parseByteChar(text);
           case OID -> Values.checkOidRange(NumberText.parseInteger(text, kind));
           case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> parseNamedOid(text, kind);
           case TIME -> DateTimeParser.parseTime(text, context);
@@ -185,6 +185,18 @@ public final class TextFormat {
     var _ =
         StandardCharsets.UTF_8.newEncoder().encode(characters, ByteBuffer.allocate(maxBytes), true);
     return text.substring(0, characters.position());
+  }
+
+  private static String parseByteChar(String text) {
+    int code =
+        text.matches("\\\\[0-7]{3}")
+            ? Integer.parseInt(text.substring(1), 8) & 0xff
+            : text.chars().findFirst().orElse(0);
+    if (code > Byte.MAX_VALUE) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED, "a \"char\" outside ASCII is not supported");
+    }
+    return code == 0 ? "" : Character.toString(code);
   }
 
   private static NamedOid parseNamedOid(String text, TypeKind kind) {

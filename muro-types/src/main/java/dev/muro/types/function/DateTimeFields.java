@@ -6,6 +6,7 @@ import dev.muro.types.DateTimeField;
 import dev.muro.types.DateTimes;
 import dev.muro.types.Interval;
 import dev.muro.types.Numerics;
+import dev.muro.types.UnsupportedUnitException;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -208,7 +209,6 @@ final class DateTimeFields {
   }
 
   private static MuroException createUnsupportedError(String unit) {
-    return new MuroException(
-        SqlState.FEATURE_NOT_SUPPORTED, "unit \"" + unit + "\" is not supported for this type");
+    return new UnsupportedUnitException("unit \"" + unit + "\" is not supported for this type");
   }
 }

@@ -1,16 +1,11 @@
 package dev.muro.types.function;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.TypeKind;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Scanner;
-import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -26,22 +21,7 @@ public final class FunctionRegistry {
       DEFINITIONS.stream()
           .collect(Collectors.toMap(FunctionDefinition::getSignature, Function.identity()));
 
-  /** Functions and operators of PostgreSQL that fail with 0A000 rather than 42883. */
-  private static final Set<String> UNSUPPORTED_NAMES = readUnsupportedNames();
-
   private FunctionRegistry() {}
-
-  private static Set<String> readUnsupportedNames() {
-    try (Scanner names =
-        new Scanner(
-            requireNonNull(FunctionRegistry.class.getResourceAsStream("unsupported-names.txt")),
-            StandardCharsets.UTF_8)) {
-      return names
-          .tokens()
-          .filter(name -> !OVERLOADS_BY_NAME.containsKey(name))
-          .collect(Collectors.toUnmodifiableSet());
-    }
-  }
 
   /** Returns the function with {@code signature}, which came from an earlier resolution. */
   public static FunctionDefinition getFunction(String signature) {
@@ -80,7 +60,7 @@ public final class FunctionRegistry {
   /** Creates the error 42883, or 0A000 for a function that only PostgreSQL has. */
   public static MuroException createUndefinedFunctionError(String name, List<TypeKind> arguments) {
     return createUndefinedError(
-        name, "function", describeCall(name, arguments) + " does not exist");
+        name, arguments, "function", describeCall(name, arguments) + " does not exist");
   }
 
   /** Returns the overloads of {@code name}. */
@@ -116,14 +96,20 @@ public final class FunctionRegistry {
     String left = operands.size() == 2 ? operands.getFirst().getSqlName() + " " : "";
     String call = left + symbol + " " + operands.getLast().getSqlName();
     throw candidates.isEmpty()
-        ? createUndefinedError(symbol, "operator", "operator does not exist: " + call)
+        ? createUndefinedError(symbol, operands, "operator", "operator does not exist: " + call)
         : new MuroException(SqlState.AMBIGUOUS_FUNCTION, "operator is not unique: " + call);
   }
 
-  private static MuroException createUndefinedError(String name, String category, String message) {
-    return UNSUPPORTED_NAMES.contains(name)
+  private static MuroException createUndefinedError(
+      String name, List<TypeKind> arguments, String category, String message) {
+    return UnsupportedBuiltIns.containsCall(name, arguments)
         ? new MuroException(
-            SqlState.FEATURE_NOT_SUPPORTED, category + " " + name + " is not supported")
+            SqlState.FEATURE_NOT_SUPPORTED,
+            category
+                + " "
+                + name
+                + " is not supported"
+                + (listOverloads(name).isEmpty() ? "" : " for these argument types"))
         : new MuroException(SqlState.UNDEFINED_FUNCTION, message);
   }
 

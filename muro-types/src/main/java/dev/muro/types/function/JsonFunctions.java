@@ -330,6 +330,9 @@ final class JsonFunctions {
     if (root.isScalar()) {
       throw createError("cannot change a path in scalar");
     }
+    if (root.children().isEmpty() && !createsMissing) {
+      return Json.parse(root.getText(), true);
+    }
     return Json.parse(replacePath(root, path.getElements(), value, createsMissing), true);
   }
 

@@ -86,8 +86,7 @@ final class SystemFunctions {
   private static String getSetting(String name, EvaluationContext context) {
     String value = findSetting(name, context);
     if (value == null) {
-      throw new MuroException(
-          SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + "\"");
+      throw UnsupportedBuiltIns.createUndefinedSettingError(name);
     }
     return value;
   }

@@ -1,0 +1,61 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What only PostgreSQL supports fails with 0A000, and is never ignored. */
+class MissingFeatureTest extends ClusterTestBase {
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SET work_mem = '1GB'",
+        "SHOW enable_seqscan",
+        "SELECT current_setting('Work_Mem')",
+        "SELECT float8(1)",
+        "SELECT @ 1",
+        "SELECT substr('abc'::bytea, 2)",
+        "SELECT 'abc'::bytea NOT LIKE 'a%'",
+        "SELECT regexp_replace('abc', 'b', 'c', 2)",
+        "SELECT array_position(ARRAY[1], 1, 2)",
+        "SELECT width_bucket(5, ARRAY[1, 9])",
+        "SELECT string_agg('a'::bytea, '')",
+        "SELECT current_timestamp(0)",
+        "SELECT NULL::pg_lsn",
+        "SELECT 'é'::\"char\"",
+        "SELECT substring('abc' SIMILAR 'a%' ESCAPE '!')",
+        "SELECT * FROM ROWS FROM (generate_series(1, 2))",
+        "SELECT * FROM json_to_record('{}') AS r (id int)",
+        "SELECT * FROM (SELECT 1 id) a JOIN (SELECT 1 id) b USING (id) AS j",
+        "CREATE TABLE t (id int CHECK (id > 0) NO INHERIT)",
+        "CREATE TABLE t (id int, CONSTRAINT c EXCLUDE (id WITH =))",
+        "CREATE TABLE t (id int) WITHOUT OIDS"
+      })
+  void reportsMissingFeature(String sql) {
+    assertSqlState("0A000", sql);
+  }
+
+  @Test
+  void reportsWhatPostgresLacksTooAsUndefined() {
+    assertSqlState("42704", "SET work_memory = '1GB'");
+    assertSqlState("42883", "SELECT substr(1, 2)");
+    assertSqlState("42883", "SELECT 1 LIKE 'a%'");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"pg_advisory_xact_lock(1)", "float8(1)", "('NaN' || '')::numeric"})
+  void othersHandlerDoesNotHideMissingFeature(String value) throws Exception {
+    executeSql("CREATE TABLE IF NOT EXISTS fees (id int PRIMARY KEY)", "DELETE FROM fees");
+    String block =
+        "DO $$ BEGIN INSERT INTO fees VALUES (1); PERFORM %s;"
+            + " EXCEPTION WHEN %s THEN INSERT INTO fees VALUES (2); END $$";
+
+    assertSqlState("0A000", block.formatted(value, "OTHERS"));
+    assertThat(executeSql("SELECT id FROM fees")).isEmpty();
+
+    executeSql(block.formatted(value, "feature_not_supported"));
+    assertThat(executeSql("SELECT id FROM fees")).containsExactly("2");
+  }
+}
