@@ -1,6 +1,7 @@
 package dev.muro.types;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Codec;
 import dev.muro.common.MuroException;
@@ -71,13 +72,23 @@ public final class EvaluationContext {
   /** Decodes the result of {@link #encode}. */
   public static EvaluationContext decode(Bytes bytes) {
     Encoded encoded = CODEC.decode(bytes);
+    return restoreContext(encoded.session(), encoded.literalContext());
+  }
+
+  /** Decodes the result of {@link #encode} in any release, without its literal context. */
+  public static EvaluationContext decodeStored(Bytes bytes) {
+    return restoreContext(Stored.CODEC.read(new BytesReader(bytes)), null);
+  }
+
+  private static EvaluationContext restoreContext(
+      Stored encoded, @Nullable LiteralContext literalContext) {
     return new EvaluationContext(
         RowCodec.decode(encoded.parameters()),
         DateTimes.toInstant(encoded.transactionTimeMicros()),
         DateTimes.toInstant(encoded.statementTimeMicros()),
         ZoneHistories.getZone(encoded.timeZone()),
         encoded.settings(),
-        encoded.literalContext(),
+        literalContext,
         null);
   }
 
@@ -85,11 +96,12 @@ public final class EvaluationContext {
   public Bytes encode() {
     return CODEC.encode(
         new Encoded(
-            RowCodec.encode(parameters),
-            DateTimes.toEpochMicros(transactionTime),
-            DateTimes.toEpochMicros(statementTime),
-            ZoneHistories.getName(timeZone),
-            settings,
+            new Stored(
+                RowCodec.encode(parameters),
+                DateTimes.toEpochMicros(transactionTime),
+                DateTimes.toEpochMicros(statementTime),
+                ZoneHistories.getName(timeZone),
+                settings),
             literalContext));
   }
 
@@ -242,11 +254,15 @@ public final class EvaluationContext {
 
   private record Binding(int index, @Nullable Object value, @Nullable Binding previous) {}
 
-  record Encoded(
+  record Encoded(Stored session, @Nullable LiteralContext literalContext) {}
+
+  /** The start of {@link Encoded}, which a rewrite keeps across restarts and upgrades. */
+  record Stored(
       Bytes parameters,
       long transactionTimeMicros,
       long statementTimeMicros,
       String timeZone,
-      Map<String, String> settings,
-      @Nullable LiteralContext literalContext) {}
+      Map<String, String> settings) {
+    static final Codec<Stored> CODEC = Codec.ofStored(Stored.class);
+  }
 }

@@ -80,6 +80,15 @@ final class PassWorker {
       answer =
           CompletableFuture.supplyAsync(
               () -> createScope(request).callCancellable(() -> runBatches(request)), executor);
+      var _ =
+          answer.whenComplete(
+              (_, failure) -> {
+                // The coordinator only repeats the request.
+                if (failure != null) {
+                  LOG.warn(
+                      "pass {} of rewrite {} failed", request.pass(), request.rewriteId(), failure);
+                }
+              });
       answers.putLast(request, answer);
     }
     if (answers.size() > MAX_ANSWER_COUNT) {
@@ -152,7 +161,7 @@ final class PassWorker {
 
   /** A new check sees the present time, since rows can be newer than the statement. */
   private EvaluationContext createEvaluation(RunPass request) {
-    EvaluationContext session = EvaluationContext.decode(request.evaluationContext());
+    EvaluationContext session = EvaluationContext.decodeStored(request.evaluationContext());
     Instant now =
         Instant.EPOCH
             .plusNanos(context.environment().clock().getWallNanos())
