@@ -180,12 +180,12 @@ public record GroupDescriptor(
         false);
   }
 
-  /** Returns the next generation, which lists {@code abandoned} as merged and keeps its spans. */
-  public GroupDescriptor withAbandonedGroups(List<MergedFork> abandoned) {
+  /** Returns the next generation with {@code newSpans}, which lists {@code abandoned} as merged. */
+  public GroupDescriptor withAbandonedGroups(List<MergedFork> abandoned, List<Span> newSpans) {
     return new GroupDescriptor(
         groupId,
         generation + 1,
-        spans,
+        newSpans,
         voters,
         readLeaseHolders,
         Stream.concat(mergedGroups.stream(), abandoned.stream().map(MergedFork::groupId)).toList(),

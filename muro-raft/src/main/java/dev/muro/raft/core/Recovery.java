@@ -170,6 +170,12 @@ final class Recovery {
     }
     nextProbeNanos = nowNanos + Timing.RETRY_NANOS;
     probingSinceNanos = Math.min(probingSinceNanos, nowNanos);
+    if (forceDueNanos != NEVER) {
+      // A voter that this log does not name may have the newest copy.
+      newerVoters =
+          Objects.requireNonNullElse(
+              replica.getContext().findNewerVoters(log.getConfiguration().voters()), newerVoters);
+    }
     listProbedVoters().forEach(voter -> replica.send(voter, new RecoveryProbe(recoveryId)));
     boolean forced = nowNanos >= forceDueNanos;
     if (forced) {

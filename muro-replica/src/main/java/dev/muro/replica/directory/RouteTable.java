@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * The newest known route of each group, and the layout derived from them. Merging is commutative
  * and idempotent: the higher generation wins, and separately the higher leader term. A group is
- * dropped for good once another lists it as merged.
+ * dropped while another lists it as merged, which only a forced recovery ends.
  *
  * <p>The newest routes overlap or leave a gap while only one half of a split is known. The layout
  * then keeps its previous spans, so that its readers never meet either case.
@@ -80,13 +80,24 @@ final class RouteTable {
   }
 
   private void putRoute(GroupRoute route) {
-    digest += hashVersion(route) - hashVersion(newestRoutes.put(route.getGroupId(), route));
+    digest += hashVersion(route);
+    forgetRoute(newestRoutes.put(route.getGroupId(), route));
     for (GroupId mergedId : route.descriptor().mergedGroups()) {
       successors.put(mergedId, route.getGroupId());
-      digest -= hashVersion(newestRoutes.remove(mergedId));
+      forgetRoute(newestRoutes.remove(mergedId));
       if (layout.findGroup(mergedId) != null) {
         pendingIds.add(mergedId);
       }
+    }
+  }
+
+  private void forgetRoute(@Nullable GroupRoute replaced) {
+    if (replaced != null) {
+      digest -= hashVersion(replaced);
+      replaced
+          .descriptor()
+          .mergedGroups()
+          .forEach(mergedId -> successors.remove(mergedId, replaced.getGroupId()));
     }
   }
 
@@ -146,10 +157,7 @@ final class RouteTable {
     return digest;
   }
 
-  private static long hashVersion(@Nullable GroupRoute route) {
-    if (route == null) {
-      return 0;
-    }
+  private static long hashVersion(GroupRoute route) {
     long hash = mixBits(route.getGroupId().value());
     return mixBits(mixBits(hash + route.descriptor().generation()) + route.leaderTerm());
   }

@@ -1,85 +1,131 @@
 package dev.muro.replica.host;
 
-import dev.muro.common.SpanSets;
+import dev.muro.common.GroupId;
 import dev.muro.raft.log.Fork;
-import dev.muro.raft.log.LogPosition;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.replica.host.AdminProtocol.Outcome;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Replaces the routes of a history that a forced recovery has abandoned. Directories never go back
  * to a lower term or generation, so the group's leaseholder must overtake them.
  */
 final class AbandonedRoutes {
+  private static final Logger LOG = LoggerFactory.getLogger(AbandonedRoutes.class);
 
-  private AbandonedRoutes() {}
+  private final NodeContext context;
+  private final AdminClient admin;
+  private final OperationRunner operations;
+  private final Set<GroupId> runningChecks = new LinkedHashSet<>();
+
+  AbandonedRoutes(NodeContext context, AdminClient admin, OperationRunner operations) {
+    this.context = context;
+    this.admin = admin;
+    this.operations = operations;
+  }
 
   /** Takes one step, if {@code replica} leads a forced group whose routes contradict it. */
-  static void supersedeRoutes(NodeContext context, HostedReplica replica) {
+  void supersedeRoutes(HostedReplica replica) {
+    RouteConflict conflict = findConflict(replica);
+    if (conflict == null || !runningChecks.add(replica.getGroupId())) {
+      return;
+    }
+    context
+        .loop()
+        .onComplete(
+            admin.fetchReplicas(replica.getGroupId(), context.topology().getNodeIds()),
+            (replicasByNode, _) -> {
+              runningChecks.remove(replica.getGroupId());
+              // The answers have replaced any routes that were just outdated.
+              Command.ReclaimSpans command =
+                  conflict.equals(findConflict(replica))
+                      ? conflict.findResolution(replicasByNode)
+                      : null;
+              if (command != null) {
+                resolveConflict(replica, command);
+              }
+            });
+  }
+
+  private @Nullable RouteConflict findConflict(HostedReplica replica) {
     Fork fork = replica.getRaftGroup().getFork();
     GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
     if (fork == null || route == null || !replica.hasLease()) {
-      return;
+      return null;
     }
     GroupDescriptor actual = replica.getDescriptor();
-    GroupDescriptor listed = route.descriptor();
     List<GroupDescriptor> overlapping =
         context.directory().listNewestRoutes().stream()
             .map(GroupRoute::descriptor)
             .filter(other -> !other.groupId().equals(actual.groupId()))
-            .filter(other -> !SpanSets.intersect(other.spans(), actual.spans()).isEmpty())
+            .filter(other -> RouteConflict.overlapsSpans(other, actual.spans()))
             .toList();
-    if (!isContained(listed, actual)) {
-      return;
-    }
-    if (route.leaderTerm() > replica.getTerm()) {
+    return overlapping.isEmpty()
+            && route.descriptor().equals(actual)
+            && route.leaderTerm() <= replica.getTerm()
+        ? null
+        : new RouteConflict(actual, route.descriptor(), overlapping, fork.term());
+  }
+
+  private void resolveConflict(HostedReplica replica, Command.ReclaimSpans command) {
+    GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
+    if (route != null && route.leaderTerm() > replica.getTerm()) {
       long randomBits = context.environment().random().nextLong();
       replica
           .getRaftGroup()
           .campaignAbove(
               Fork.raiseTerm(route.leaderTerm(), /* mayLoseUpdates= */ true, randomBits));
-    } else if (overlapping.isEmpty() && !listed.equals(actual)) {
-      replica.proposeCommand(new Command.AdvanceGeneration(actual.generation()));
-    } else if (!overlapping.isEmpty()
-        && overlapping.stream().allMatch(other -> isContained(other, actual))) {
-      reclaimSpans(context, replica, overlapping, fork);
+    } else if (route != null && route.descriptor().generation() > command.expectedGeneration()) {
+      // The directories ignore these generations, and follow the next one.
+      LongStream.range(command.expectedGeneration(), route.descriptor().generation())
+          .forEach(generation -> replica.proposeCommand(new Command.AdvanceGeneration(generation)));
+    } else {
+      LOG.warn(
+          "{} supersedes the routes that a forced recovery has abandoned: {}",
+          replica.getGroupId(),
+          command);
+      context
+          .loop()
+          .detach(
+              operations.poll(
+                  replica,
+                  new AdminProtocol.ListReplicas(replica.getGroupId()),
+                  () -> new ReclaimOperation(replica, command, new SpanDrain(context, replica))));
     }
   }
 
-  /** With other keys or voters, {@code listed} can have data that {@code actual} lacks. */
-  private static boolean isContained(GroupDescriptor listed, GroupDescriptor actual) {
-    return listed.hasVoters(actual.voters())
-        && listed.spans().stream().allMatch(actual::containsSpan);
-  }
+  private record ReclaimOperation(
+      HostedReplica replica, Command.ReclaimSpans command, SpanDrain drain)
+      implements GroupOperation {
+    @Override
+    public @Nullable Outcome advance() {
+      if (drain.isRunning()) {
+        return drain.checkTimeout();
+      }
+      if (replica.getDescriptor().generation() != command.expectedGeneration()) {
+        return new AdminProtocol.Changed(replica.getDescriptor(), 0);
+      }
+      if (replica.isLeader()) {
+        drain.start(command.releasedSpans(), () -> replica.proposeCommand(command));
+      }
+      return null;
+    }
 
-  /** First makes sure that the routes of {@code abandoned} are not just outdated. */
-  private static void reclaimSpans(
-      NodeContext context, HostedReplica replica, List<GroupDescriptor> abandoned, Fork fork) {
-    GroupDescriptor actual = replica.getDescriptor();
-    // A returning replica of such a group has only abandoned entries.
-    Fork emptyFork = new Fork(fork.term(), LogPosition.NONE, null);
-    Command command =
-        new Command.ReclaimSpans(
-            actual.generation(),
-            abandoned.stream()
-                .map(group -> new GroupDescriptor.MergedFork(group.groupId(), emptyFork))
-                .toList());
-    context
-        .loop()
-        .detach(
-            context
-                .directory()
-                .fetchFromAll(actual.voters())
-                .thenAccept(
-                    answerCount -> {
-                      if (2 * answerCount > actual.voters().size()
-                          && context.directory().listNewestRoutes().stream()
-                              .map(GroupRoute::descriptor)
-                              .toList()
-                              .containsAll(abandoned)) {
-                        replica.proposeCommand(command);
-                      }
-                    }));
+    @Override
+    public void close() {
+      drain.close();
+    }
+
+    @Override
+    public boolean hasPendingProposal() {
+      return drain.hasPendingProposal();
+    }
   }
 }

@@ -6,6 +6,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.Rpc;
+import dev.muro.net.TrafficClass;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupAdmin.ReplicaChangeResult;
 import dev.muro.replica.GroupAdmin.SplitResult;
@@ -15,14 +16,19 @@ import dev.muro.replica.GroupStatus;
 import dev.muro.replica.host.AdminProtocol.ChangeReplicas;
 import dev.muro.replica.host.AdminProtocol.Changed;
 import dev.muro.replica.host.AdminProtocol.Outcome;
+import dev.muro.replica.host.AdminProtocol.ReplicaState;
 import dev.muro.replica.host.AdminProtocol.Request;
 import dev.muro.replica.host.AdminProtocol.Response;
 import dev.muro.replica.host.AdminProtocol.SetReadLeaseHolders;
 import dev.muro.replica.host.AdminProtocol.Split;
 import dev.muro.replica.host.AdminProtocol.SplitDone;
 import dev.muro.replica.host.AdminProtocol.TransferLeader;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 
 /** Implements {@link GroupAdmin} by calls to the groups' leaders. */
@@ -32,6 +38,8 @@ final class AdminClient implements GroupAdmin {
   interface LeaderCaller {
     CompletableFuture<Outcome> call(Request request);
   }
+
+  private static final long FETCH_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   private final NodeContext context;
   private final Rpc<Request, Response> rpc;
@@ -133,6 +141,28 @@ final class AdminClient implements GroupAdmin {
     return new LeaderCall(context, rpc, new AdminProtocol.CheckMembership(groupId), () -> false)
         .start()
         .thenApply(AdminProtocol.Membership.class::cast);
+  }
+
+  /** Merges the routes of {@code nodes}, and returns the replicas of those that answer. */
+  CompletableFuture<Map<NodeId, List<ReplicaState>>> fetchReplicas(
+      GroupId groupId, List<NodeId> nodes) {
+    Request request = new AdminProtocol.ListReplicas(groupId);
+    Map<NodeId, List<ReplicaState>> replicasByNode = new TreeMap<>();
+    List<CompletableFuture<Boolean>> calls = new ArrayList<>();
+    for (NodeId node : nodes) {
+      calls.add(
+          rpc.call(node, request, TrafficClass.FOREGROUND, FETCH_TIMEOUT_NANOS)
+              .handle(
+                  (response, failure) -> {
+                    if (failure == null) {
+                      context.directory().mergeRoutes(response.routes());
+                      replicasByNode.put(
+                          node, ((AdminProtocol.Replicas) response.outcome()).replicas());
+                    }
+                    return failure == null;
+                  }));
+    }
+    return Futures.collectAll(calls).thenApply(_ -> replicasByNode);
   }
 
   /** Runs {@code action} on the node loop. Cancelling the result ends the action's calls. */

@@ -56,6 +56,9 @@ final class AdminProtocol {
   /** Asks whether the caller is a voter or a learner of the group. */
   record CheckMembership(GroupId groupId) implements Request {}
 
+  /** Asks any node for its replicas and all its routes, on behalf of {@code groupId}. */
+  record ListReplicas(GroupId groupId) implements Request {}
+
   /** Asks the receiver, which need not lead, to create its replica of an initial group. */
   record Bootstrap(GroupId groupId) implements Request {}
 
@@ -73,7 +76,13 @@ final class AdminProtocol {
 
   record Keys(List<Bytes> keys) implements Outcome {}
 
-  record Membership(boolean member, @Nullable Fork fork) implements Outcome {}
+  record Membership(boolean member, @Nullable Fork fork, GroupDescriptor descriptor)
+      implements Outcome {}
+
+  record Replicas(List<ReplicaState> replicas) implements Outcome {}
+
+  /** {@code listed} is whether the responder's directory has the same descriptor. */
+  record ReplicaState(GroupDescriptor descriptor, boolean leaseholder, boolean listed) {}
 
   /** The requested change is running. It is aborted if the client stops polling. */
   record Running(long copiedBytes) implements Outcome {}

@@ -17,6 +17,7 @@ import dev.muro.replica.host.AdminProtocol.DecideMerge;
 import dev.muro.replica.host.AdminProtocol.EstimateSizes;
 import dev.muro.replica.host.AdminProtocol.Failed;
 import dev.muro.replica.host.AdminProtocol.Keys;
+import dev.muro.replica.host.AdminProtocol.ListReplicas;
 import dev.muro.replica.host.AdminProtocol.Membership;
 import dev.muro.replica.host.AdminProtocol.Merge;
 import dev.muro.replica.host.AdminProtocol.NotLeader;
@@ -106,7 +107,11 @@ final class AdminServer {
                       new Membership(
                           replica.getAppliedConfiguration().isMember(source)
                               || replica.getRaftGroup().getConfiguration().isMember(source),
-                          replica.getRaftGroup().getFork())));
+                          replica.getRaftGroup().getFork(),
+                          replica.getDescriptor())));
+      case ListReplicas _ ->
+          CompletableFuture.completedFuture(
+              new AdminProtocol.Replicas(replicas.describeReplicas()));
     };
   }
 
@@ -176,6 +181,9 @@ final class AdminServer {
 
   /** Returns the routes of the request's group and of the owners of its spans. */
   private List<GroupRoute> collectRoutes(Request request) {
+    if (request instanceof ListReplicas) {
+      return context.directory().listNewestRoutes();
+    }
     Map<GroupId, GroupRoute> routes = new LinkedHashMap<>();
     Layout layout = context.directory().getLayout();
     for (Span span : getSpans(request)) {
@@ -197,7 +205,7 @@ final class AdminServer {
       case SampleKeys sample -> List.of(sample.span());
       case Bootstrap _, ChangeReplicas _, CheckMembership _ -> List.of();
       case CancelReplicaChange _, SetReadLeaseHolders _, TransferLeader _ -> List.of();
-      case ConfirmFreeze _, DecideMerge _, Merge _ -> List.of();
+      case ConfirmFreeze _, DecideMerge _, Merge _, ListReplicas _ -> List.of();
     };
   }
 }

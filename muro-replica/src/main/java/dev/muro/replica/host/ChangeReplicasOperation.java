@@ -84,9 +84,10 @@ final class ChangeReplicasOperation implements GroupOperation {
         listVoters(
             follower ->
                 follower.silenceNanos() > SILENCE_TIMEOUT_NANOS
-                    && configuration.isVoter(follower.node()));
+                    && (configuration.isVoter(follower.node())
+                        || absentVoters.contains(follower.node())));
     if (!isDiscoverableWithout(silentVoters)) {
-      return new Failed(Reason.UNAVAILABLE, "retained voters " + silentVoters + " are silent");
+      return new Failed(Reason.UNAVAILABLE, "required voters " + silentVoters + " are silent");
     }
     if (adjustLearners(configuration)) {
       membershipIndex = 0;

@@ -35,7 +35,17 @@ sealed interface Command {
   /** Changes only the generation, so that a pending merge or change of replicas fails. */
   record AdvanceGeneration(long expectedGeneration) implements Command {}
 
-  /** Lists groups as merged whose split from this one a forced recovery has abandoned. */
-  record ReclaimSpans(long expectedGeneration, List<GroupDescriptor.MergedFork> groups)
+  /**
+   * Supersedes the routes of a history that a forced recovery has abandoned.
+   *
+   * @param groups have no remaining replica, and are listed as merged from now on
+   * @param addedSpans have no remaining replica, and start empty
+   * @param releasedSpans are served by another group, and are deleted here
+   */
+  record ReclaimSpans(
+      long expectedGeneration,
+      List<GroupDescriptor.MergedFork> groups,
+      @AddedField List<Span> addedSpans,
+      @AddedField List<Span> releasedSpans)
       implements Command {}
 }

@@ -3,10 +3,12 @@ package dev.muro.replica.host;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
+import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.Proposal;
@@ -24,6 +26,7 @@ import dev.muro.replica.host.StoredReplica.AppliedPosition;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -55,6 +58,9 @@ final class HostedReplica implements Replica, StateMachine {
 
     /** Returns whether the local replica of {@code source} has exactly that descriptor. */
     boolean holdsReplica(GroupDescriptor source);
+
+    /** Returns a local group that overlaps {@code descriptor} and is no part of it, or null. */
+    @Nullable GroupId findConflict(GroupDescriptor descriptor);
 
     /** Closes the replica of {@code sourceId}, whose state a merge is taking over in this turn. */
     void closeMergedReplica(GroupId sourceId);
@@ -137,6 +143,12 @@ final class HostedReplica implements Replica, StateMachine {
     getRaftGroup().installSnapshot(snapshot.metadata());
   }
 
+  AdminProtocol.ReplicaState describeState() {
+    GroupRoute route = context.directory().findNewestRoute(getGroupId());
+    return new AdminProtocol.ReplicaState(
+        descriptor, hasLease(), route != null && route.descriptor().equals(descriptor));
+  }
+
   /** Describes the state that the store holds now. */
   StoredReplica describeAppliedState() {
     SnapshotMetadata metadata = getRaftGroup().getAppliedMetadata();
@@ -173,14 +185,7 @@ final class HostedReplica implements Replica, StateMachine {
               batch,
               generation == descriptor.generation() ? descriptor.withFreeze(null) : descriptor);
       case Command.Merge merge -> applyMerge(index, term, merge, batch);
-      case Command.ReclaimSpans reclaim ->
-          finishEntry(
-              index,
-              term,
-              batch,
-              isChangeable(reclaim.expectedGeneration())
-                  ? descriptor.withAbandonedGroups(reclaim.groups())
-                  : descriptor);
+      case Command.ReclaimSpans reclaim -> applyReclaim(index, term, reclaim, batch);
     }
   }
 
@@ -205,6 +210,25 @@ final class HostedReplica implements Replica, StateMachine {
     if (valid && leading) {
       host.finishMerge(this, /* inherited= */ false);
     }
+  }
+
+  private void applyReclaim(long index, long term, Command.ReclaimSpans reclaim, WriteBatch batch) {
+    if (!isChangeable(reclaim.expectedGeneration())) {
+      finishEntry(index, term, batch, descriptor);
+      return;
+    }
+    List<Span> spans =
+        SpanSets.union(
+            SpanSets.subtract(descriptor.spans(), reclaim.releasedSpans()), reclaim.addedSpans());
+    GroupId conflict = host.findConflict(descriptor.withSpans(spans));
+    if (conflict != null) {
+      throw new UncheckedIOException(
+          new CorruptDataException(
+              "a forced recovery gave %s the keys of %s, whose copy on %s may be the only one"
+                  .formatted(getGroupId(), conflict, context.self())));
+    }
+    StoredReplica.getStoreRanges(List.of(), reclaim.releasedSpans()).forEach(batch::deleteRange);
+    finishEntry(index, term, batch, descriptor.withAbandonedGroups(reclaim.groups(), spans));
   }
 
   private void applyMerge(long index, long term, Command.Merge merge, WriteBatch batch) {

@@ -32,6 +32,7 @@ final class ReplicaReconciler {
   private final AdminClient admin;
   private final SnapshotReceiver receiver;
   private final Rpc<Request, Response> snapshotRpc;
+  private final LastCopyGuard lastCopies;
   private final Set<GroupId> runningChecks = new LinkedHashSet<>();
 
   /** The missing replicas that no leader has started to send in time. */
@@ -50,7 +51,9 @@ final class ReplicaReconciler {
       ReplicaSet replicas,
       AdminClient admin,
       SnapshotReceiver receiver,
-      Rpc<Request, Response> snapshotRpc) {
+      Rpc<Request, Response> snapshotRpc,
+      LastCopyGuard lastCopies) {
+    this.lastCopies = lastCopies;
     this.context = context;
     this.replicas = replicas;
     this.admin = admin;
@@ -60,29 +63,34 @@ final class ReplicaReconciler {
 
   /**
    * Removes the replicas that have left their groups. Neither the directory nor the replica's own
-   * log can prove that, since the node may have been added again; only the lease holder can.
+   * log can prove that, since the node may have been added again; only the lease holder can. The
+   * same holds for a merge, which a forced recovery may have abandoned.
    */
   void removeSurplusReplicas() {
     for (HostedReplica replica : replicas.getActiveReplicas()) {
       GroupId groupId = replica.getGroupId();
-      if (context.directory().isMerged(groupId)) {
-        GroupRoute successor = context.directory().findNewestOrSuccessor(groupId);
-        if (successor != null) {
-          replica.getRaftGroup().checkFork(successor.descriptor().findMergedFork(groupId));
-        }
-        if (!isAwaitedByTarget(replica.getDescriptor())) {
-          replicas.removeReplica(replica);
-        }
+      GroupRoute owner = context.directory().findNewestOrSuccessor(groupId);
+      if (owner == null) {
+        // A forced recovery has abandoned the merge of this group.
+        context
+            .directory()
+            .announceRoutes(
+                List.of(
+                    new GroupRoute(
+                        replica.getDescriptor(), context.self(), SnapshotMetadata.INITIAL_TERM)));
         continue;
       }
-      if (isListedAsVoter(groupId) || !runningChecks.add(groupId)) {
+      replica.getRaftGroup().checkFork(owner.descriptor().findMergedFork(groupId));
+      if (isListedAsVoter(groupId)
+          || isAwaitedByTarget(replica.getDescriptor())
+          || !runningChecks.add(groupId)) {
         continue;
       }
       long lastIndex = replica.getLastIndex();
       context
           .loop()
           .onComplete(
-              admin.checkMembership(groupId),
+              admin.checkMembership(owner.getGroupId()),
               // A separate task, because a future would swallow the exception that stops the node.
               (membership, failure) ->
                   context
@@ -90,24 +98,40 @@ final class ReplicaReconciler {
                       .execute(
                           () -> {
                             runningChecks.remove(groupId);
-                            // To become a voter again since that answer, its log would have had to
-                            // grow.
                             if (failure == null
-                                && !membership.member()
-                                && replica.equals(replicas.findActiveReplica(groupId))
-                                && replica.getLastIndex() == lastIndex
-                                && !isListedAsVoter(groupId)) {
-                              replica.getRaftGroup().checkFork(membership.fork());
-                              replicas.removeReplica(replica);
+                                && replica.equals(replicas.findActiveReplica(groupId))) {
+                              removeIfSurplus(replica, lastIndex, membership);
                             }
                           }));
+    }
+  }
+
+  private void removeIfSurplus(
+      HostedReplica replica, long lastIndexAtRequest, AdminProtocol.Membership answer) {
+    GroupId groupId = replica.getGroupId();
+    GroupDescriptor owner = answer.descriptor();
+    if (owner.mergedGroups().contains(groupId) && context.directory().isMerged(groupId)) {
+      replica.getRaftGroup().checkFork(owner.findMergedFork(groupId));
+    } else if (owner.groupId().equals(groupId)
+        && !answer.member()
+        // To become a voter again since that answer, its log would have had to grow.
+        && replica.getLastIndex() == lastIndexAtRequest
+        && !isListedAsVoter(groupId)) {
+      replica.getRaftGroup().checkFork(answer.fork());
+    } else {
+      return;
+    }
+    if (lastCopies.mayDeleteKeys(replica.getDescriptor(), owner)) {
+      replicas.removeReplica(replica);
     }
   }
 
   /** Returns whether a local replica has yet to apply the merge of {@code source}. */
   private boolean isAwaitedByTarget(GroupDescriptor source) {
     GroupDescriptor.Freeze freeze = source.freeze();
-    if (freeze == null || !replicas.isPresent(freeze.targetId())) {
+    if (freeze == null
+        || !context.directory().isMerged(source.groupId())
+        || !replicas.isPresent(freeze.targetId())) {
       return false;
     }
     HostedReplica target = replicas.findActiveReplica(freeze.targetId());
@@ -150,7 +174,7 @@ final class ReplicaReconciler {
   void solicitMissingReplicas() {
     Map<GroupId, Long> sinceNanos = new LinkedHashMap<>();
     long nowNanos = context.getNowNanos();
-    for (GroupRoute route : context.directory().getLayout().getRoutes()) {
+    for (GroupRoute route : context.directory().listNewestRoutes()) {
       GroupId groupId = route.getGroupId();
       if (InitialLayout.hasStarted(route) && isMissing(groupId)) {
         long missingNanos = missingSinceNanos.getOrDefault(groupId, nowNanos);

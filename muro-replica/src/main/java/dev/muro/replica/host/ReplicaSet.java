@@ -318,8 +318,8 @@ final class ReplicaSet implements HostedReplica.Host {
     context.store().write(batch);
   }
 
-  /** Returns a local group that overlaps {@code descriptor} and is no part of it, or null. */
-  private @Nullable GroupId findConflict(GroupDescriptor descriptor) {
+  @Override
+  public @Nullable GroupId findConflict(GroupDescriptor descriptor) {
     Map<GroupId, List<Span>> spansByGroup = new LinkedHashMap<>();
     replicas.forEach((id, replica) -> spansByGroup.put(id, replica.getDescriptor().spans()));
     spansByGroup.putAll(reservations);
@@ -340,6 +340,10 @@ final class ReplicaSet implements HostedReplica.Host {
   @Nullable HostedReplica findActiveReplica(GroupId groupId) {
     HostedReplica replica = replicas.get(groupId);
     return replica != null && replica.isActive() ? replica : null;
+  }
+
+  List<AdminProtocol.ReplicaState> describeReplicas() {
+    return replicas.values().stream().map(HostedReplica::describeState).toList();
   }
 
   List<PendingMove> listPendingMoves() {

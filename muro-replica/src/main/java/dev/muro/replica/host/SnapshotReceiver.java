@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.host.SnapshotProtocol.Accepted;
 import dev.muro.replica.host.SnapshotProtocol.Cancel;
 import dev.muro.replica.host.SnapshotProtocol.Chunk;
@@ -31,11 +32,17 @@ final class SnapshotReceiver {
   private final ReplicaSet replicas;
   private final SnapshotSender sender;
   private final SnapshotDelegate delegate;
+  private final LastCopyGuard lastCopies;
   private final SuspendedImports suspendedImports;
   private final Map<Long, IncomingSnapshot> transfers = new LinkedHashMap<>();
 
   SnapshotReceiver(
-      NodeContext context, ReplicaSet replicas, SnapshotSender sender, SnapshotDelegate delegate) {
+      NodeContext context,
+      ReplicaSet replicas,
+      SnapshotSender sender,
+      SnapshotDelegate delegate,
+      LastCopyGuard lastCopies) {
+    this.lastCopies = lastCopies;
     this.delegate = delegate;
     this.context = context;
     this.replicas = replicas;
@@ -82,6 +89,13 @@ final class SnapshotReceiver {
     String obstacle = replicas.findSnapshotObstacle(offer.snapshot());
     if (obstacle != null) {
       return refuse(obstacle);
+    }
+    GroupDescriptor offered = offer.snapshot().descriptor();
+    for (GroupId groupId : StoredReplica.listRecordOwners(offered)) {
+      HostedReplica replaced = replicas.findActiveReplica(groupId);
+      if (replaced != null && !lastCopies.mayDeleteKeys(replaced.getDescriptor(), offered)) {
+        return refuse("the replica of " + groupId + " may have the last copy of other keys");
+      }
     }
     Map.Entry<Long, IncomingSnapshot> previous =
         findTransfer(offer.snapshot().descriptor().groupId());

@@ -86,7 +86,7 @@ final class FormerVoterTest {
             () ->
                 cluster.await(
                     cluster.getAdmin(1).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(1, 3, 4))))
-        .hasStackTraceContaining("retained voters");
+        .hasStackTraceContaining("required voters");
   }
 
   @ParameterizedTest

@@ -12,7 +12,6 @@ import dev.muro.common.Span;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.simenv.SimulatedDisk;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -163,7 +162,6 @@ final class LostDiskTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "service of the merged keys")
   void sourceOfAnAbandonedMergeIsServed() {
     GroupId source = splitRegion(0);
     cluster.runForSeconds(3);
@@ -172,6 +170,9 @@ final class LostDiskTest {
     cluster.await(cluster.getAdmin(1).merge(INITIAL_USER_GROUP, source));
 
     abandonUpdatesOfFirstNode(() -> disk.restoreSnapshot(oldDisk));
+    assertThat(cluster.getManager(3).findReplica(source)).isNotNull();
+    // Node 2 lists the source only once the target has recovered.
+    forceRecovery(2, 3);
 
     assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start()))
         .as("service of the merged keys")

@@ -55,6 +55,7 @@ final class SimulatedCluster {
   private final Map<Bytes, Long> proposedCounts = new TreeMap<>();
   private final Map<Bytes, Long> acknowledgedCounts = new TreeMap<>();
   private boolean writing = true;
+  private boolean clientPaused;
 
   /** Bootstraps one node in each of {@code siteCount} sites, and starts the client. */
   SimulatedCluster(long seed, int siteCount) {
@@ -143,6 +144,9 @@ final class SimulatedCluster {
   /** Reads one counter at its lease holder, checks it, and increments it. */
   private void runClient() {
     simulation.schedule(WRITE_INTERVAL, this::runClient);
+    if (clientPaused) {
+      return;
+    }
     Bytes key =
         getRegion(simulation.getRandom().nextInt(REGION_COUNT))
             .start()
@@ -210,6 +214,10 @@ final class SimulatedCluster {
       getStore(node).write(batch);
       getStore(node).flush();
     }
+  }
+
+  void setClientPaused(boolean clientPaused) {
+    this.clientPaused = clientPaused;
   }
 
   /** Allows the loss of the increments that have been acknowledged so far. */
