@@ -51,6 +51,7 @@ final class LockingSession {
   private final LockOwner owner;
   private final ReadSet readSet;
   private final ReservedDeltas reservations = new ReservedDeltas();
+  private final ReservedConditions conditions = new ReservedConditions();
   private final TransactionSnapshot snapshot;
   private volatile ReadPolicy policy = ReadPolicy.LOCK;
   private volatile boolean usesLeases;
@@ -96,7 +97,7 @@ final class LockingSession {
 
   /** Thread-safe. */
   boolean hasUnconfirmedReads() {
-    return !readSet.isConfirmed() || !reservations.isConfirmed();
+    return !readSet.isConfirmed() || !reservations.isConfirmed() || !conditions.isConfirmed();
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
@@ -110,6 +111,7 @@ final class LockingSession {
                     : startRead(requests, exclusive))
                 .thenApply(
                     results -> {
+                      conditions.recordRead(readSet.getNewestTimestamp());
                       getRecorder().recordRound(requests, results);
                       return results;
                     }));
@@ -173,11 +175,13 @@ final class LockingSession {
                     List.of());
           }
           reservations.recordRequest(part, !readSet.listReads().isEmpty());
+          conditions.recordRequest(part);
           return lockUnleasedParts(part)
               .thenApply(
                   isReserved -> {
                     if (isReserved) {
                       reservations.recordAdmission(part);
+                      conditions.recordAdmission(part);
                     }
                     return isReserved;
                   });
@@ -186,23 +190,44 @@ final class LockingSession {
 
   private CompletableFuture<Boolean> lockUnleasedParts(CommitPart whole) {
     if (!usesLeases || (whole.conditions().isEmpty() && whole.reads().isEmpty())) {
-      return owner.tryLockPart(whole, readSet.getNewestTimestamp(), watchRunningRead());
+      return lockPart(whole, whole.conditions(), Long.MAX_VALUE);
     }
     Map<GroupId, CommitPart> parts =
         KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
     return new LeasedReads(gateway.node(), owner.getSchemaVersion())
         .removeValidParts(parts)
         .thenCompose(
-            _ -> {
-              List<Condition> conditions = new ArrayList<>();
-              parts.values().forEach(part -> conditions.addAll(part.conditions()));
-              return owner.tryLockPart(
-                  new CommitPart(
-                      whole.writes(),
-                      conditions,
-                      parts.values().stream().flatMap(part -> part.reads().stream()).toList()),
-                  readSet.getNewestTimestamp(),
-                  watchRunningRead());
+            leasedTimestamp ->
+                lockPart(
+                    new CommitPart(
+                        whole.writes(),
+                        parts.values().stream()
+                            .flatMap(part -> part.conditions().stream())
+                            .toList(),
+                        parts.values().stream().flatMap(part -> part.reads().stream()).toList()),
+                    whole.conditions(),
+                    leasedTimestamp));
+  }
+
+  /**
+   * Locks {@code part}. Leases have checked the rest of {@code checked} up to {@code
+   * leasedTimestamp}.
+   */
+  private CompletableFuture<Boolean> lockPart(
+      CommitPart part, List<Condition> checked, long leasedTimestamp) {
+    // Later reads of older versions then need no second check.
+    long timestamp =
+        checked.isEmpty()
+            ? readSet.getNewestTimestamp()
+            : Math.max(readSet.getNewestTimestamp(), gateway.node().getClock().getTimestamp());
+    return owner
+        .tryLockPart(part, timestamp, watchRunningRead())
+        .thenApply(
+            isLocked -> {
+              if (isLocked) {
+                conditions.recordCheck(checked, Math.min(timestamp, leasedTimestamp));
+              }
+              return isLocked;
             });
   }
 
@@ -221,10 +246,12 @@ final class LockingSession {
   }
 
   private CompletableFuture<Void> confirmReservations() {
-    if (reservations.isConfirmed()) {
+    if (reservations.isConfirmed() && conditions.isConfirmed()) {
       return CompletableFuture.completedFuture(null);
     }
-    return lockUnleasedParts(reservations.toUnconfirmedPart(readSet.listReads()))
+    return lockUnleasedParts(
+            reservations.toUnconfirmedPart(
+                conditions.listUnconfirmed(readSet.getNewestTimestamp()), readSet.listReads()))
         .exceptionallyCompose(
             failure ->
                 Futures.unwrap(failure) instanceof DeltaDeclinedException
@@ -235,9 +262,10 @@ final class LockingSession {
               if (!isReserved) {
                 throw new MuroException(
                     SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: a row that it updated was changed concurrently");
+                    "could not serialize access: a row that it updated or checked was changed concurrently");
               }
               reservations.recordConfirmation();
+              conditions.recordConfirmation();
             });
   }
 

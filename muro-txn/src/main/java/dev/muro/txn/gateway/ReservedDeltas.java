@@ -2,6 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.ObservedRead;
 import dev.muro.txn.protocol.Write;
 import java.util.List;
@@ -58,10 +59,10 @@ final class ReservedDeltas {
   /**
    * Returns what the leaders must confirm. A delta that has lost its reservation is admitted again.
    */
-  CommitPart toUnconfirmedPart(List<ObservedRead> reads) {
+  CommitPart toUnconfirmedPart(List<Condition> conditions, List<ObservedRead> reads) {
     return new CommitPart(
         deltas.values().stream().filter(delta -> !delta.key().equals(newestKey)).toList(),
-        List.of(),
+        conditions,
         followsReads ? List.copyOf(reads) : List.of());
   }
 
