@@ -25,6 +25,12 @@ final class ResponseChecker {
   private static final long REFUSAL_DEADLINE_MICROS = 5_000_000;
   private static final long INTERRUPTION_DEADLINE_MICROS = 1_000_000;
 
+  /**
+   * A statement that met no fault for this long has less than {@link #DETECTION_MICROS} left, so
+   * its deadline counts from the fault.
+   */
+  private static final long LATE_FAULT_MICROS = 3_000_000;
+
   /** A site knows that it is cut off after this time, when its leases have expired. */
   private static final long DETECTION_MICROS = 2_000_000;
 
@@ -106,10 +112,13 @@ final class ResponseChecker {
     if (call.hasFailedWith(CANNOT_CONNECT)) {
       return stop.wasDownBetween(call.startMicros(), call.endMicros());
     }
-    // A client notices only at its next call that its idle connection's process was killed.
-    long fromMicros =
-        previous == null || hasLostConnection(previous) ? call.startMicros() : previous.endMicros();
-    return stop.wasKilledBetween(fromMicros, call.endMicros());
+    if (previous == null || hasLostConnection(previous)) {
+      return stop.wasKilledBetween(call.startMicros(), call.endMicros());
+    }
+    // A client notices only at its next call that its idle connection's process was killed, and
+    // can read that process's last answer after its exit.
+    return stop.wasKilledBetween(previous.startMicros(), call.endMicros())
+        && previous.endMicros() <= stop.endMicros();
   }
 
   private static boolean hasLostConnection(Call call) {
@@ -159,10 +168,15 @@ final class ResponseChecker {
         && !history.hasFaultBetween(call.startMicros(), call.endMicros())) {
       findings.add(Anomaly.UNJUSTIFIED_REFUSAL, "%s", call);
     }
-    if (call.hasFailedWith(UNAVAILABLE)
-        && computeRunningMicros(history, call, failure.statementStartMicros())
-            > REFUSAL_DEADLINE_MICROS) {
-      findings.add(Anomaly.LATE_REFUSAL, "%s", call);
+    if (call.hasFailedWith(UNAVAILABLE)) {
+      long startMicros = failure.statementStartMicros();
+      long fromMicros =
+          history
+              .findLastFaultStart(startMicros + LATE_FAULT_MICROS, call.endMicros())
+              .orElse(startMicros);
+      if (computeRunningMicros(history, call, fromMicros) > REFUSAL_DEADLINE_MICROS) {
+        findings.add(Anomaly.LATE_REFUSAL, "%s", call);
+      }
     }
   }
 
@@ -180,17 +194,24 @@ final class ResponseChecker {
 
   private static void checkCutOff(Operation operation, CutOff cutOff, Findings findings) {
     Call call = operation.call();
-    if (call.startMicros() < cutOff.startMicros() || call.startMicros() > cutOff.endMicros()) {
+    long dueMicros = Math.max(call.startMicros(), cutOff.startMicros()) + REFUSAL_DEADLINE_MICROS;
+    boolean isDetected = call.startMicros() > cutOff.startMicros() + DETECTION_MICROS;
+    // These never idle or compute for long, so the partition stalls them at once.
+    boolean isShortWrite =
+        operation.hasWrites()
+            && (operation instanceof Operation.Transfer
+                || operation instanceof Operation.ListTransaction);
+    // A call may succeed after the partition ends, unless its refusal was due before that.
+    if ((isDetected || isShortWrite)
+        && dueMicros < cutOff.endMicros()
+        && call.endMicros() > cutOff.endMicros()) {
+      findings.add(Anomaly.LATE_REFUSAL, "%s at a cut-off site", call);
+    }
+    if (call.startMicros() < cutOff.startMicros() || call.endMicros() > cutOff.endMicros()) {
       return;
     }
-    boolean isDetected = call.startMicros() > cutOff.startMicros() + DETECTION_MICROS;
     Failure failure = call.failure();
-    if (call.endMicros() > cutOff.endMicros()) {
-      // It may succeed after the partition ends, unless its refusal was due before that.
-      if (isDetected && call.startMicros() + REFUSAL_DEADLINE_MICROS < cutOff.endMicros()) {
-        findings.add(Anomaly.LATE_REFUSAL, "%s at a cut-off site", call);
-      }
-    } else if (failure == null) {
+    if (failure == null) {
       if (operation.hasWrites() || (isDetected && operation.listStaleMarks().contains(null))) {
         findings.add(Anomaly.CUT_OFF_SITE_ANSWERED, "%s", call);
       }

@@ -1,6 +1,8 @@
 package dev.muro.check.history;
 
 import java.util.List;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,6 +34,18 @@ public record History(
                 fault ->
                     fault.startMicros() <= toMicros
                         && fault.endMicros() + RECOVERY_MICROS >= fromMicros);
+  }
+
+  /** Returns the time of the last kill, pause or partition that began in a time range. */
+  public OptionalLong findLastFaultStart(long fromMicros, long toMicros) {
+    return faults.stream()
+        .flatMapToLong(
+            fault ->
+                LongStream.concat(
+                    LongStream.of(fault.startMicros()),
+                    fault.stops().stream().mapToLong(FaultEvent.NodeStop::startMicros)))
+        .filter(micros -> micros >= fromMicros && micros <= toMicros)
+        .max();
   }
 
   /** Returns the kills and pauses of {@code node}. */

@@ -65,6 +65,54 @@ class ResponseCheckerTest {
   }
 
   @Test
+  void countsRefusalDeadlineFromAFaultOnlyIfItBeganThreeSecondsIntoTheStatement() {
+    addStop(new NodeStop("hq-2", 10_000_000, 10_001_000L, 30_000_000));
+    history.addTransaction(history.createFailure(6900, 14_900, "57P03"));
+    assertThat(history.findAnomalies()).isEmpty();
+
+    history.addTransaction(history.createFailure(7100, 12_200, "57P03"));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.LATE_REFUSAL);
+  }
+
+  @Test
+  void rejectsRefusalOverFiveSecondsAfterALateFault() {
+    addStop(new NodeStop("hq-2", 10_000_000, 10_001_000L, 30_000_000));
+    history.addTransaction(history.createFailure(0, 15_100, "57P03"));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.LATE_REFUSAL);
+  }
+
+  @Test
+  void rejectsLateRefusalOfAStatementThatBeganDuringAFault() {
+    addPartition();
+    history.addTransaction(history.createFailure(2000, 7100, "57P03"));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.LATE_REFUSAL);
+  }
+
+  @Test
+  void rejectsWriteThatSpansAPartition() {
+    addPartition();
+    history.addTransaction(history.createSuccess(500, 21_000), appendTo(1, 11));
+    history.setFinalList(1, 11L);
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.LATE_REFUSAL);
+  }
+
+  @Test
+  void acceptsConnectionLossAfterAnAnswerThatWasReadAfterTheKill() {
+    addStop(new NodeStop("hq-1", 50_000, 65_000L, 90_000));
+    history.addTransaction(history.createSuccess(40, 70));
+    history.addTransaction(history.createFailure(75, 76, "08006"));
+    assertThat(history.findAnomalies()).isEmpty();
+  }
+
+  @Test
+  void rejectsConnectionLossAfterAnAnswerOfTheRestartedNode() {
+    addStop(new NodeStop("hq-1", 50_000, 65_000L, 90_000));
+    history.addTransaction(history.createSuccess(80, 85));
+    history.addTransaction(history.createFailure(100, 110, "08006"));
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.CONNECTION_LOST);
+  }
+
+  @Test
   void rejectsConnectionLossAtRunningNode() {
     history.addTransaction(history.createFailure(0, 10, "08006"));
 
