@@ -260,6 +260,7 @@ public final class MuroNode implements AutoCloseable {
             config.user(),
             config.password(),
             ClientTls.requireOffLoopback(tls.createSqlPortEngineFactory()));
+    engine.loadStatementClasses();
     PgServer server = register(PgServer.start(serverConfig, engine, environment.controls()));
     InetSocketAddress httpAddress = new InetSocketAddress(config.host(), config.httpPort());
     register(

@@ -11,11 +11,13 @@ import static dev.muro.sim.bank.BankKeys.encodeAccountKey;
 import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
 import static dev.muro.sim.bank.BankKeys.getAccountSpan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
@@ -113,6 +115,57 @@ class RefusalCauseTest {
     assertThat(cluster.awaitSqlState(waiter)).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
     assertThat(duration.minusSeconds(4)).isLessThan(Duration.ofSeconds(5));
     assertThat(duration).as("time until the refusal").isLessThan(Duration.ofSeconds(5));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2700, 2800, 2900, 2990})
+  void readThatStallsWithinThreeSecondsIsRefusedWithTimeToDeliverTheError(int stallMillis) {
+    client.startStatement(() -> false);
+    cluster.runFor(Duration.ofMillis(stallMillis));
+    cluster.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.TXN);
+
+    var read = readAccount(FAR_ACCOUNT);
+
+    assertThat(cluster.measureDuration(read).plusMillis(stallMillis))
+        .isLessThan(Duration.ofMillis(4700));
+    assertRefusalNamesFarGroup(read);
+  }
+
+  /** The lost messages stand for a leader whose process has just started. */
+  @ParameterizedTest
+  @ValueSource(ints = {4000, 4100})
+  void statementThatOutlastedAFailoverOutlastsASlowLeaderAtItsDeadline(int readMillis) {
+    client.startStatement(() -> false);
+    cluster.crashNode(HOME_LEADER);
+    Duration failover = cluster.measureDuration(readAccount(HOME_ACCOUNT));
+    cluster.runFor(Duration.ofMillis(readMillis).minus(failover));
+    cluster.getNetwork().setMessageFilter((_, _, service, _) -> service == Service.TXN);
+
+    var read = readAccount(FAR_ACCOUNT);
+    cluster.runFor(Duration.ofMillis(300));
+    cluster.getNetwork().setMessageFilter((_, _, _, _) -> false);
+
+    cluster.await(read);
+  }
+
+  @Test
+  void snapshotIncludesAGroupThatRecoveredDuringTheWaitForAnother() {
+    dropRequestsTo(Set.of(FAR_LEADER));
+    var _ = readAccount(FAR_ACCOUNT);
+    client.startStatement(() -> false);
+    cluster.runFor(Duration.ofMillis(3800));
+    dropRequestsTo(Set.of(FAR_LEADER, HOME_LEADER));
+    List<Span> spans =
+        List.of(
+            getAccountSpan(HOME_ACCOUNT, HOME_ACCOUNT + 1),
+            getAccountSpan(FAR_ACCOUNT, FAR_ACCOUNT + 1));
+
+    var snapshot = client.beginFixedSnapshot(1, spans);
+    cluster.runFor(Duration.ofMillis(300));
+    dropRequestsTo(Set.of());
+
+    assertThatCode(() -> cluster.await(snapshot).requireConfirmed(spans))
+        .doesNotThrowAnyException();
   }
 
   @Test
@@ -255,6 +308,14 @@ class RefusalCauseTest {
         .isInstanceOfSatisfying(
             GroupUnavailableException.class,
             e -> assertThat(e.getGroupId()).isEqualTo(findGroup(FAR_ACCOUNT)));
+  }
+
+  private void dropRequestsTo(Set<NodeId> targets) {
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, target, service, _) ->
+                service == Service.TXN && source.equals(GATEWAY) && targets.contains(target));
   }
 
   private GroupId findGroup(int account) {

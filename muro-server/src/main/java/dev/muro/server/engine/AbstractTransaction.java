@@ -243,12 +243,12 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   }
 
   /** Waits until either future succeeds. If both fail, it throws the failure of {@code tables}. */
-  private static void awaitEitherLease(CompletableFuture<?> tables, CompletableFuture<?> catalog) {
+  private void awaitEitherLease(CompletableFuture<?> tables, CompletableFuture<?> catalog) {
     CompletableFuture<Boolean> outcome = new CompletableFuture<>();
     var _ = tables.thenRun(() -> outcome.complete(true));
     var _ = catalog.thenRun(() -> outcome.complete(true));
     var _ = CompletableFuture.allOf(tables, catalog).handle((_, _) -> outcome.complete(true));
-    Futures.await(outcome);
+    Futures.await(services.client().applyDeadline(outcome));
     if (catalog.state() != Future.State.SUCCESS) {
       Futures.await(tables);
     }
@@ -313,7 +313,8 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
       requiredVersion = services.rewrites().getCatalogLease().findRequiredVersion();
     }
     try {
-      return Futures.await(requiredVersion) > schema.catalog().version();
+      return Futures.await(services.client().applyDeadline(requiredVersion))
+          > schema.catalog().version();
     } catch (GroupUnavailableException e) {
       throw nameFragments(e);
     }

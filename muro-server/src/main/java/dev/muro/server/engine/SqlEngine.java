@@ -15,7 +15,9 @@ import dev.muro.pgwire.engine.SpilledText;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -26,10 +28,27 @@ public final class SqlEngine implements Engine {
   /** The SQLSTATE class of names and types that do not resolve. */
   private static final String SEMANTIC_ERROR_CLASS = "42";
 
+  private static final String CLASS_LOADING_QUERY =
+      """
+      SELECT a % 2, count(*), sum(b * 1.5) FROM generate_series(1, 9) a
+      JOIN generate_series(1, 9) b ON a = b WHERE a > 1 GROUP BY 1 ORDER BY 1
+      """;
+
   private final EngineServices services;
 
   public SqlEngine(EngineServices services) {
     this.services = services;
+  }
+
+  /**
+   * Loads the classes that parse, bind and plan. Otherwise the first statements of all sessions
+   * wait for that, and neither a cancellation nor their deadline for 57P03 ends the wait.
+   */
+  public void loadStatementClasses() {
+    SourceStatement query = SqlParser.parseWithText(CLASS_LOADING_QUERY).getFirst();
+    var _ =
+        new CompiledStatement(services, query, List.of(), StoredCatalog.EMPTY)
+            .getPlan(false, EvaluationContext.EMPTY);
   }
 
   @Override
@@ -92,7 +111,10 @@ public final class SqlEngine implements Engine {
 
   @Override
   public void awaitCurrentSchema() {
-    Futures.await(services.rewrites().getCatalogLease().findRequiredVersion());
+    Futures.await(
+        services
+            .client()
+            .applyDeadline(services.rewrites().getCatalogLease().findRequiredVersion()));
   }
 
   @Override

@@ -57,8 +57,8 @@ public final class CatalogStore {
   private final ClusterTopology topology;
   private final Transport transport;
 
-  private final SingleFlight versionFetch = new SingleFlight();
-  private final SingleFlight epochChange = new SingleFlight();
+  private final SingleFlight versionFetch;
+  private final SingleFlight epochChange;
   private final GroupDirectory directory;
   private final LostCatalogFinder lostCatalogs;
 
@@ -73,6 +73,8 @@ public final class CatalogStore {
       Executor executor) {
     this.directory = directory;
     this.client = client.withoutSampling();
+    versionFetch = new SingleFlight(client::applyDeadline);
+    epochChange = new SingleFlight(client::applyDeadline);
     this.cache = cache;
     this.topology = topology;
     this.transport = transport;

@@ -106,7 +106,7 @@ final class SequenceBlockCache {
           awaited = renewal;
         }
       }
-      Futures.await(awaited);
+      Futures.await(counters.client().applyDeadline(awaited));
     }
   }
 

@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 class SingleFlightTest {
   @Test
   void concurrentCallerSharesTheFailureAndLaterCallerRunsAgain() {
-    SingleFlight flight = new SingleFlight();
+    SingleFlight flight = new SingleFlight(running -> running);
     AtomicInteger runCount = new AtomicInteger();
     MuroException failure = new MuroException(SqlState.CANNOT_CONNECT_NOW, "no majority");
     FutureTask<Void> joiner =

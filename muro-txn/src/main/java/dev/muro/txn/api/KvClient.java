@@ -20,6 +20,16 @@ public interface KvClient {
    */
   default void startStatement(BooleanSupplier isCancelled) {}
 
+  /**
+   * Returns the result of {@code shared}, a request to the system group that runs outside the
+   * calling thread's deadline. It fails with 57P03 if that deadline passes during an outage of the
+   * group.
+   */
+  default <T extends @Nullable Object> CompletableFuture<T> applyDeadline(
+      CompletableFuture<T> shared) {
+    return shared;
+  }
+
   /** Orders all transactions that this node begins from now on above {@code timestamp}. */
   default void observeTimestamp(long timestamp) {}
 

@@ -3,6 +3,7 @@ package dev.muro.txn.gateway;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -92,6 +93,31 @@ public final class Gateway implements KvClient {
       sessionDeadlines.set(deadline);
     }
     deadline.startStatement(context.node().getMonotonicNanos(), isCancelled);
+  }
+
+  @Override
+  public <T extends @Nullable Object> CompletableFuture<T> applyDeadline(
+      CompletableFuture<T> shared) {
+    StatementDeadline deadline = shared.isDone() ? null : sessionDeadlines.get();
+    if (deadline == null) {
+      return shared;
+    }
+    CompletableFuture<T> result = shared.copy();
+    GroupId group = GroupDescriptor.SYSTEM_GROUP;
+    context
+        .node()
+        .execute(
+            () ->
+                context
+                    .caller()
+                    .watchSharedCall(
+                        group,
+                        deadline,
+                        result::isDone,
+                        () ->
+                            result.completeExceptionally(
+                                context.toException(group, new Response.Unavailable()))));
+    return result;
   }
 
   @Override

@@ -2,6 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
@@ -59,6 +60,7 @@ final class SnapshotOpener {
       long schemaVersion, List<Span> spans, List<Response.FreshTimestamp> timestamps) {
     Map<GroupId, List<KeyRange>> stuckRanges = new LinkedHashMap<>();
     List<FixedSnapshot.UnconfirmedSpans> unconfirmed = new ArrayList<>();
+    List<GroupId> earlyRefusals = new ArrayList<>(0);
     return gateway
         .callSpans(
             spans,
@@ -75,27 +77,52 @@ final class SnapshotOpener {
               } else {
                 unconfirmed.add(
                     new FixedSnapshot.UnconfirmedSpans(request.group(), request.listRanges()));
+                if (!isRefusalLate()) {
+                  earlyRefusals.add(request.group());
+                }
               }
               gateway
                   .registry()
                   .recordAvailability(request.group(), response instanceof Response.FreshTimestamp);
             })
         .thenCompose(_ -> confirmStuckRanges(stuckRanges, timestamps, unconfirmed))
-        .thenApply(
-            ignored -> {
-              long timestamp =
-                  timestamps.stream()
-                      .mapToLong(Response.FreshTimestamp::timestamp)
-                      .max()
-                      .orElseGet(node.getClock()::getTimestamp);
-              long fencedVersion =
-                  timestamps.stream()
-                      .mapToLong(Response.FreshTimestamp::fencedVersion)
-                      .max()
-                      .orElse(0);
-              return new FixedSnapshot(
-                  gateway, schemaVersion, timestamp, fencedVersion, null, unconfirmed);
+        .thenCompose(
+            _ -> {
+              // These groups may have recovered during the wait for a slower one.
+              if (isRefusalLate() && earlyRefusals.stream().anyMatch(this::reachesMajority)) {
+                List<Span> remainingSpans =
+                    unconfirmed.stream()
+                        .flatMap(part -> part.ranges().stream())
+                        .map(KeyRange::toSpan)
+                        .toList();
+                return askLeaders(schemaVersion, SpanSets.normalize(remainingSpans), timestamps);
+              }
+              return CompletableFuture.completedFuture(
+                  createSnapshot(schemaVersion, timestamps, unconfirmed));
             });
+  }
+
+  private boolean isRefusalLate() {
+    return gateway.deadline().isRefusalLate(node.getMonotonicNanos());
+  }
+
+  private boolean reachesMajority(GroupId group) {
+    GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
+    return route != null && node.reachesMajority(route);
+  }
+
+  private FixedSnapshot createSnapshot(
+      long schemaVersion,
+      List<Response.FreshTimestamp> timestamps,
+      List<FixedSnapshot.UnconfirmedSpans> unconfirmed) {
+    long timestamp =
+        timestamps.stream()
+            .mapToLong(Response.FreshTimestamp::timestamp)
+            .max()
+            .orElseGet(node.getClock()::getTimestamp);
+    long fencedVersion =
+        timestamps.stream().mapToLong(Response.FreshTimestamp::fencedVersion).max().orElse(0);
+    return new FixedSnapshot(gateway, schemaVersion, timestamp, fencedVersion, null, unconfirmed);
   }
 
   /**

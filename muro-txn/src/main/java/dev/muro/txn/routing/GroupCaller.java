@@ -5,6 +5,7 @@ import dev.muro.common.NodeId;
 import dev.muro.raft.RaftGroup;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.api.StatementAge;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -17,6 +18,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +108,36 @@ public final class GroupCaller {
     new GroupCall(request, options, deadline, callback).start();
   }
 
+  /**
+   * Runs {@code onOverdue} if the statement of {@code deadline} must be refused while it waits for
+   * another caller's request to {@code group}, which {@code isDone} ends.
+   */
+  public void watchSharedCall(
+      GroupId group, StatementDeadline deadline, BooleanSupplier isDone, Runnable onOverdue) {
+    long startNanos = node.getMonotonicNanos();
+    node.schedule(
+        MAX_BACKOFF_NANOS,
+        () -> {
+          if (isDone.getAsBoolean()) {
+            return;
+          }
+          long nowNanos = node.getMonotonicNanos();
+          long outageNanos = outages.getOutageNanos(group);
+          boolean isUnreachable = lacksReachableMajority(group);
+          if (isUnreachable || outageNanos >= Timeouts.HOLD_NANOS) {
+            deadline.recordFailedAttempt(startNanos, nowNanos);
+          }
+          StatementAge age = deadline.getState(nowNanos);
+          if (!wasJustPaused(age.ageNanos(), nowNanos)
+              && RetryPolicy.isSharedWaitOverdue(age, isUnreachable, outageNanos)) {
+            deadline.recordRefusedCall(nowNanos);
+            onOverdue.run();
+          } else {
+            watchSharedCall(group, deadline, isDone, onOverdue);
+          }
+        });
+  }
+
   /** Sends {@code request} once to the last known leader and ignores the answer. */
   public void notifyLeader(Request.ToGroup request) {
     GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
@@ -139,6 +171,17 @@ public final class GroupCaller {
       resumedNanos = nowNanos;
     }
     lastActiveNanos = nowNanos;
+  }
+
+  /** Returns whether a recent pause lies within the last {@code ageNanos}. */
+  private boolean wasJustPaused(long ageNanos, long nowNanos) {
+    detectPause(nowNanos);
+    return resumedNanos > nowNanos - Math.min(ageNanos, RESUMPTION_NANOS);
+  }
+
+  private boolean lacksReachableMajority(GroupId group) {
+    GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
+    return route != null && !node.reachesMajority(route);
   }
 
   private void abandonSilentLeaders() {
@@ -410,17 +453,12 @@ public final class GroupCaller {
       recordStall();
     }
 
-    private boolean lacksReachableMajority(GroupId group) {
-      GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
-      return route != null && !node.reachesMajority(route);
-    }
-
     private @Nullable GroupId findBlockingGroup() {
       return lastWait == null
           ? null
           : lastWait.awaitedGroups().stream()
               .max(
-                  Comparator.comparing(this::lacksReachableMajority)
+                  Comparator.comparing(GroupCaller.this::lacksReachableMajority)
                       .thenComparingLong(outages::getOutageNanos))
               .orElse(null);
     }
@@ -498,9 +536,8 @@ public final class GroupCaller {
 
     private boolean shouldRetry() {
       long nowNanos = node.getMonotonicNanos();
-      detectPause(nowNanos);
       long ageNanos = Math.max(nowNanos - progressNanos, deadline.getState(nowNanos).ageNanos());
-      if (resumedNanos > nowNanos - Math.min(ageNanos, RESUMPTION_NANOS)) {
+      if (wasJustPaused(ageNanos, nowNanos)) {
         // The pause has used up the timeout, and says nothing about the group.
         return true;
       }
@@ -512,11 +549,15 @@ public final class GroupCaller {
                   nowNanos - progressNanos,
                   nowNanos - heldNanos,
                   deadlineNanos - nowNanos,
-                  RetryPolicy.computeLeaderTimeoutNanos(options.unavailableNanos(), spentNanos)),
+                  RetryPolicy.computeLeaderTimeoutNanos(options.unavailableNanos(), spentNanos),
+                  deadline.hasRefusedCall()),
               deadline.getState(nowNanos),
               describeCluster());
       if (decision == RetryPolicy.Decision.MAJORITY_UNREACHABLE) {
         outages.recordRefusal(group, nowNanos);
+      }
+      if (decision != RetryPolicy.Decision.RETRY) {
+        deadline.recordRefusedCall(nowNanos);
       }
       return decision == RetryPolicy.Decision.RETRY;
     }

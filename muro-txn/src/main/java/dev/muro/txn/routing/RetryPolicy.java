@@ -14,6 +14,15 @@ final class RetryPolicy {
   /** The age at which a stalled statement starts no further attempt. */
   private static final long DEADLINE_NANOS = 4200 * Timeouts.MILLISECOND;
 
+  /** The age at which its running attempt ends, if that has had {@link #LAST_ATTEMPT_NANOS}. */
+  private static final long ATTEMPT_DEADLINE_NANOS = 4300 * Timeouts.MILLISECOND;
+
+  /**
+   * From this age on, a refusal may arrive late. A node that has just started takes up to 0.4 s to
+   * read a statement and to send its error.
+   */
+  static final long DELIVERY_DEADLINE_NANOS = 4500 * Timeouts.MILLISECOND;
+
   /** The timeout of its last attempt: a held request and a wide-area round trip. */
   private static final long LAST_ATTEMPT_NANOS = Timeouts.HOLD_NANOS + 150 * Timeouts.MILLISECOND;
 
@@ -44,9 +53,14 @@ final class RetryPolicy {
    * @param leaderlessNanos since it began, or a replica reported any wait
    * @param remainingNanos until its timeout, which is negative afterwards
    * @param leaderTimeoutNanos see {@link #computeLeaderTimeoutNanos}
+   * @param followsRefusal whether its statement has continued after another call was refused
    */
   record CallState(
-      long stalledNanos, long leaderlessNanos, long remainingNanos, long leaderTimeoutNanos) {}
+      long stalledNanos,
+      long leaderlessNanos,
+      long remainingNanos,
+      long leaderTimeoutNanos,
+      boolean followsRefusal) {}
 
   /**
    * What the node knows about the call's group and the cluster.
@@ -76,8 +90,12 @@ final class RetryPolicy {
             || (isDue && statement.ageNanos() < PROMISED_NANOS))) {
       return Decision.MAJORITY_UNREACHABLE;
     }
-    // Past the promise, a refusal that earlier stalls bring forward gains nothing.
-    if (statement.ageNanos() >= PROMISED_NANOS
+    // A refusal that earlier stalls bring forward gains nothing if it arrives late. That risk is
+    // taken only for a group that is unlikely to answer.
+    boolean isInOutage =
+        call.followsRefusal()
+            || Math.max(call.stalledNanos(), cluster.groupOutageNanos()) >= FAILOVER_NANOS;
+    if (statement.ageNanos() >= (isInOutage ? PROMISED_NANOS : DELIVERY_DEADLINE_NANOS)
         && (statement.stalledNanos() > call.stalledNanos()
             || statement.ageNanos() - call.stalledNanos() >= PROMISED_NANOS)
         && call.stalledNanos() < Timeouts.UNAVAILABLE_NANOS
@@ -107,6 +125,18 @@ final class RetryPolicy {
         : Decision.RETRY;
   }
 
+  /** Returns whether a statement stops waiting for another caller's request to a group. */
+  static boolean isSharedWaitOverdue(
+      StatementAge statement, boolean majorityUnreachable, long groupOutageNanos) {
+    return statement.ageNanos() >= DEADLINE_NANOS
+        && statement.ageNanos() < PROMISED_NANOS
+        && (majorityUnreachable
+            || groupOutageNanos
+                >= (statement.stalledNanos() >= FAILOVER_NANOS
+                    ? MIN_TIMEOUT_NANOS
+                    : FAILOVER_NANOS));
+  }
+
   /** Returns how long a call waits for a leader in a healthy cluster, after earlier stalls. */
   static long computeLeaderTimeoutNanos(long timeoutNanos, long spentNanos) {
     return Math.max(timeoutNanos - spentNanos, Math.min(timeoutNanos, WAIT_GRACE_NANOS));
@@ -123,9 +153,12 @@ final class RetryPolicy {
    */
   static long limitAttemptNanos(long timeoutNanos, StatementAge statement, long groupOutageNanos) {
     boolean isStalled = statement.stalledNanos() > 0 || groupOutageNanos >= FAILOVER_NANOS;
-    return isStalled && statement.ageNanos() > 0 && statement.ageNanos() < PROMISED_NANOS
-        ? Math.min(
-            timeoutNanos, Math.max(0, DEADLINE_NANOS - statement.ageNanos()) + LAST_ATTEMPT_NANOS)
+    long ageNanos = statement.ageNanos();
+    long stalledNanos = Math.max(statement.stalledNanos(), groupOutageNanos);
+    long remainingNanos =
+        Math.max(ATTEMPT_DEADLINE_NANOS - ageNanos, FAILOVER_NANOS - stalledNanos);
+    return isStalled && ageNanos > 0 && ageNanos + LAST_ATTEMPT_NANOS < PROMISED_NANOS
+        ? Math.min(timeoutNanos, Math.max(LAST_ATTEMPT_NANOS, remainingNanos))
         : timeoutNanos;
   }
 }

@@ -18,6 +18,7 @@ public final class StatementDeadline {
   private volatile BooleanSupplier cancelled = () -> false;
   private volatile long stallStartNanos;
   private volatile long lastFailureNanos = NEVER;
+  private long lastRefusalNanos = NEVER;
 
   /** Returns the deadline of a statement that has {@code age} at {@code nowNanos}. */
   public static StatementDeadline continueStatement(StatementAge age, long nowNanos) {
@@ -54,11 +55,25 @@ public final class StatementDeadline {
     lastFailureNanos = nowNanos;
   }
 
+  void recordRefusedCall(long nowNanos) {
+    lastRefusalNanos = nowNanos;
+  }
+
+  /** Returns whether a call of the last statement was refused. */
+  boolean hasRefusedCall() {
+    return lastRefusalNanos > statementStartNanos;
+  }
+
   /** Returns how much of {@link Timeouts#UNAVAILABLE_NANOS} earlier calls have used. */
   long computeSpentNanos(long nowNanos) {
     return Math.min(
         getState(nowNanos).stalledNanos(),
         Timeouts.UNAVAILABLE_NANOS - RetryPolicy.MIN_TIMEOUT_NANOS);
+  }
+
+  /** Returns whether a refusal at {@code nowNanos} may reach the client late. */
+  public boolean isRefusalLate(long nowNanos) {
+    return getState(nowNanos).ageNanos() >= RetryPolicy.DELIVERY_DEADLINE_NANOS;
   }
 
   public StatementAge getState(long nowNanos) {

@@ -39,6 +39,8 @@ class RetryPolicyTest {
       redirection after a stall, ALL,        80,   80,   520, 4300, 4300,    0,    0, RETRY
       decision after 5 s,        ALL,      2100, 2100,  1300, 5100, 2100,    0,    0, STATEMENT_OVERDUE
       outage after a lock wait,  ALL,        80,   80,  3320, 4300,    0, 4300,    0, STATEMENT_OVERDUE
+      slow leader at 4.8 s,      ALL,       640,  640,   -40, 4770, 3290,  210,    0, RETRY
+      outage at 4.8 s,           ALL,       640,  640,   -40, 4770, 3290, 3290,    0, CALL_TIMED_OUT
       recovery after 5 s,        ALL,       700,  700,  -100, 5150, 5150, 9000,    0, RETRY
       no recovery after 5 s,     ALL,      3400, 3400, -2800, 7850, 7850, 9000,    0, CALL_TIMED_OUT
       second failover,           MAJORITY,  700,  700,  -100, 5600, 5600,  700,    0, RETRY
@@ -54,7 +56,8 @@ class RetryPolicyTest {
                 nanos.applyAsLong(2),
                 nanos.applyAsLong(3),
                 nanos.applyAsLong(4),
-                MILLISECONDS.toNanos(1200)),
+                MILLISECONDS.toNanos(1200),
+                false),
             new StatementAge(nanos.applyAsLong(5), nanos.applyAsLong(6)),
             new RetryPolicy.ClusterState(
                 reachable.compareTo(Reachability.MINORITY) >= 0,
@@ -66,7 +69,15 @@ class RetryPolicyTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4000, 0, 0, 1000", "4000, 2000, 0, 750", "4400, 0, 2000, 550", "6000, 500, 0, 1000"})
+  @CsvSource({
+    "4000, 0, 0, 1000",
+    "3500, 2000, 0, 800",
+    "4000, 2000, 0, 550",
+    "4000, 1000, 0, 600",
+    "4600, 2000, 0, 1000",
+    "4400, 0, 2000, 550",
+    "6000, 500, 0, 1000"
+  })
   void lastAttemptEndsWithinThePromise(
       long ageMillis, long stalledMillis, long outageMillis, long expectedMillis) {
     var statement =
