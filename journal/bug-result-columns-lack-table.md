@@ -1,7 +1,8 @@
-# A result column does not name its table (open)
+# A result column did not name its table
 
 - **Found by:** the tester of clients.
-- **Symptom:** pgjdbc's `getTableName` is empty, `isAutoIncrement` is false for a `serial` key, and `updateRow` gets 42601.
-- **Cause:** RowDescription has 0 for the table and the column.
-- **Fix:** None was attempted. With an OID, pgjdbc queries `pg_catalog` even for `getColumnTypeName`, which a cut-off site can refuse.
-- **Test:** `PostgresDifferenceTest.describesTheTableOfAResultColumn`, an expected failure.
+- **Symptom:** pgjdbc's `getTableName` was empty, `isAutoIncrement` was false for a `serial` key, and `updateRow` got 42601.
+- **Cause:** RowDescription had 0 for the table and the column.
+- **Fix:** The binder follows unchanged columns through subqueries and `WITH` to their table or view.
+- **Cost:** As with PostgreSQL, pgjdbc now queries `pg_catalog` once per connection and column for `getColumnTypeName` or `isNullable`. Binding a query hashes the names of all tables.
+- **Test:** `ResultSourceTest`.

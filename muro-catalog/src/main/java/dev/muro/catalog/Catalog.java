@@ -100,6 +100,7 @@ public record Catalog(
   /** Returns the sequence called {@code name}, or fails with 42P01 or 42809. */
   public SequenceDescriptor getSequence(String name) {
     return findSequence(name)
+        .or(() -> findSequence(new LongNames(this).resolveIdentifier(name)))
         .orElseThrow(
             () ->
                 containsName(name)

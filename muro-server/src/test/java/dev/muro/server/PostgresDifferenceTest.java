@@ -66,7 +66,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "long-identifiers", message = "column \"é{31}\" does not exist")
   void truncatesIdentifiersByBytes() throws SQLException {
     assertThat(
             executeSql("SELECT %s FROM (SELECT 1 %s) t".formatted("é".repeat(31), "é".repeat(40))))
@@ -114,7 +113,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "result-columns-lack-table", message = "the table of the column")
   void describesTheTableOfAResultColumn() throws SQLException {
     executeSql("CREATE TABLE described (id int PRIMARY KEY)");
     try (PreparedStatement statement = connection.prepareStatement("SELECT id FROM described")) {

@@ -57,6 +57,7 @@ class TellerSqlTest extends ClusterTestBase {
         "statement-snapshots",
         "statement-effects",
         "repeated-keys",
+        "long-names",
         "first-error",
         "assumptions"
       })

@@ -21,4 +21,10 @@ SELECT generate_series(1, 0) + (1 + NULL), generate_series(1, 2) || NULL::int[]
 SELECT to_json(1::oid), to_jsonb(ARRAY[1::oid]), json_build_object(1::oid, 2::oid), jsonb_build_array('1 2'::oidvector)
 SELECT json_agg(DISTINCT (n * 5)::oid), jsonb_object_agg(n::oid, m::oid) FROM numbers
 SELECT sum(DISTINCT x), avg(DISTINCT x), stddev(DISTINCT x), sum(DISTINCT x) FILTER (WHERE x IS NULL) FROM unnest('{1e16,1,-1e16,3,1,NULL}'::float8[]) x
+SELECT n a, n b FROM numbers GROUP BY a, ROLLUP (b)
+SELECT m + 1 a, m + 1 b, m + 1 c, count(*) FROM numbers GROUP BY CUBE (1, 2)
+SELECT m, m b, grouping(m) FROM numbers GROUP BY GROUPING SETS (m, b)
+SELECT m, m b FROM numbers GROUP BY ROLLUP (b)
+SELECT pg_typeof(unnest(ARRAY[1, 2, 3])), pg_typeof(sum(n)) FROM numbers
+SELECT pg_typeof(1 / (n - 1)) FROM numbers
 DROP TABLE numbers

@@ -1,5 +1,6 @@
 package dev.muro.types;
 
+import dev.muro.types.format.TextFormat;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -34,7 +35,16 @@ public final class Identifiers {
 
   private static final Pattern PLAIN_IDENTIFIER = Pattern.compile("[a-z_][a-z0-9_]*");
 
+  private static final int MAX_NAME_BYTES = 63;
+
   private Identifiers() {}
+
+  /** Returns the longest prefix of {@code name} that has at most 63 bytes. */
+  public static String truncateName(String name) {
+    return name.length() <= MAX_NAME_BYTES / 3
+        ? name
+        : TextFormat.truncateUtf8(name, MAX_NAME_BYTES);
+  }
 
   public static List<String> listKeywords() {
     return Stream.concat(RESERVED.stream(), COLUMN_KEYWORDS.stream()).sorted().toList();

@@ -12,7 +12,6 @@ import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
-import dev.muro.types.EnumType;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -21,7 +20,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -50,13 +48,11 @@ final class CatalogRows {
           "pg_namespace",
           2615L);
   static final long PUBLIC_SCHEMA_OID = 2200;
-  private static final int FIRST_USER_OID = 16_384;
 
   private final Catalog catalog;
   private final Function<ViewDescriptor, String> viewFormatter;
   private final Map<BaseTable, List<SqlArray>> rows = new EnumMap<>(BaseTable.class);
-  private final Set<Long> usedOids = new HashSet<>();
-  private final Map<String, Long> relationOids = new HashMap<>(SYSTEM_RELATION_OIDS);
+  private final ObjectIdentifiers oids;
   private final Map<String, Long> routineOids = new HashMap<>();
 
   /** By table name and constraint name. */
@@ -68,6 +64,7 @@ final class CatalogRows {
       Function<ViewDescriptor, String> viewFormatter) {
     this.viewFormatter = viewFormatter;
     this.catalog = catalog;
+    this.oids = new ObjectIdentifiers(catalog);
     Set<Integer> referencedTableIds =
         catalog.tables().values().stream()
             .flatMap(table -> table.foreignKeys().stream())
@@ -94,24 +91,15 @@ final class CatalogRows {
   }
 
   Map<String, Long> getRelationOids() {
-    return relationOids;
+    return oids.getRelationOids();
   }
 
   long getRoutineOid(String signature) {
-    return routineOids.computeIfAbsent(signature, this::assignOid);
+    return routineOids.computeIfAbsent(signature, oids::assignOid);
   }
 
   private long getRelationOid(String name) {
-    return relationOids.computeIfAbsent(name, this::assignOid);
-  }
-
-  /** Derives the identifier from the name, since a rewrite changes a table's own identifier. */
-  private long assignOid(String name) {
-    long oid = FIRST_USER_OID + Math.floorMod(name.hashCode(), (long) EnumType.FIRST_OID / 2);
-    while (!usedOids.add(oid)) {
-      oid++;
-    }
-    return oid;
+    return oids.getRelationOid(name);
   }
 
   private void addTable(TableDescriptor table, boolean isReferenced) {
@@ -266,7 +254,7 @@ final class CatalogRows {
     addRow(
         BaseTable.CONSTRAINTS,
         constraintOids.computeIfAbsent(
-            List.of(table.name(), name), names -> assignOid(names.toString())),
+            List.of(table.name(), name), names -> oids.assignOid(names.toString())),
         name,
         type,
         getRelationOid(table.name()),
@@ -350,7 +338,7 @@ final class CatalogRows {
       String label = type.labels().get(index).name();
       addRow(
           BaseTable.ENUM_LABELS,
-          assignOid(type.name() + " " + label),
+          oids.assignOid(type.name() + " " + label),
           type.oid(),
           index + 1f,
           label);

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.types.CatalogAccess;
@@ -75,7 +76,10 @@ public final class PostgresCatalog implements CatalogAccess {
         isNumber
             ? text
             : Identifiers.quoteIfNeeded(
-                GatewayFunctions.parseRelationName(text.replaceFirst("^pg_catalog\\.", "")));
+                new LongNames(catalog)
+                    .resolveIdentifier(
+                        GatewayFunctions.parseRelationName(
+                            text.replaceFirst("^pg_catalog\\.", ""))));
     NamedOid object = objects.computeIfAbsent(kind, this::indexObjects).get(key);
     return object == null && (isNumber || kind == TypeKind.REGTYPE)
         ? (NamedOid) TextFormat.parse(text, SqlType.of(kind), EvaluationContext.EMPTY)

@@ -56,7 +56,7 @@ public final class CompiledRoutine {
     this.descriptor = descriptor;
     this.catalog = catalog;
     this.systemViews = systemViews;
-    this.body = RoutineParser.parseBody(descriptor);
+    this.body = RoutineParser.parseBody(descriptor, catalog);
     VariableTypeResolver types = new VariableTypeResolver(catalog);
     this.slotTypes =
         body.variables().stream().map(variable -> types.resolveType(variable.type())).toList();

@@ -2,8 +2,10 @@ package dev.muro.pgwire.engine;
 
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,6 +25,11 @@ public interface Engine {
    *     for those to infer; the statement may have more parameters than this list
    */
   PreparedStatement prepare(SourceStatement statement, List<SqlType> declaredParameterTypes);
+
+  /** Returns a function from an identifier to the possibly truncated name that it denotes. */
+  default UnaryOperator<String> createIdentifierResolver() {
+    return Identifiers::truncateName;
+  }
 
   /**
    * Reports that the calling session has received a batch of messages, whose deadline starts now.

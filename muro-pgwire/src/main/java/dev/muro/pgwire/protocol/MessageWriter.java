@@ -110,9 +110,9 @@ public final class MessageWriter {
   public void writeRowDescription(List<ResultColumn> columns, FormatCodes formats) {
     buffer.beginMessage('T').putShort(columns.size());
     for (int index = 0; index < columns.size(); index++) {
-      SqlType type = columns.get(index).type();
-      // The zeros say that the column is not a table's.
-      buffer.putString(columns.get(index).name()).putInt(0).putShort(0);
+      ResultColumn column = columns.get(index);
+      SqlType type = column.type();
+      buffer.putString(column.name()).putInt(column.tableOid()).putShort(column.columnNumber());
       buffer.putInt(type.getOid()).putShort(type.kind().getLengthBytes());
       buffer.putInt(type.getTypeModifier()).putShort(formats.isBinary(index) ? 1 : 0);
     }

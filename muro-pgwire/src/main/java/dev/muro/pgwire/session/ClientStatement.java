@@ -39,7 +39,7 @@ final class ClientStatement {
 
   private final List<SqlType> declaredTypes;
   private List<SqlType> parameterTypes;
-  private final Optional<List<ResultColumn>> resultColumns;
+  private Optional<List<ResultColumn>> resultColumns;
 
   /** Null for an empty query or a session statement, and after {@link #compact}. */
   private @Nullable PreparedStatement prepared;
@@ -178,6 +178,7 @@ final class ClientStatement {
       throw new ResultTypeChangedException("result");
     }
     prepared = current;
+    resultColumns = current.getResultColumns();
     return current;
   }
 

@@ -20,6 +20,7 @@ import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -321,6 +322,7 @@ public final class Session {
 
   private void executeSimpleStatement(ParsedStatement parsed) {
     admitStep(parsed.getSyntax());
+    reportTruncations(parsed);
     ClientStatement statement = new ClientStatement(parsed, List.of(), transactions);
     if (!statement.getParameterTypes().isEmpty()) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
@@ -353,11 +355,29 @@ public final class Session {
     }
     ParsedStatement parsed = statements.isEmpty() ? null : statements.getFirst();
     admitStep(parsed == null ? null : parsed.getSyntax());
+    statements.forEach(this::reportTruncations);
     ClientStatement statement = new ClientStatement(parsed, parse.parameterOids(), transactions);
     statement.captureLiteralContext(
         () -> executor.createContext(NO_PARAMETERS, transactions.getStartTime()));
     objects.getStatements().add(parse.statementName(), statement);
     writer.writeEmptyMessage(EmptyMessage.PARSE_COMPLETE);
+  }
+
+  private void reportTruncations(ParsedStatement parsed) {
+    List<String> identifiers = parsed.getSource().truncatedIdentifiers();
+    if (identifiers.isEmpty() || !transactions.getState().settings().admitsSeverity("NOTICE")) {
+      return;
+    }
+    UnaryOperator<String> resolver = engine.createIdentifierResolver();
+    for (String identifier : identifiers) {
+      String name = resolver.apply(identifier);
+      if (!name.equals(identifier)) {
+        writer.writeNotice(
+            "NOTICE",
+            SqlState.NAME_TOO_LONG.getCode(),
+            "identifier \"%s\" will be truncated to \"%s\"".formatted(identifier, name));
+      }
+    }
   }
 
   private void bindPortal(FrontendMessage.Bind bind) {

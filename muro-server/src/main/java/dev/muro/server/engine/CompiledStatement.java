@@ -1,8 +1,10 @@
 package dev.muro.server.engine;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.catalog.postgres.ObjectIdentifiers;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -65,10 +67,24 @@ final class CompiledStatement implements PreparedStatement {
         source.syntax() instanceof Statement.Call call && "muro".equals(call.name().schema())
             ? CallBinder.bindCall(call, services.procedures().listProcedures(), declaredTypes)
             : Binder.bind(
-                source.syntax(), schema.catalog(), services.systemViews(), declaredTypes, isCursor);
+                source.resolveSyntax(schema.catalog()),
+                schema.catalog(),
+                services.systemViews(),
+                declaredTypes,
+                isCursor);
+    ObjectIdentifiers oids =
+        new ObjectIdentifiers(bound.returnsRows() ? schema.catalog() : Catalog.EMPTY);
     List<ResultColumn> columns =
         bound.resultColumns().stream()
-            .map(column -> new ResultColumn(column.name(), column.type()))
+            .map(
+                column ->
+                    column.source() == null
+                        ? new ResultColumn(column.name(), column.type())
+                        : new ResultColumn(
+                            column.name(),
+                            column.type(),
+                            (int) oids.getRelationOid(column.source().relationName()),
+                            column.source().columnNumber()))
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
     this.views = Views.listViews(schema.catalog(), bound.relationNames());
@@ -171,7 +187,7 @@ final class CompiledStatement implements PreparedStatement {
   /** Binds this schema change to {@code lockedSchema}, for its execution in {@code session}. */
   BoundStatement.SchemaChange bindChange(StoredCatalog lockedSchema, EvaluationContext session) {
     return Binder.bindSchemaChange(
-        (Statement.SchemaStatement) source.syntax(),
+        (Statement.SchemaStatement) source.resolveSyntax(lockedSchema.catalog()),
         lockedSchema.catalog(),
         services.systemViews(),
         session);
@@ -219,11 +235,15 @@ final class CompiledStatement implements PreparedStatement {
     } catch (MuroException e) {
       throw new RetryTransactionException(message + ": " + e.getMessage());
     }
-    if (!rebound.resultColumns.equals(resultColumns)
+    if (!rebound.listNamesAndTypes().equals(listNamesAndTypes())
         || !rebound.getParameterTypes().equals(getParameterTypes())) {
       throw new RetryTransactionException(message);
     }
     return rebound;
+  }
+
+  private Optional<List<ResultColumn>> listNamesAndTypes() {
+    return resultColumns.map(columns -> columns.stream().map(ResultColumn::withoutTable).toList());
   }
 
   /** Returns the plan, which is made again after the layout, statistics or settings change. */

@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.AddedField;
 import dev.muro.common.CancellationScope;
@@ -149,8 +150,11 @@ public final class SequenceAllocator {
       @Override
       public @Nullable String findOwnedSequence(String tableName, String columnName) {
         Catalog catalog = catalogs.get();
+        LongNames names = new LongNames(catalog);
+        String table = names.resolveIdentifier(tableName);
         return catalog
-            .findOwnedSequence(tableName, catalog.getTable(tableName).getColumnIndex(columnName))
+            .findOwnedSequence(
+                table, catalog.getTable(table).getColumnIndex(names.resolveIdentifier(columnName)))
             .map(SequenceDescriptor::name)
             .orElse(null);
       }

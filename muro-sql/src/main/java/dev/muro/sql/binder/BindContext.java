@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
@@ -84,6 +85,7 @@ final class BindContext {
 
   private boolean locksRows;
   private boolean isCursor;
+  private final ColumnSources columnSources = new ColumnSources();
   private final LockedRows lockedRows = new LockedRows();
   private final RoutineUsage routineUsage;
   private @Nullable VariableScope variables;
@@ -322,7 +324,9 @@ final class BindContext {
     if (view == null && timeLiterals == null) {
       return literal;
     }
-    String original = GatewayFunctions.parseRelationName(literal.value());
+    String original =
+        new LongNames(relations.catalog())
+            .resolveIdentifier(GatewayFunctions.parseRelationName(literal.value()));
     String name = view == null ? original : view.resolveName(original);
     if (relations.catalog().findTable(name).isPresent()) {
       namedRelations.add(name);
@@ -462,6 +466,10 @@ final class BindContext {
   void recordRowLocking(boolean exclusive) {
     locksRows = true;
     routineUsage.recordLockingClause(exclusive);
+  }
+
+  ColumnSources getColumnSources() {
+    return columnSources;
   }
 
   LockedRows getLockedRows() {

@@ -33,6 +33,12 @@ final class BlockPlanner {
    * As above. The {@code rechecks} of a locking block filter its rows between ORDER BY and LIMIT.
    */
   Relation planBlock(QueryBlock block, List<Expression> rechecks) {
+    Relation rows = planClauses(block, rechecks);
+    context.getColumnSources().addProjection(block.getOutputValues(), rows.columns());
+    return rows;
+  }
+
+  private Relation planClauses(QueryBlock block, List<Expression> rechecks) {
     Relation relation = filter(block.from(), block.where());
     QueryBlock.Grouping grouping = block.grouping();
     if (grouping != null) {

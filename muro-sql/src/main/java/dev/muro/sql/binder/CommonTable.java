@@ -30,6 +30,8 @@ final class CommonTable {
       throw SqlErrors.createUnsupported("reading a WITH query that has no RETURNING clause");
     }
     referenceCount++;
-    return relation.rename(context.createColumnsFor(relation.columns()));
+    Relation reference = relation.rename(context.createColumnsFor(relation.columns()));
+    context.getColumnSources().addProjection(relation.columns(), reference.columns());
+    return reference;
   }
 }

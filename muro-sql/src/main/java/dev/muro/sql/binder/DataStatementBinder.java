@@ -105,8 +105,9 @@ final class DataStatementBinder {
         IntStream.range(0, block.outputs().size())
             .mapToObj(
                 i ->
-                    new ResultColumn(
-                        block.outputs().get(i).name(), relation.columns().get(i).type()))
+                    context
+                        .getColumnSources()
+                        .describeColumn(block.outputs().get(i).name(), relation.columns().get(i)))
             .toList();
     return new BoundStatement(
         new BoundStatement.Query(relation.plan(), context.locksRows()),

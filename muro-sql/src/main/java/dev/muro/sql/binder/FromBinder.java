@@ -146,6 +146,7 @@ final class FromBinder {
     context.getNamedRelations().add(table.name());
     FromItem.Alias alias = getAlias(tableAlias, table.name());
     Relation scan = context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate));
+    context.getColumnSources().addRelation(table.name(), scan.columns());
     List<ColumnReference> columns = new ArrayList<>();
     List<String> names = new ArrayList<>();
     List<String> columnNames = context.listColumnNames(table);

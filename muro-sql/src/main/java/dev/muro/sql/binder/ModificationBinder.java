@@ -269,7 +269,7 @@ final class ModificationBinder {
       }
       Expression value = context.getBuilder().resolveUnknown(output.value());
       values.add(value);
-      columns.add(new ResultColumn(output.name(), value.type()));
+      columns.add(context.getColumnSources().describeColumn(output.name(), value));
     }
     return new Returning(List.copyOf(values), List.copyOf(columns));
   }

@@ -138,7 +138,7 @@ record ObjectBinder(BindContext context) {
                     && createTypeResolver().findRowType(named) != null
                 ? named.name().name()
                 : null);
-    RoutineParser.parseBody(routine);
+    RoutineParser.parseBody(routine, context.getRelations().catalog());
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",
         (catalog, _) -> {

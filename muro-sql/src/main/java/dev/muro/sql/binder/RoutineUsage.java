@@ -87,7 +87,7 @@ final class RoutineUsage {
     Set<String> words = new TreeSet<>();
     Deque<RoutineDescriptor> pending = new ArrayDeque<>(List.of(routine));
     while (!pending.isEmpty()) {
-      for (String word : RoutineParser.collectWords(pending.remove())) {
+      for (String word : RoutineParser.collectWords(pending.remove(), catalog)) {
         addName(word, words, pending);
       }
     }

@@ -10,11 +10,15 @@ import dev.muro.sql.binder.QueryBlock.OrderKey;
 import dev.muro.sql.binder.QueryBlock.Ordering;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -40,7 +44,8 @@ final class SelectBinder {
     ExpressionBinder values =
         new ExpressionBinder(
             context, scope, "SELECT", groups, new WindowBinder(context, select.windows()));
-    List<NamedValue> outputs = bindItems(select.items(), scope, values);
+    List<NamedValue> outputs =
+        separateNamedKeys(bindItems(select.items(), scope, values), select, scope);
     // The clauses are bound in PostgreSQL's order, since a parameter's first use decides its type.
     List<Expression> where =
         new ExpressionBinder(context, scope, "WHERE").bindConjuncts(select.where());
@@ -88,6 +93,59 @@ final class SelectBinder {
     Ordering ordering = bindOrdering(orderKeys, distinctOn, query, outer);
     return new QueryBlock(
         firstColumnId, from.relation(), where, grouping, outputs, select.distinct(), ordering);
+  }
+
+  /**
+   * Makes equal outputs differ if the grouping sets name each, since they are then separate keys.
+   */
+  private static List<NamedValue> separateNamedKeys(
+      List<NamedValue> outputs, Query.SelectBlock select, Scope scope) {
+    if (select.groupingSets().size() < 2) {
+      return outputs;
+    }
+    Set<Expr> keys = new HashSet<>();
+    select.groupingSets().forEach(keys::addAll);
+    Set<Expression> inputKeys = new HashSet<>();
+    Set<String> names = new HashSet<>();
+    for (Expr key : keys) {
+      if (key instanceof Expr.Column column
+          && isInputColumn(key, scope)
+          && scope.hasColumn(column.table(), column.name())) {
+        inputKeys.add(scope.resolveColumn(column.table(), column.name()));
+      } else if (key instanceof Expr.Column column && column.table() == null) {
+        names.add(column.name());
+      }
+    }
+    Map<Expression, Integer> keyCounts = new HashMap<>();
+    List<NamedValue> separated = new ArrayList<>();
+    for (NamedValue output : outputs) {
+      Expression value = output.value();
+      boolean isKey =
+          inputKeys.remove(value)
+              || names.contains(output.name())
+              || keys.contains(new Expr.NumberLiteral(Integer.toString(separated.size() + 1)));
+      int count =
+          isKey && !Expressions.isVolatile(value) && !Expressions.isRowIndependent(value)
+              ? keyCounts.merge(value, 1, Integer::sum)
+              : 1;
+      separated.add(
+          count == 1
+              ? output
+              : new NamedValue(
+                  output.name(),
+                  new Expression.Coalesce(
+                      Relation.concatenate(
+                          List.of(value),
+                          Collections.nCopies(
+                              count - 1, Expression.Constant.of(null, value.type()))),
+                      value.type())));
+    }
+    return separated;
+  }
+
+  private static boolean isInputColumn(Expr key, Scope scope) {
+    return key instanceof Expr.Column column
+        && scope.columns().stream().anyMatch(input -> input.name().equals(column.name()));
   }
 
   private List<List<Expression>> bindGroupingSets(
@@ -211,10 +269,7 @@ final class SelectBinder {
    */
   private Expression bindGroupKey(
       Expr key, List<NamedValue> outputs, List<Expression> sharedValues, Scope scope) {
-    boolean isInputColumn =
-        key instanceof Expr.Column column
-            && scope.columns().stream().anyMatch(input -> input.name().equals(column.name()));
-    Expression output = isInputColumn ? null : findOutput(key, outputs, "GROUP BY");
+    Expression output = isInputColumn(key, scope) ? null : findOutput(key, outputs, "GROUP BY");
     if (output != null) {
       return output;
     }

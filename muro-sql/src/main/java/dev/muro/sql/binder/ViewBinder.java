@@ -23,7 +23,8 @@ final class ViewBinder {
   }
 
   BoundStatement.CreateView bindCreation(Statement.CreateView create) {
-    QueryBlock block = new QueryBinder(context).bindQuery(parseQuery(create.sql()), Scope.EMPTY);
+    QueryBlock block =
+        new QueryBinder(context).bindQuery(parseUserQuery(create.sql()), Scope.EMPTY);
     Relation relation = new BlockPlanner(context).planBlock(block);
     if (!context.getParameterTypes().isEmpty()) {
       throw SqlErrors.createUnsupported("parameter in a view");
@@ -56,7 +57,7 @@ final class ViewBinder {
 
   /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */
   Relation bindReference(ViewDescriptor view) {
-    return bindReference(view, parseQuery(view.sql()));
+    return bindReference(view, parseUserQuery(view.sql()));
   }
 
   Relation bindReference(ViewDescriptor view, Query query) {
@@ -70,6 +71,7 @@ final class ViewBinder {
                 new BlockPlanner(context)
                     .planBlock(new QueryBinder(context).bindQuery(query, Scope.EMPTY)));
     context.getNamedRelations().retainAll(outerNames);
+    context.getColumnSources().addRelation(view.name(), relation.columns());
     return relation;
   }
 
@@ -91,6 +93,11 @@ final class ViewBinder {
         }
       }
     }
+  }
+
+  private Query parseUserQuery(String sql) {
+    return ((Statement.Select) SqlParser.parseForCatalog(sql, context.getRelations().catalog()))
+        .query();
   }
 
   static Query parseQuery(String sql) {

@@ -81,7 +81,8 @@ public final class ViewDefinition {
     new ViewBinder(context)
         .bindReference(
             view,
-            ((Statement.Select) SqlParser.parseWithRanges(view.sql(), definition.ranges)).query());
+            ((Statement.Select) SqlParser.parseWithRanges(view.sql(), catalog, definition.ranges))
+                .query());
     definition.insertions.forEach(
         (offset, inserted) ->
             definition.replacements.merge(

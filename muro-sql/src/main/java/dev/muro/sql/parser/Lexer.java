@@ -1,5 +1,7 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -17,20 +19,22 @@ final class Lexer {
   /** Bounds the memory that one query string can occupy as tokens and syntax tree. */
   static final int MAX_TOKEN_COUNT = 500_000;
 
-  private static final int MAX_IDENTIFIER_LENGTH = 63;
+  private static final int MAX_OPERATOR_LENGTH = 63;
   private static final String OPERATOR_CHARACTERS = "+-*/<>=~!@#%^&|`?";
   private static final String NON_STANDARD_OPERATOR_CHARACTERS = "~!@#%^&|`?";
 
   private final String sql;
+  private final LongNames longNames;
   private int offset;
 
-  private Lexer(String sql) {
+  private Lexer(String sql, Catalog catalog) {
+    this.longNames = new LongNames(catalog);
     this.sql = sql;
   }
 
   /** Returns the tokens of {@code sql}; the last has the kind END. */
-  static List<Token> tokenize(String sql) {
-    Lexer lexer = new Lexer(sql);
+  static List<Token> tokenize(String sql, Catalog catalog) {
+    Lexer lexer = new Lexer(sql, catalog);
     List<Token> tokens = new ArrayList<>();
     Token token;
     do {
@@ -130,7 +134,7 @@ final class Lexer {
     if (text.equals("u") && peek(0) == '&' && (peek(1) == '\'' || peek(1) == '"')) {
       throw SqlErrors.createUnsupported("U& Unicode escape");
     }
-    return createToken(Kind.WORD, truncateIdentifier(text), start);
+    return createIdentifier(Kind.WORD, text, start);
   }
 
   private Token readQuotedIdentifier() {
@@ -147,15 +151,11 @@ final class Lexer {
     if (name.isEmpty()) {
       throw createError("zero-length delimited identifier", start);
     }
-    return createToken(Kind.QUOTED_IDENTIFIER, truncateIdentifier(name.toString()), start);
+    return createIdentifier(Kind.QUOTED_IDENTIFIER, name.toString(), start);
   }
 
-  private static String truncateIdentifier(String name) {
-    if (name.length() <= MAX_IDENTIFIER_LENGTH) {
-      return name;
-    }
-    boolean splitsPair = Character.isLowSurrogate(name.charAt(MAX_IDENTIFIER_LENGTH));
-    return name.substring(0, MAX_IDENTIFIER_LENGTH - (splitsPair ? 1 : 0));
+  private Token createIdentifier(Kind kind, String text, int start) {
+    return new Token(kind, longNames.resolveIdentifier(text), start, offset, text);
   }
 
   private String readString(boolean backslashEscapes) {
@@ -331,7 +331,7 @@ final class Lexer {
         && !sql.startsWith("--", offset)
         && !sql.startsWith("/*", offset)) {
       nonStandard |= NON_STANDARD_OPERATOR_CHARACTERS.indexOf(sql.charAt(offset++)) >= 0;
-      if (offset - start > MAX_IDENTIFIER_LENGTH) {
+      if (offset - start > MAX_OPERATOR_LENGTH) {
         throw createError("operator too long", start);
       }
     }

@@ -1,5 +1,6 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -40,9 +41,9 @@ public final class RoutineParser {
 
   private record JumpTarget(@Nullable String label, boolean isLoop) {}
 
-  private RoutineParser(RoutineDescriptor routine) {
+  private RoutineParser(RoutineDescriptor routine, Catalog catalog) {
     this.routine = routine;
-    this.tokens = new TokenStream(routine.body());
+    this.tokens = new TokenStream(routine.body(), catalog);
     NameConflict nameConflict =
         routine.language() == RoutineDescriptor.Language.SQL
             ? NameConflict.USE_COLUMN
@@ -56,13 +57,13 @@ public final class RoutineParser {
   }
 
   /** Parses the body of {@code routine}, or fails as {@link SqlParser#parse} does. */
-  public static RoutineBody parseBody(RoutineDescriptor routine) {
-    return new RoutineParser(routine).parseRoutine();
+  public static RoutineBody parseBody(RoutineDescriptor routine, Catalog catalog) {
+    return new RoutineParser(routine, catalog).parseRoutine();
   }
 
   /** Returns the keywords and identifiers in the body of {@code routine}. */
-  public static Set<String> collectWords(RoutineDescriptor routine) {
-    return Lexer.tokenize(routine.body()).stream()
+  public static Set<String> collectWords(RoutineDescriptor routine, Catalog catalog) {
+    return Lexer.tokenize(routine.body(), catalog).stream()
         .filter(token -> token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_IDENTIFIER)
         .map(Token::text)
         .collect(Collectors.toSet());

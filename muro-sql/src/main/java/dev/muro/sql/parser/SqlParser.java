@@ -1,5 +1,6 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
@@ -35,16 +36,21 @@ public final class SqlParser {
     return parseWithText(sql).stream().map(SourceStatement::syntax).toList();
   }
 
-  /** Parses as {@link #parse} does, and fills {@code ranges}. */
-  public static Statement parseWithRanges(String sql, SourceRanges ranges) {
-    TokenStream tokens = new TokenStream(sql);
+  /** Parses one statement, without truncating the long names that {@code catalog} has. */
+  public static Statement parseForCatalog(String sql, Catalog catalog) {
+    return new SqlParser(new TokenStream(sql, catalog)).parseStatement();
+  }
+
+  /** Parses as {@link #parseForCatalog} does, and fills {@code ranges}. */
+  public static Statement parseWithRanges(String sql, Catalog catalog, SourceRanges ranges) {
+    TokenStream tokens = new TokenStream(sql, catalog);
     tokens.setRanges(ranges);
     return new SqlParser(tokens).parseStatement();
   }
 
   /** Parses as {@link #parse} does, and keeps the text of each statement. */
   public static List<SourceStatement> parseWithText(String sql) {
-    return new SqlParser(new TokenStream(sql)).parseStatements();
+    return new SqlParser(new TokenStream(sql, Catalog.EMPTY)).parseStatements();
   }
 
   private List<SourceStatement> parseStatements() {
@@ -52,7 +58,9 @@ public final class SqlParser {
     while (tokens.peek().kind() != Kind.END) {
       if (!tokens.accept(";")) {
         int start = tokens.getPosition();
-        statements.add(new SourceStatement(parseStatement(), tokens.getTextSince(start)));
+        statements.add(
+            new SourceStatement(
+                parseStatement(), tokens.getTextSince(start), tokens.listTruncatedSince(start)));
         if (!tokens.isAtStatementEnd()) {
           throw tokens.createSyntaxError();
         }

@@ -8,8 +8,13 @@ import dev.muro.types.Identifiers;
  * @param text the value after case folding and unquoting
  * @param start the offset of the first character in the SQL text
  * @param end the offset after the last character
+ * @param fullText {@code text} before the truncation of an identifier
  */
-record Token(Kind kind, String text, int start, int end) {
+record Token(Kind kind, String text, int start, int end, String fullText) {
+  Token(Kind kind, String text, int start, int end) {
+    this(kind, text, start, end, text);
+  }
+
   enum Kind {
     /** A keyword or an unquoted identifier. */
     WORD,

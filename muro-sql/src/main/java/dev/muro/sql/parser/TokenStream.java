@@ -1,5 +1,6 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlSyntaxException;
@@ -21,8 +22,8 @@ final class TokenStream {
   private int depth;
   private @Nullable SourceRanges ranges;
 
-  TokenStream(String sql) {
-    this(sql, Lexer.tokenize(sql));
+  TokenStream(String sql, Catalog catalog) {
+    this(sql, Lexer.tokenize(sql, catalog));
   }
 
   private TokenStream(String sql, List<Token> tokens) {
@@ -82,6 +83,17 @@ final class TokenStream {
   /** Returns the text from the token at {@code startPosition} to the last consumed one. */
   StatementText getTextSince(int startPosition) {
     return StatementText.of(sql, tokens.subList(startPosition, Math.min(index, tokens.size())));
+  }
+
+  /**
+   * Returns the full text of the consumed identifiers from {@code startPosition} on that were
+   * truncated.
+   */
+  List<String> listTruncatedSince(int startPosition) {
+    return tokens.subList(startPosition, Math.min(index, tokens.size())).stream()
+        .filter(token -> token.text().length() < token.fullText().length())
+        .map(Token::fullText)
+        .toList();
   }
 
   Token next() {

@@ -2,6 +2,7 @@ package dev.muro.types.expr;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.Identifiers;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -96,6 +97,9 @@ public final class ExpressionBuilder {
   /** Builds a comparison. Integer types compare without casts, so indexes remain usable. */
   public Expression buildComparison(
       ComparisonOperator operator, Expression left, Expression right) {
+    if (isLongNameLiteral(left, right) || isLongNameLiteral(right, left)) {
+      return new Comparison(operator, truncateName(left), truncateName(right));
+    }
     SqlType type = findComparisonType(operator, left.type(), right.type());
     return new Comparison(operator, coerceOperand(left, type), coerceOperand(right, type));
   }
@@ -135,11 +139,16 @@ public final class ExpressionBuilder {
       return new Call(function.getSignature(), coerceAll(arguments, type), type);
     }
     if (name.equals("pg_typeof") && arguments.size() == 1) {
-      return Constant.of(
-          new NamedOid(
-              arguments.getFirst().type().getOid(),
-              arguments.getFirst().type().withoutModifiers().toString()),
-          SqlType.of(TypeKind.REGTYPE));
+      Expression argument = arguments.getFirst();
+      Expression result =
+          Constant.of(
+              new NamedOid(argument.type().getOid(), argument.type().withoutModifiers().toString()),
+              SqlType.of(TypeKind.REGTYPE));
+      // The argument still yields its rows, effects and errors.
+      return (argument instanceof Constant || argument instanceof Parameter)
+          ? result
+          : new Case(
+              List.of(new Expression.IsNull(argument)), List.of(result), result, result.type());
     }
     List<Expression> converted =
         name.equals("concat") || name.equals("concat_ws")
@@ -182,6 +191,14 @@ public final class ExpressionBuilder {
    */
   public Expression buildInList(
       Expression operand, List<Expression> elements, Predicate<Expression> isIndependent) {
+    if (elements.stream().anyMatch(element -> isLongNameLiteral(element, operand))) {
+      return buildInList(
+          truncateName(operand),
+          elements.stream()
+              .map(element -> isLongNameLiteral(element, operand) ? truncateName(element) : element)
+              .toList(),
+          isIndependent);
+    }
     boolean isUntyped = operand instanceof Parameter && operand.type().kind() == TypeKind.UNKNOWN;
     // Exact numbers compare alike in any common type, so they stay one list.
     boolean isExact =
@@ -479,6 +496,19 @@ public final class ExpressionBuilder {
     return expressions.stream()
         .map(element -> coerce(element, type, CastContext.IMPLICIT))
         .toList();
+  }
+
+  private static boolean isLongNameLiteral(Expression literal, Expression comparedValue) {
+    return comparedValue.type().kind() == TypeKind.NAME
+        && literal.type().kind() == TypeKind.UNKNOWN
+        && literal instanceof Constant constant
+        && constant.getValue() instanceof String text
+        && !Identifiers.truncateName(text).equals(text);
+  }
+
+  /** Also truncates a name from the catalog, which releases up to 0.3.0 could make longer. */
+  private Expression truncateName(Expression value) {
+    return cast(cast(value, SqlType.TEXT), SqlType.of(TypeKind.NAME));
   }
 
   private Expression castToText(Expression expression) {
