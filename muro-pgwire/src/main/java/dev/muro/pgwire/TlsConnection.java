@@ -183,6 +183,11 @@ final class TlsConnection implements ClientConnection {
   }
 
   @Override
+  public void setHoldsLocks(boolean holdsLocks) {
+    socket.setHoldsLocks(holdsLocks);
+  }
+
+  @Override
   public boolean pollDisconnect() {
     return socket.pollDisconnect();
   }

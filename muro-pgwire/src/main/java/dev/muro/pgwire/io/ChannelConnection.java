@@ -14,7 +14,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -30,16 +29,12 @@ final class ChannelConnection implements ClientConnection {
   /** The JDK copies through a direct buffer of the transfer's size, which it keeps per carrier. */
   private static final int MAX_TRANSFER_BYTES = 128 << 10;
 
-  // A client whose host has vanished is disconnected after 20 s, which releases its locks.
-  private static final int KEEPALIVE_IDLE_SECONDS = 10;
-  private static final int KEEPALIVE_INTERVAL_SECONDS = 2;
-  private static final int KEEPALIVE_PROBE_COUNT = 5;
-
   private static final Executor BACKLOG_TIMER =
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run);
 
   private final SocketChannel channel;
   private final ChannelInput input;
+  private final KeepAlive keepAlive;
   private final SessionWorkers workers;
   private final RunTimeDebt debt;
   private final SessionLoop loop;
@@ -71,10 +66,7 @@ final class ChannelConnection implements ClientConnection {
     this.debt = debt;
     this.loop = workers.getLoop();
     channel.setOption(StandardSocketOptions.TCP_NODELAY, true);
-    channel.setOption(StandardSocketOptions.SO_KEEPALIVE, true);
-    channel.setOption(ExtendedSocketOptions.TCP_KEEPIDLE, KEEPALIVE_IDLE_SECONDS);
-    channel.setOption(ExtendedSocketOptions.TCP_KEEPINTERVAL, KEEPALIVE_INTERVAL_SECONDS);
-    channel.setOption(ExtendedSocketOptions.TCP_KEEPCOUNT, KEEPALIVE_PROBE_COUNT);
+    keepAlive = new KeepAlive(channel);
     channel.configureBlocking(false);
     input = new ChannelInput(channel);
     key = loop.registerChannel(channel, this::handleReadiness);
@@ -196,6 +188,21 @@ final class ChannelConnection implements ClientConnection {
   public boolean pollDisconnect() {
     readAhead(true);
     return input.canReadAhead() || input.hasEnded();
+  }
+
+  @Override
+  public void setHoldsLocks(boolean holdsLocks) {
+    keepAlive.setHoldsLocks(holdsLocks);
+  }
+
+  /** See {@link KeepAlive#updateTimers}. */
+  boolean updateKeepAlive() {
+    try {
+      return keepAlive.updateTimers();
+    } catch (IOException _) {
+      close();
+      return false;
+    }
   }
 
   private void readAhead(boolean mayGrow) {

@@ -23,7 +23,10 @@ final class SilentPeers {
       List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"));
 
   /** The timeout doubles from at least 0.2 s, so this many take at least 12 s. */
-  private static final int MAX_UNANSWERED_COUNT = 6;
+  static final int MAX_UNANSWERED_COUNT = 6;
+
+  /** The same for a session with locks: 6 s, and the last one that was lost was sent after 3 s. */
+  static final int MAX_UNANSWERED_COUNT_WITH_LOCKS = 5;
 
   private static final int LOCAL_ADDRESS_FIELD = 1;
   private static final int PEER_ADDRESS_FIELD = 2;
@@ -32,8 +35,12 @@ final class SilentPeers {
 
   private SilentPeers() {}
 
-  /** Returns the silent peers of {@code localPort} in {@code socketTable}. */
-  static Set<InetSocketAddress> findPeers(Path socketTable, int localPort) throws IOException {
+  /**
+   * Returns the peers of {@code localPort} in {@code socketTable} that have left {@code
+   * unansweredCount} packets unanswered.
+   */
+  static Set<InetSocketAddress> findPeers(Path socketTable, int localPort, int unansweredCount)
+      throws IOException {
     Set<InetSocketAddress> peers = new HashSet<>();
     String portSuffix = ":%04X".formatted(localPort);
     for (String line : Files.readAllLines(socketTable)) {
@@ -42,7 +49,7 @@ final class SilentPeers {
           && Math.max(
                   HexFormat.fromHexDigits(fields[RETRANSMISSION_COUNT_FIELD]),
                   Integer.parseInt(fields[PROBE_COUNT_FIELD]))
-              >= MAX_UNANSWERED_COUNT) {
+              >= unansweredCount) {
         peers.add(parseAddress(fields[PEER_ADDRESS_FIELD]));
       }
     }

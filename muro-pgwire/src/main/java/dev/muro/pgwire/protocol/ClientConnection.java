@@ -48,6 +48,9 @@ public interface ClientConnection {
    */
   boolean pollDisconnect();
 
+  /** Declares whether the session may hold locks, so that a silent host is disconnected sooner. */
+  void setHoldsLocks(boolean holdsLocks);
+
   /** Ends the input stream, which wakes a blocked read. Output can still be sent. */
   void shutdownInput();
 

@@ -130,6 +130,11 @@ public final class MessageReader {
     return connection.pollDisconnect();
   }
 
+  /** See {@link ClientConnection#setHoldsLocks}. */
+  public void setHoldsLocks(boolean holdsLocks) {
+    connection.setHoldsLocks(holdsLocks);
+  }
+
   /** Returns the total size of all messages read so far. */
   public long getConsumedBytes() {
     return consumedBytes;

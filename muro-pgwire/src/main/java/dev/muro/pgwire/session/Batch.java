@@ -47,6 +47,10 @@ final class Batch {
     }
   }
 
+  void setHoldsLocks(boolean holdsLocks) {
+    reader.setHoldsLocks(holdsLocks);
+  }
+
   /** Cancels the session if its client has disconnected since it sent this batch. */
   void pollDisconnect() {
     reader.pollDisconnect();

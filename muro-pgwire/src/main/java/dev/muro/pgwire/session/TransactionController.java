@@ -234,6 +234,9 @@ final class TransactionController {
       initialSavepoint = state.savepoint() == null ? null : current.createSavepoint();
     }
     statement.recordExecution(attempt);
+    if (!prepared.isReadOnly()) {
+      batch.setHoldsLocks(true);
+    }
     if (canDeferWrites()
         && lookahead.countConsecutiveWrites(statement) >= MIN_DEFERRED_WRITE_COUNT) {
       deferralStart = createCheckpoint();
@@ -554,6 +557,7 @@ final class TransactionController {
 
   private void endTransaction(Settings settings) {
     admission.releasePermit();
+    batch.setHoldsLocks(false);
     discardCheckpoint();
     state = SessionState.createIdle(settings.withNamesOf(state.settings()));
     unconfirmedStart = null;

@@ -2,7 +2,6 @@ package dev.muro.pgwire.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.resource.Metrics;
 import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -28,26 +27,49 @@ class VanishedClientTest {
            4: 0000000000000000FFFF00000100007F:1538 0000000000000000FFFF00000100007F:0005 01 00100000:00000000 04:00000500 00000000 0 7 15
         """);
 
-    assertThat(SilentPeers.findPeers(table, 5432))
+    assertThat(SilentPeers.findPeers(table, 5432, SilentPeers.MAX_UNANSWERED_COUNT))
         .containsExactlyInAnyOrder(
             new InetSocketAddress("127.0.0.1", 1), new InetSocketAddress("127.0.0.1", 5));
   }
 
-  /** Dropping packets needs root, so this reads the kernel's timers for a client's socket. */
+  @Test
+  void timersAreShortOnlyWhileLocksAreHeld() throws IOException {
+    try (SocketChannel channel = SocketChannel.open()) {
+      KeepAlive keepAlive = holdLocks(channel);
+      assertThat(getTimeoutSeconds(channel)).isEqualTo(4);
+      keepAlive.setHoldsLocks(false);
+      keepAlive.setHoldsLocks(true);
+      assertThat(keepAlive.updateTimers()).isFalse();
+      assertThat(getTimeoutSeconds(channel)).isEqualTo(20);
+    }
+  }
+
+  /** Java cannot drop packets, so this reads the kernel's timers for a client's socket. */
   @Test
   @ExpectedFailure(
       bug = "vanished-client-keeps-locks",
-      message = "seconds until a silent host is disconnected.*20")
+      message = "seconds until a silent host is disconnected.*4")
   void silentHostIsDisconnectedWithinOneSecond() throws IOException {
-    try (SessionWorkers workers = new SessionWorkers(Runnable::run, Metrics.NONE);
-        SocketChannel channel = SocketChannel.open()) {
-      var _ = new ChannelConnection(channel, workers, new RunTimeDebt());
-      assertThat(
-              channel.getOption(ExtendedSocketOptions.TCP_KEEPIDLE)
-                  + channel.getOption(ExtendedSocketOptions.TCP_KEEPINTERVAL)
-                      * channel.getOption(ExtendedSocketOptions.TCP_KEEPCOUNT))
+    try (SocketChannel channel = SocketChannel.open()) {
+      holdLocks(channel);
+      assertThat(getTimeoutSeconds(channel))
           .as("seconds until a silent host is disconnected")
           .isLessThanOrEqualTo(1);
     }
+  }
+
+  private static KeepAlive holdLocks(SocketChannel channel) throws IOException {
+    KeepAlive keepAlive = new KeepAlive(channel);
+    for (int tickCount = 0; tickCount < 2; tickCount++) {
+      keepAlive.setHoldsLocks(true);
+      keepAlive.updateTimers();
+    }
+    return keepAlive;
+  }
+
+  private static int getTimeoutSeconds(SocketChannel channel) throws IOException {
+    return channel.getOption(ExtendedSocketOptions.TCP_KEEPIDLE)
+        + channel.getOption(ExtendedSocketOptions.TCP_KEEPINTERVAL)
+            * channel.getOption(ExtendedSocketOptions.TCP_KEEPCOUNT);
   }
 }
