@@ -5,7 +5,6 @@
 - **Cause:** Unlike a scan, a round of point reads had no limit in bytes at which it could stop and resume.
 - **Fix:** `TableReader` lets a group skip the point reads beyond its share of 2 MiB, and cursors request them again in their next round.
   A refusal in place of a skip was rejected: the other groups' late answers could move the timestamp of an adaptive snapshot.
-  `RETURNING` and statements on self-referencing tables do reserve their rows, and [cannot spill](bug-statements-cannot-spill.md).
-- **Cost:** One more field in each point read, hence protocol 5. One round trip for each 2 MiB of rows.
-- **Test:** `WideRowLookupTest`, `WideRowQueryTest`. The first demanded no unreserved bytes as an expected failure, and now allows one round's 2 MiB,
-  which is reserved only once it has arrived.
+  `FetchBudget` reserves those 2 MiB first. While memory is short, it reserves the expected size and limits the round to that.
+- **Cost:** One more field in each point read, hence protocol 5. One round trip for each 2 MiB of rows, and a few more while memory is short.
+- **Test:** `WideRowLookupTest`, `WideRowQueryTest`.

@@ -4,9 +4,9 @@ import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
-import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.RowSpool;
+import dev.muro.exec.operator.SpillingRowList;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.table.TableWriter;
 import dev.muro.types.AttemptAccess;
@@ -47,7 +47,7 @@ public final class RowChanges {
   /** Adds the rows of ON CONFLICT that still wait for their lookups. */
   private Runnable proposalResolver = () -> {};
 
-  private final List<@Nullable Object[]> returnedRows = new ArrayList<>();
+  private final List<@Nullable Object[]> returnedRows;
   private long rowCount;
   private final @Nullable AttemptAccess attempt;
 
@@ -65,6 +65,7 @@ public final class RowChanges {
     this.assignedColumns = assignedColumns;
     this.returning = returning;
     this.context = context;
+    this.returnedRows = returning.getWidth() == 0 ? List.of() : new SpillingRowList(context, 1);
     this.attempt = context.evaluation().findAttachment(AttemptAccess.class);
     // A row of a self-referencing table may depend on a later one, so all form one group.
     long groupBytes = table.isSelfReferencing() ? Long.MAX_VALUE : GROUP_HEAP_BYTES;
@@ -249,7 +250,6 @@ public final class RowChanges {
     rowCount++;
     if (returning.getWidth() > 0) {
       returnedRows.add(returning.project(row, context.evaluation()));
-      context.memory().allocate(MemoryAccount.estimateRowBytes(returnedRows.getLast()));
     }
   }
 

@@ -227,7 +227,7 @@ final class StatementExecution {
     if (modifier == null) {
       return runsOnDemand
           ? new ResultCursor(source, 0, this::releaseResources)
-          : ResultCursor.ofRows(Rows.readAll(source, memory), 0, memory::close);
+          : ResultCursor.ofRows(Rows.readAll(source, context), 0, memory::close);
     }
     TableWriter writer = createWriter(modifier, transaction, deferChecks);
     RowChanges changes =

@@ -124,7 +124,7 @@ final class StepExecution {
             .createOperator(step.bound().isMain() ? context : context.withoutCounters());
     RowModifier modifier = step.plan().getModifier();
     if (modifier == null) {
-      return new StepResult(Rows.readAll(source, context.memory()), 0, () -> {});
+      return new StepResult(Rows.readAll(source, context), 0, () -> {});
     }
     TableWriter writer = writers.apply(modifier);
     boolean writesAncestor =

@@ -42,7 +42,7 @@ public final class TableReader {
   private static final int MAX_PARALLEL_SCANS = 64;
 
   /** The point reads of a round return this much, and one more row from each group. */
-  private static final int ROUND_POINT_BYTES = 2 << 20;
+  public static final int ROUND_POINT_BYTES = 2 << 20;
 
   private final Catalog catalog;
   private final KvReader source;
@@ -52,6 +52,7 @@ public final class TableReader {
   private final @Nullable RecentRows recentRows;
 
   private long fetchedBytes;
+  private int maxPointBytes = ROUND_POINT_BYTES;
 
   /** Falls when reads are skipped, so that wide rows are not requested again and again. */
   private long maxRequestCount = Integer.MAX_VALUE;
@@ -94,6 +95,11 @@ public final class TableReader {
   public TableReader reportRoundsTo(LongConsumer listener) {
     roundListener = listener;
     return this;
+  }
+
+  /** Replaces {@link #ROUND_POINT_BYTES} with the positive {@code bytes} in later rounds. */
+  public void setMaxPointBytes(int bytes) {
+    maxPointBytes = bytes;
   }
 
   /** Opens a cursor over {@code ranges} of the scan's index. */
@@ -327,7 +333,7 @@ public final class TableReader {
     List<ReadRequest> limited = requests;
     if (requests.size() > 1) {
       limited = new ArrayList<>(requests.subList(0, getRoundSize(requests.size())));
-      limited.replaceAll(request -> request.limitPointRead(ROUND_POINT_BYTES));
+      limited.replaceAll(request -> request.limitPointRead(maxPointBytes));
     }
     List<ReadResult> results =
         Futures.await(forUpdate ? getLockingSource().readForUpdate(limited) : source.read(limited));

@@ -12,6 +12,7 @@ final class FetchBudget {
   private final TableReader reader;
   private final MemoryAccount account;
   private final MemoryReservation memory;
+  private long lastRoundBytes;
   private long bytesPerRange = TARGET_ROUND_BYTES / CompiledAccess.MAX_RANGES_PER_SEEK;
 
   FetchBudget(TaskContext context) {
@@ -40,15 +41,28 @@ final class FetchBudget {
 
   /** Calls {@link TableCursor#readNext}. Its rows stay accounted for until the next call. */
   @Nullable List<TableCursor.Match> readNext(TableCursor cursor, int rangeCount, int rowCount) {
-    memory.resize(rangeCount * bytesPerRange);
+    // While memory is short, rows beyond the expected size cost another round.
+    long reservedBytes =
+        Math.max(
+            rangeCount * bytesPerRange,
+            account.getPool().hasSpareBytes(TableReader.ROUND_POINT_BYTES)
+                ? TableReader.ROUND_POINT_BYTES
+                : Math.min(2 * lastRoundBytes, TableReader.ROUND_POINT_BYTES));
+    if (!memory.tryResizeWithoutWait(reservedBytes)) {
+      reservedBytes = rangeCount * bytesPerRange;
+      memory.resize(reservedBytes);
+    }
+    reader.setMaxPointBytes(Math.clamp(reservedBytes, 1, TableReader.ROUND_POINT_BYTES));
     long startBytes = reader.getFetchedBytes();
     // This budget accounts for these rounds itself.
     reader.reportRoundsTo(_ -> {});
     List<TableCursor.Match> matches = cursor.readNext(rowCount);
     reader.reportRoundsTo(account::recordInputBatch);
+    reader.setMaxPointBytes(TableReader.ROUND_POINT_BYTES);
     long bytes = reader.getFetchedBytes() - startBytes;
     memory.resize(bytes);
     if (bytes > 0) {
+      lastRoundBytes = bytes;
       bytesPerRange = Math.ceilDiv(bytes, rangeCount);
     }
     return matches;

@@ -104,8 +104,11 @@ public final class MemoryPool {
    * growing arrays.
    */
   boolean hasRoomFor(long usedBytes, long bytes) {
-    return usedBytes + bytes <= getTaskShareBytes()
-        && getReservedBytes() + bytes <= capacityBytes / 3 * 2;
+    return usedBytes + bytes <= getTaskShareBytes() && hasSpareBytes(bytes);
+  }
+
+  boolean hasSpareBytes(long bytes) {
+    return getReservedBytes() + bytes <= capacityBytes / 3 * 2;
   }
 
   long getTaskShareBytes() {

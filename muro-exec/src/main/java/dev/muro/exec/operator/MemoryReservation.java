@@ -25,12 +25,26 @@ final class MemoryReservation {
 
   /** Records the structure's new size, or returns false if it should spill instead. */
   boolean tryResize(long newSizeBytes) {
-    if (newSizeBytes > sizeBytes
-        && (account.getPool().forcesSpills()
-            || (newSizeBytes > MIN_SPILL_BYTES && !account.hasRoomFor(newSizeBytes - sizeBytes)))) {
+    long growthBytes = newSizeBytes - sizeBytes;
+    if (growthBytes > 0 && account.getPool().forcesSpills()) {
       return false;
     }
-    resize(newSizeBytes);
+    if (growthBytes <= 0 || newSizeBytes <= MIN_SPILL_BYTES) {
+      resize(newSizeBytes);
+      return true;
+    }
+    // Sessions and transactions can fill the ledger while the queries are within their share.
+    return account.hasRoomFor(growthBytes) && tryResizeWithoutWait(newSizeBytes);
+  }
+
+  /** As {@link #resize}, but returns false instead of waiting or failing. */
+  boolean tryResizeWithoutWait(long newSizeBytes) {
+    if (newSizeBytes <= sizeBytes) {
+      account.free(sizeBytes - newSizeBytes);
+    } else if (!account.tryAllocate(newSizeBytes - sizeBytes)) {
+      return false;
+    }
+    sizeBytes = newSizeBytes;
     return true;
   }
 }

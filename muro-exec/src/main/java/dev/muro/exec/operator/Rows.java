@@ -1,7 +1,6 @@
 package dev.muro.exec.operator;
 
 import dev.muro.types.Values;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -90,14 +89,14 @@ public final class Rows {
     return () -> fillBatch(() -> rows.hasRow() ? rows.takeRow() : null);
   }
 
-  /** Returns all rows of {@code source}, which stay charged to {@code memory}. */
-  public static List<@Nullable Object[]> readAll(Operator source, MemoryAccount memory) {
-    List<@Nullable Object[]> rows = new ArrayList<>();
+  /**
+   * Returns all rows of {@code source}, which are readable until the memory of {@code context} is
+   * closed.
+   */
+  public static List<@Nullable Object[]> readAll(Operator source, TaskContext context) {
+    List<@Nullable Object[]> rows = new SpillingRowList(context, 1);
     for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
-      for (@Nullable Object[] row : batch) {
-        memory.allocate(MemoryAccount.estimateRowBytes(row));
-        rows.add(row);
-      }
+      rows.addAll(batch.getRows());
     }
     return rows;
   }

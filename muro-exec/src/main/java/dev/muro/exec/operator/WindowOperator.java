@@ -5,14 +5,15 @@ import dev.muro.types.window.Partition;
 import dev.muro.types.window.WindowEvaluator;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** Runs a {@link PlanNode.Window}. It holds one partition in memory. */
+/** Runs a {@link PlanNode.Window}. It stores one partition at a time. */
 final class WindowOperator implements Operator {
-  /** The input and the suffix state that an aggregate keeps for a row. */
-  private static final long BYTES_PER_ROW_AND_CALL = 64;
+  /** The two bounds of a call's frame, and the row that it reads. */
+  private static final int POSITIONS_PER_CALL = 3;
 
   private final TaskContext context;
   private final RowIterator input;
@@ -20,7 +21,11 @@ final class WindowOperator implements Operator {
   private final Comparator<@Nullable Object[]> rowOrder;
   private final List<WindowEvaluator> calls;
   private final MemoryReservation memory;
-  private List<@Nullable Object[]> rows = List.of();
+  private final SpillingRowList rows;
+
+  /** The inputs and states of the aggregates over the current partition. */
+  private final List<SpillingRowList> aggregateLists = new ArrayList<>();
+
   private List<WindowEvaluator.Cursor> cursors = List.of();
   private int position;
 
@@ -31,6 +36,7 @@ final class WindowOperator implements Operator {
     this.partitionOrder = SortOperator.createComparator(node.partitionKeys());
     this.rowOrder = SortOperator.createComparator(node.orderKeys());
     this.calls = calls;
+    this.rows = new SpillingRowList(context, 1 + POSITIONS_PER_CALL * calls.size());
     this.memory = new MemoryReservation(context.memory());
   }
 
@@ -62,19 +68,28 @@ final class WindowOperator implements Operator {
     return output;
   }
 
+  private List<@Nullable Object[]> createAggregateList() {
+    aggregateLists.add(new SpillingRowList(context, 2));
+    return aggregateLists.getLast();
+  }
+
   private void readPartition() {
-    rows = new ArrayList<>();
+    rows.clear();
+    aggregateLists.forEach(List::clear);
+    aggregateLists.clear();
     position = 0;
-    long sizeBytes = 0;
-    memory.resize(0);
+    BitSet groupStarts = new BitSet();
+    @Nullable Object[] previous = null;
     while (input.hasRow()
-        && (rows.isEmpty() || partitionOrder.compare(rows.getFirst(), input.peekRow()) == 0)) {
-      sizeBytes +=
-          MemoryAccount.estimateRowBytes(input.peekRow()) + BYTES_PER_ROW_AND_CALL * calls.size();
-      memory.resize(sizeBytes);
-      rows.add(input.takeRow());
+        && (previous == null || partitionOrder.compare(previous, input.peekRow()) == 0)) {
+      if (previous == null || rowOrder.compare(previous, input.peekRow()) != 0) {
+        groupStarts.set(rows.size());
+        memory.resize(groupStarts.length() / Byte.SIZE * 2L);
+      }
+      previous = input.takeRow();
+      rows.add(previous);
     }
-    Partition partition = new Partition(rows, rowOrder);
+    Partition partition = new Partition(rows, groupStarts, this::createAggregateList);
     cursors = calls.stream().map(call -> call.openCursor(partition, context.evaluation())).toList();
   }
 }

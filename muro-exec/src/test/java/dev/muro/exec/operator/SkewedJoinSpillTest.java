@@ -6,7 +6,6 @@ import dev.muro.common.MuroException;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.exec.plan.PlanNode;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import java.nio.file.Path;
@@ -116,7 +115,6 @@ class SkewedJoinSpillTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "statements-cannot-spill", message = "exceed their memory limit")
   void windowPartitionSpills() {
     List<Object[]> rows = LongStream.range(0, ROW_COUNT).mapToObj(id -> new Object[] {id}).toList();
     OperatorFactory window =

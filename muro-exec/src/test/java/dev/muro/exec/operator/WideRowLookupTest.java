@@ -25,14 +25,16 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class WideRowLookupTest {
   private static final int ROW_COUNT = 100;
 
-  @Test
-  void roundsOfWideRowsAreLimitedInBytes(@TempDir Path directory) {
+  @ParameterizedTest
+  @ValueSource(longs = {0, 50 << 20})
+  void everyRoundStaysWithinItsReservation(long otherQueryBytes, @TempDir Path directory) {
     BoundStatement statement =
         Binder.bind(
             SqlParser.parse("CREATE TABLE scans (id int8 PRIMARY KEY, image text)").getFirst(),
@@ -44,6 +46,7 @@ class WideRowLookupTest {
             ((BoundStatement.CreateTable) statement.action()).definition(), _ -> 0);
     Bytes value = RowCodec.encode(new Object[] {0L, "x".repeat(64 << 10)});
     MemoryPool pool = new MemoryPool(new MemoryLedger(64 << 20), directory);
+    pool.reserve(otherQueryBytes);
     AtomicLong maxUnreservedBytes = new AtomicLong();
     KvReader store =
         requests -> {
@@ -58,7 +61,8 @@ class WideRowLookupTest {
                     : ReadResult.ofValue(get.key(), value));
             roundBytes += isSkipped ? 0 : value.length();
           }
-          maxUnreservedBytes.accumulateAndGet(roundBytes - pool.getReservedBytes(), Math::max);
+          maxUnreservedBytes.accumulateAndGet(
+              roundBytes + otherQueryBytes - pool.getReservedBytes(), Math::max);
           return CompletableFuture.completedFuture(results);
         };
     TableReader reader = new TableReader(catalog, store, KeyHints.NONE);
@@ -82,6 +86,6 @@ class WideRowLookupTest {
     }
 
     assertThat(rowCount).isEqualTo(ROW_COUNT);
-    assertThat(maxUnreservedBytes.get()).as("unreserved bytes of a round").isLessThan(2 << 20);
+    assertThat(maxUnreservedBytes.get()).as("unreserved bytes of a round").isZero();
   }
 }

@@ -39,6 +39,12 @@ public record PhysicalPlan(
 
   /** Returns whether any part runs as a task of its own. */
   public boolean isDistributed() {
-    return operators.stream().anyMatch(operator -> operator.node() instanceof PlanNode.Exchange);
+    return countExchanges() > 0;
+  }
+
+  long countExchanges() {
+    return operators.stream()
+        .filter(operator -> operator.node() instanceof PlanNode.Exchange)
+        .count();
   }
 }

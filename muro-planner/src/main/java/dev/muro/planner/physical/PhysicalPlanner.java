@@ -42,6 +42,13 @@ public final class PhysicalPlanner {
   private final Pricer pricer;
 
   /** The best candidate of one search. */
+  private static final long STAGE_HEAP_BYTES = 3 << 20;
+
+  private static final int MIN_STAGE_LIMIT = 32;
+
+  /** A node runs at most this many tasks. */
+  private static final int MAX_STAGE_LIMIT = 128;
+
   private record Result(Search search, Candidate candidate) {
     double computeScore() {
       return search.computeScore(candidate);
@@ -77,8 +84,15 @@ public final class PhysicalPlanner {
                 Double.POSITIVE_INFINITY),
             planner.genericEstimator);
     boolean isShort = shortPlan.candidate().price().cost().cpuSeconds() <= MAX_SHORT_CPU_SECONDS;
-    return planner.createPlan(
-        isShort ? shortPlan : planner.searchAnalytic(mayDistribute, evaluation), isShort);
+    PhysicalPlan chosen =
+        planner.createPlan(
+            isShort ? shortPlan : planner.searchAnalytic(mayDistribute, evaluation), isShort);
+    // All stages run at once, whereas the gateway reads one input after the other.
+    long maxStageCount =
+        Math.clamp(environment.memoryBytes() / STAGE_HEAP_BYTES, MIN_STAGE_LIMIT, MAX_STAGE_LIMIT);
+    return mayDistribute && chosen.countExchanges() > maxStageCount
+        ? plan(plan, environment, false, evaluation)
+        : chosen;
   }
 
   /**

@@ -30,8 +30,15 @@ final class FrameBound {
    * Returns the index of the frame's first row, or of the row after its last.
    *
    * @param previous the result for the preceding row, or 0. Bounds never move backwards
+   * @param groups is used only for this bound
    */
-  int findPosition(Partition partition, int rowIndex, int previous, EvaluationContext context) {
+  int findPosition(
+      Partition partition,
+      int rowIndex,
+      long groupIndex,
+      int previous,
+      Partition.GroupCursor groups,
+      EvaluationContext context) {
     if (kind == WindowFrame.BoundKind.UNBOUNDED_PRECEDING
         || kind == WindowFrame.BoundKind.UNBOUNDED_FOLLOWING) {
       return isEnd ? partition.size() : 0;
@@ -53,7 +60,7 @@ final class FrameBound {
     }
     return unit == WindowFrame.Unit.ROWS
         ? Math.clamp(rowIndex + distance, 0, partition.size())
-        : partition.getGroupStart(partition.getGroupIndex(rowIndex) + distance);
+        : groups.findGroupStart(groupIndex + distance);
   }
 
   private int searchRange(

@@ -1,33 +1,29 @@
 package dev.muro.types.window;
 
-import java.util.Comparator;
+import java.util.BitSet;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sorted rows of one partition, divided into groups of peers, whose sort keys are equal. */
 public final class Partition {
   private final List<@Nullable Object[]> rows;
-  private final int[] groupIndexes;
+  private final BitSet groupStarts;
+  private final Supplier<List<@Nullable Object[]>> listFactory;
 
-  /** The first row of each group, and then the row count. */
-  private final int[] groupStarts;
-
-  private final int groupCount;
-
-  /** Creates a partition of {@code rows}, which are sorted by {@code order}. */
-  public Partition(List<@Nullable Object[]> rows, Comparator<@Nullable Object[]> order) {
+  /**
+   * Creates a partition of {@code rows}.
+   *
+   * @param groupStarts the index of each group's first row
+   * @param listFactory creates empty lists that can become as long as the partition
+   */
+  public Partition(
+      List<@Nullable Object[]> rows,
+      BitSet groupStarts,
+      Supplier<List<@Nullable Object[]>> listFactory) {
     this.rows = rows;
-    groupIndexes = new int[rows.size()];
-    groupStarts = new int[rows.size() + 1];
-    int count = 0;
-    for (int index = 0; index < rows.size(); index++) {
-      if (index == 0 || order.compare(rows.get(index - 1), rows.get(index)) != 0) {
-        groupStarts[count++] = index;
-      }
-      groupIndexes[index] = count - 1;
-    }
-    groupStarts[count] = rows.size();
-    groupCount = count;
+    this.groupStarts = groupStarts;
+    this.listFactory = listFactory;
   }
 
   int size() {
@@ -38,12 +34,34 @@ public final class Partition {
     return rows.get(index);
   }
 
-  int getGroupIndex(int rowIndex) {
-    return groupIndexes[rowIndex];
+  List<@Nullable Object[]> createList() {
+    return listFactory.get();
   }
 
-  /** Returns the first row of a group; {@code groupIndex} may lie outside the partition. */
-  int getGroupStart(long groupIndex) {
-    return groupStarts[Math.clamp(groupIndex, 0, groupCount)];
+  /** Returns the index after the group of {@code rowIndex}. */
+  int findGroupEnd(int rowIndex) {
+    int nextStart = groupStarts.nextSetBit(rowIndex + 1);
+    return nextStart < 0 ? size() : nextStart;
+  }
+
+  GroupCursor openGroupCursor() {
+    return new GroupCursor();
+  }
+
+  /** Finds groups by their index, in a time that depends on the distance from the last one. */
+  final class GroupCursor {
+    private int groupIndex;
+    private int groupStart;
+
+    /** Returns the first row of a group; {@code targetIndex} may lie outside the partition. */
+    int findGroupStart(long targetIndex) {
+      for (; groupIndex < targetIndex && groupStart < size(); groupIndex++) {
+        groupStart = findGroupEnd(groupStart);
+      }
+      for (; groupIndex > Math.max(0, targetIndex); groupIndex--) {
+        groupStart = groupStarts.previousSetBit(groupStart - 1);
+      }
+      return groupStart;
+    }
   }
 }

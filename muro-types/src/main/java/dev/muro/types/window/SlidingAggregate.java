@@ -3,6 +3,7 @@ package dev.muro.types.window;
 import dev.muro.types.aggregate.Accumulator;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,19 +16,26 @@ final class SlidingAggregate {
   private static final int MAX_RECOMPUTED_ROW_COUNT = 16;
 
   private final AggregateCall call;
-  private final @Nullable Object[] inputs;
-  private final @Nullable Object[] suffixStates;
+  private final List<@Nullable Object[]> inputs;
+
+  /** The shortest suffix is first. */
+  private final List<@Nullable Object[]> suffixStates;
+
   private Accumulator tail;
   private int pivot;
   private int start;
   private int end;
   private @Nullable Object result;
 
-  /** Creates an empty frame over {@code inputs}, in which NULL is a row to ignore. */
-  SlidingAggregate(AggregateCall call, @Nullable Object[] inputs) {
+  /**
+   * Creates an empty frame over the one-column {@code inputs}, in which NULL is a row to ignore.
+   * {@code suffixStates} is an empty list for its own use.
+   */
+  SlidingAggregate(
+      AggregateCall call, List<@Nullable Object[]> inputs, List<@Nullable Object[]> suffixStates) {
     this.call = call;
     this.inputs = inputs;
-    suffixStates = new Object[inputs.length];
+    this.suffixStates = suffixStates;
     tail = call.createAccumulator();
     result = tail.getResult();
   }
@@ -45,10 +53,11 @@ final class SlidingAggregate {
               || call.function() == AggregateFunction.COLLECT;
       pivot = recomputes ? newStart : newEnd;
       end = pivot;
+      suffixStates.clear();
       Accumulator suffix = call.createAccumulator();
       for (int index = pivot - 1; index >= newStart; index--) {
         addInput(suffix, index);
-        suffixStates[index] = suffix.getPartialState();
+        suffixStates.add(new @Nullable Object[] {suffix.getPartialState()});
       }
     }
     for (start = newStart; end < newEnd; end++) {
@@ -57,7 +66,7 @@ final class SlidingAggregate {
     Accumulator total = tail;
     if (start < pivot) {
       total = call.createAccumulator();
-      total.mergePartialState(suffixStates[start]);
+      total.mergePartialState(suffixStates.get(pivot - 1 - start)[0]);
       total.mergePartialState(tail.getPartialState());
     }
     result = total.getResult();
@@ -65,8 +74,9 @@ final class SlidingAggregate {
   }
 
   private void addInput(Accumulator accumulator, int index) {
-    if (inputs[index] != null) {
-      accumulator.add(inputs[index]);
+    Object input = inputs.get(index)[0];
+    if (input != null) {
+      accumulator.add(input);
     }
   }
 }

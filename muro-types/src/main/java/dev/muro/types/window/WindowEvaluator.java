@@ -45,7 +45,12 @@ public final class WindowEvaluator {
   public final class Cursor {
     private final Partition partition;
     private final EvaluationContext context;
+    private final Partition.GroupCursor startGroups;
+    private final Partition.GroupCursor endGroups;
     private @Nullable SlidingAggregate aggregate;
+    private long groupIndex = -1;
+    private int groupStart;
+    private int groupEnd;
     private int rowIndex = -1;
     private int frameStart;
     private int frameEnd;
@@ -53,21 +58,29 @@ public final class WindowEvaluator {
     private Cursor(Partition partition, EvaluationContext context) {
       this.partition = partition;
       this.context = context;
+      startGroups = partition.openGroupCursor();
+      endGroups = partition.openGroupCursor();
     }
 
     /** Advances to the next row and returns its value. */
     public @Nullable Object computeNextValue() {
       rowIndex++;
-      frameStart = startBound.findPosition(partition, rowIndex, frameStart, context);
-      frameEnd = endBound.findPosition(partition, rowIndex, frameEnd, context);
-      long groupIndex = partition.getGroupIndex(rowIndex);
+      if (rowIndex == groupEnd) {
+        groupIndex++;
+        groupStart = rowIndex;
+        groupEnd = partition.findGroupEnd(rowIndex);
+      }
+      frameStart =
+          startBound.findPosition(
+              partition, rowIndex, groupIndex, frameStart, startGroups, context);
+      frameEnd =
+          endBound.findPosition(partition, rowIndex, groupIndex, frameEnd, endGroups, context);
       return switch (call.function()) {
         case ROW_NUMBER -> rowIndex + 1L;
-        case RANK -> partition.getGroupStart(groupIndex) + 1L;
+        case RANK -> groupStart + 1L;
         case DENSE_RANK -> groupIndex + 1;
-        case PERCENT_RANK ->
-            partition.getGroupStart(groupIndex) / Math.max(1.0, partition.size() - 1.0);
-        case CUME_DIST -> partition.getGroupStart(groupIndex + 1) / (double) partition.size();
+        case PERCENT_RANK -> groupStart / Math.max(1.0, partition.size() - 1.0);
+        case CUME_DIST -> groupEnd / (double) partition.size();
         case NTILE ->
             evaluateArgument(0, 0) instanceof Long bucketCount ? findBucket(bucketCount) : null;
         case LAG, LEAD ->
@@ -123,14 +136,14 @@ public final class WindowEvaluator {
 
     private SlidingAggregate getAggregate() {
       if (aggregate == null) {
-        @Nullable Object[] inputs = new Object[partition.size()];
-        for (int index = 0; index < inputs.length; index++) {
-          inputs[index] =
-              arguments[1].isTrue(partition.getRow(index), context)
-                  ? evaluateArgument(0, index)
-                  : null;
+        List<@Nullable Object[]> inputs = partition.createList();
+        for (int index = 0; index < partition.size(); index++) {
+          boolean isIncluded = arguments[1].isTrue(partition.getRow(index), context);
+          inputs.add(new @Nullable Object[] {isIncluded ? evaluateArgument(0, index) : null});
         }
-        aggregate = new SlidingAggregate(Objects.requireNonNull(call.aggregate()), inputs);
+        aggregate =
+            new SlidingAggregate(
+                Objects.requireNonNull(call.aggregate()), inputs, partition.createList());
       }
       return aggregate;
     }

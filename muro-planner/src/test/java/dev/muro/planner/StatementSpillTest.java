@@ -1,0 +1,100 @@
+package dev.muro.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testing.ExpectedFailure;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/** Statements whose rows exceed the query memory. */
+class StatementSpillTest {
+  private static final String ROWS =
+      " SELECT g, 1, repeat('x', 10000) FROM generate_series(1, 3000) g";
+
+  private final TestCluster cluster = new TestCluster(24 << 20);
+
+  @AfterEach
+  void checkEverythingIsReleased() throws InterruptedException {
+    cluster.waitUntilIdle();
+    assertThat(cluster.getGateway().getTaskService().getMemoryPool().getSpillBytes()).isZero();
+    cluster.close();
+  }
+
+  @Test
+  void returnedAndLockedRowsSpill() {
+    cluster.store.maxScanRows = 50;
+    cluster.execute("CREATE TABLE notes (id int PRIMARY KEY, parent_id int, body text)");
+    for (String sql :
+        List.of(
+            "INSERT INTO notes" + ROWS + " RETURNING id, body",
+            "SELECT id, body FROM notes ORDER BY id FOR UPDATE")) {
+      List<String> rows = cluster.query(sql);
+      assertThat(rows.size()).isEqualTo(3000);
+      for (int index = 0; index < rows.size(); index++) {
+        assertThat(rows.get(index)).isEqualTo((index + 1) + "|" + "x".repeat(10_000));
+      }
+    }
+    assertThat(
+            cluster.query(
+                "WITH deleted AS (DELETE FROM notes RETURNING *) SELECT sum(id + length(body)) FROM deleted"))
+        .containsExactly("34501500");
+  }
+
+  @Test
+  void frameAsLongAsItsPartitionSpills() {
+    assertThat(
+            cluster.query(
+                """
+        SELECT count(*) FROM (
+          SELECT g, sum(g) OVER (ORDER BY g DESC ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING) total
+          FROM generate_series(1::int8, 300000) g) w
+        WHERE total = g * (g + 1) / 2
+        """))
+        .containsExactly("300000");
+  }
+
+  @Test
+  void spilledWindowsGiveTheSameRows() {
+    List<String> queries = new ArrayList<>();
+    for (String unit : List.of("ROWS", "RANGE", "GROUPS")) {
+      for (String start : List.of("UNBOUNDED PRECEDING", "20 PRECEDING", "CURRENT ROW")) {
+        for (String end : List.of("CURRENT ROW", "2 FOLLOWING", "UNBOUNDED FOLLOWING")) {
+          queries.add(
+              """
+              SELECT g, rank() OVER w, cume_dist() OVER w, lag(g / 3, 5) OVER w, last_value(g / 3) OVER w,
+                sum(nullif(g %% 5, 0)) OVER w, avg(g * 0.5) OVER w, max(g::text) OVER w, var_pop(g) OVER w,
+                array_agg(g / 3) OVER w
+              FROM generate_series(1, 60) g WINDOW w AS (ORDER BY g / 3 %s BETWEEN %s AND %s) ORDER BY g
+              """
+                  .formatted(unit, start, end));
+        }
+      }
+    }
+    List<List<String>> expected = queries.stream().map(sql -> cluster.query(sql)).toList();
+    cluster.getGateway().getTaskService().getMemoryPool().forceSpills();
+    assertThat(queries.stream().map(sql -> cluster.query(sql)).toList()).isEqualTo(expected);
+  }
+
+  @Test
+  void unionOfManyScansIsAnswered() {
+    cluster.execute("CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    cluster.execute(
+        "INSERT INTO notes SELECT g, repeat('x', 1000) || g FROM generate_series(1, 500) g");
+    cluster.setRowCount("notes", 1e7);
+    String union =
+        String.join(
+            " UNION ALL ", Collections.nCopies(140, "SELECT body FROM notes WHERE body LIKE 'x%'"));
+    assertThat(cluster.query("SELECT count(body) FROM (" + union + ") u")).containsExactly("70000");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "statements-cannot-spill", message = "exceed their memory limit")
+  void writeToASelfReferencingTableSpills() {
+    cluster.execute(
+        "CREATE TABLE notes (id int PRIMARY KEY, parent_id int REFERENCES notes, body text)");
+    assertThat(cluster.execute("INSERT INTO notes" + ROWS)).isEqualTo(3000);
+  }
+}
