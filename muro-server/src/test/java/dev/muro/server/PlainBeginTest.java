@@ -83,29 +83,40 @@ class PlainBeginTest extends ClusterTestBase {
     assertThat(executeSql("ROLLBACK", total)).containsExactly("0");
   }
 
-  @Test
-  void clientsThatReadAndThenUpdateOneRowLoseNoUpdate() throws Exception {
+  /**
+   * Locking readers queue. A plain query may not lock, so a commit can fail each other client, by a
+   * wound and again by its write.
+   */
+  @ParameterizedTest
+  @CsvSource({"FOR UPDATE, 1", "'', 38"})
+  void clientsThatReadAndThenUpdateOneRowLoseNoUpdate(
+      String lockingClause, int maxConflictsPerCommit) throws Exception {
     int clientCount = 20;
     int incrementCount = 10;
+    int conflictCount = 0;
     try (ExecutorService clients = Executors.newFixedThreadPool(clientCount)) {
-      Callable<Integer> client = () -> incrementBalance(incrementCount);
+      Callable<Integer> client = () -> incrementBalance(incrementCount, lockingClause);
       for (Future<Integer> result : clients.invokeAll(Collections.nCopies(clientCount, client))) {
-        result.get();
+        conflictCount += result.get();
       }
     }
     assertThat(executeSql("SELECT balance - 100 FROM wallets WHERE id = 1"))
         .containsExactly(Integer.toString(clientCount * incrementCount));
+    assertThat(conflictCount).isLessThan(maxConflictsPerCommit * clientCount * incrementCount);
   }
 
   /** Returns the number of conflicts. */
-  private static int incrementBalance(int incrementCount) throws SQLException {
+  private static int incrementBalance(int incrementCount, String lockingClause)
+      throws SQLException {
     int conflictCount = 0;
     try (Connection client = cluster.connect(1)) {
       for (int attemptCount = 0; attemptCount < incrementCount + conflictCount; attemptCount++) {
         try {
           String balance =
               TestCluster.executeSql(
-                      client, "BEGIN", "SELECT balance + 1 FROM wallets WHERE id = 1")
+                      client,
+                      "BEGIN",
+                      "SELECT balance + 1 FROM wallets WHERE id = 1 " + lockingClause)
                   .getFirst();
           TestCluster.executeSql(
               client, "UPDATE wallets SET balance = " + balance + " WHERE id = 1", "COMMIT");

@@ -69,9 +69,12 @@ class SavepointRecoveryTest extends WireTestBase {
     executeSql("BEGIN", "ALTER TABLE wallets ADD note text", "COMMIT");
     assertThat(runBatch(DEBIT)).isEqualTo("error(40001) ready(E)");
     assertThat(runBatch("ROLLBACK TO optional", "RELEASE optional"))
-        .isEqualTo("tag(ROLLBACK) tag(RELEASE) ready(E)");
-    assertThat(runBatch(DEBIT)).isEqualTo("error(40001) ready(E)");
+        .isEqualTo("notice(40001) tag(ROLLBACK) tag(RELEASE) ready(E)");
+    for (String sql : new String[] {DEBIT, "SELECT 1", "SAVEPOINT later"}) {
+      assertThat(runBatch(sql)).isEqualTo("error(40001) ready(E)");
+    }
     assertThat(runBatch("COMMIT")).isEqualTo("error(40001) ready(I)");
+    assertThat(readBalances()).containsOnly("100");
   }
 
   @Test
@@ -80,7 +83,7 @@ class SavepointRecoveryTest extends WireTestBase {
     runBatch("BEGIN", DEBIT, "SAVEPOINT optional");
     runBatch("INSERT INTO imports SELECT g, repeat('x', 10000) FROM generate_series(1, 1200) g");
     assertThat(runBatch("ROLLBACK TO optional", "RELEASE optional"))
-        .isEqualTo("tag(ROLLBACK) tag(RELEASE) ready(E)");
+        .isEqualTo("notice(54000) tag(ROLLBACK) tag(RELEASE) ready(E)");
     assertThat(runBatch("COMMIT")).isEqualTo("error(54000) ready(I)");
     assertThat(readBalances()).containsOnly("100");
   }
@@ -104,7 +107,7 @@ class SavepointRecoveryTest extends WireTestBase {
     runBatch("BEGIN", "SAVEPOINT automatic", DEBIT);
     client.addMessage('P', "excess", "SAVEPOINT automatic", (short) 0);
     assertThat(runBatch()).isEqualTo("error(54000) ready(E)");
-    assertThat(runBatch("ROLLBACK TO automatic")).isEqualTo("tag(ROLLBACK) ready(E)");
+    assertThat(runBatch("ROLLBACK TO automatic")).isEqualTo("notice(40001) tag(ROLLBACK) ready(E)");
     assertThat(runBatch("COMMIT")).isEqualTo("error(40001) ready(I)");
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.json.Json;
@@ -64,6 +66,7 @@ class ExpandingValueTest {
             () -> TextFormat.format(array, ZoneOffset.UTC),
             () -> BinaryFormat.encode(array, TypeKind.INT8_ARRAY),
             () -> Json.formatValue(array, ZoneOffset.UTC),
+            () -> ExpressionPrinter.print(Expression.Constant.TRUE, _ -> ""),
             () -> Json.parse("[1,2]", true))) {
       assertThatThrownBy(() -> cancelled.runCancellable(conversion))
           .hasMessage("cancelled by the test");

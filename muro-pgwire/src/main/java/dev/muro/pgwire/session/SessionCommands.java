@@ -59,7 +59,7 @@ final class SessionCommands {
       case Statement.ReleaseSavepoint(String name) ->
           runInBlock("RELEASE", () -> transactions.releaseSavepoint(name));
       case Statement.RollbackToSavepoint(String name) ->
-          runInBlock("ROLLBACK", () -> transactions.rollbackToSavepoint(name));
+          runInBlock("ROLLBACK", () -> rollbackToSavepoint(name));
       case Statement.SetTransaction set -> {
         setTransactionModes(set);
         yield StatementResult.ofTag("SET");
@@ -93,6 +93,14 @@ final class SessionCommands {
     }
     command.run();
     return StatementResult.ofTag(commandTag);
+  }
+
+  private void rollbackToSavepoint(String name) {
+    transactions.rollbackToSavepoint(name);
+    MuroException abortError = transactions.findAbortError();
+    if (abortError != null) {
+      notifier.writeNotice("WARNING", abortError.getSqlState().getCode(), abortError.getMessage());
+    }
   }
 
   private String beginBlock(Statement.Begin begin) {
