@@ -4,9 +4,10 @@
 - **Symptom:** a statement that fits the memory limit gets 53200 while idle sessions hold the rest. 22 of 24 clients that each sent 12 MB failed.
 - **Cause:** a session kept its last statement and its input buffer in the heap. A transaction keeps its portals and writes.
 - **Fix:** outside a transaction the buffer shrinks, and an unnamed statement of over 256 KiB moves to a file if memory is short.
+  A portal that has run drops its parameters. The largest statements needed seven eighths of the soft limit; after a stall of 2 s they may now cross it.
 - **Failed attempt:** spilling all large statements and parameters after each batch, with files that the garbage collector closed. The tester of limits
   filled a disk with them under ZGC, and a hung disk delayed a `COMMIT` by 10 s. That was undone. The same tester ended a node with sessions that
   parsed their stored statements again, which now reserves memory as a Parse message does.
-- **Still open:** open transactions and unread results keep their memory. Ending their sessions would fail transactions that succeed today.
+- **Still open:** unfinished portals, unread results, and a transaction's read set and statement texts keep their memory. Ending their sessions would fail transactions that succeed today.
 - **Cost:** one unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
-- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory` and `IdleSessionMemoryTest`, whose `idleTransactionFailsNoOtherStatement` is an expected failure.
+- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters` and `IdleSessionMemoryTest`, whose `manyUnusedPortalsFailNoOtherStatement` is an expected failure.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.LocalCluster;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.URI;
@@ -118,19 +117,22 @@ class MemoryLimitTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "large-messages-exceed-memory-timeout",
-      message = "SQLSTATE 53200",
-      deterministic = false)
-  void manyLargeMessagesWaitForMemory() throws Exception {
-    String sql = "SELECT length('" + "x".repeat(12_000_000) + "')";
-    assertThat(runConcurrently(24, _ -> sql)).containsOnly("1 rows");
+  void idleTransactionsRetainNoUsedParameters() throws Exception {
+    createTable("compared", 1);
+    for (int index = 0; index < 40; index++) {
+      Connection connection = connect();
+      connection.setAutoCommit(false);
+      PreparedStatement query =
+          connection.prepareStatement("SELECT id FROM compared WHERE id = 1 AND document <> ?");
+      query.setString(1, "x".repeat(8_000_000));
+      assertThat(query.executeQuery().next()).isTrue();
+    }
   }
 
   @Test
   void largeMessagesWaitForMemory() throws Exception {
     String sql = "SELECT length('" + "x".repeat(12_000_000) + "')";
-    assertThat(runConcurrently(16, _ -> sql)).containsOnly("1 rows");
+    assertThat(runConcurrently(24, _ -> sql)).containsOnly("1 rows");
   }
 
   @Test
@@ -206,6 +208,20 @@ class MemoryLimitTest {
                 "SELECT cardinality(ARRAY[" + arguments + "]) FROM generate_series(1, 2) n"))
         .isEqualTo(OUT_OF_MEMORY);
     assertThat(execute(connection, "SELECT repeat('y', 8000000)")).isEqualTo("1 rows");
+  }
+
+  @Test
+  void arrayTextOfEverySizeIsAnsweredOrRefused() throws Exception {
+    Connection connection = connect();
+    String sql =
+        "SELECT 1 FROM generate_series(1, %d)"
+            + " HAVING length(array_agg(repeat('x', 1048576))::text) = %d";
+    assertThat(
+            IntStream.of(17, 50, 80, 130, 250, 500, 2000)
+                .mapToObj(
+                    count -> execute(connection, sql.formatted(count, count * 1_048_577L + 1))))
+        .startsWith("1 rows")
+        .isSubsetOf("1 rows", OUT_OF_MEMORY, "SQLSTATE 54000");
   }
 
   @Test

@@ -16,8 +16,17 @@ class IdleSessionMemoryTest {
   private static final int LIMIT_BYTES = 8_000_000;
 
   @Test
-  @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "beside an idle transaction.*53200")
   void idleTransactionFailsNoOtherStatement() throws Exception {
+    bindBesideIdlePortals(0);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "beside an idle transaction.*53200")
+  void manyUnusedPortalsFailNoOtherStatement() throws Exception {
+    bindBesideIdlePortals(3);
+  }
+
+  private static void bindBesideIdlePortals(int namedPortalCount) throws Exception {
     ResourceControls controls =
         ResourceControls.create(Metrics.NONE, new MemoryLedger(LIMIT_BYTES), System::nanoTime);
     try (PgServer server = ServerFixture.startServer(new InMemoryEngine(), _ -> null, controls);
@@ -25,6 +34,10 @@ class IdleSessionMemoryTest {
         WireClient active = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
       idle.runQuery("BEGIN");
       assertThat(bindLargeValue(idle)).isEqualTo("parsed bound ready(T)");
+      for (int index = 0; index < namedPortalCount; index++) {
+        idle.addBind("portal" + index, "", List.of("x".repeat(LIMIT_BYTES / 10))).addMessage('S');
+        assertThat(idle.readResponses(1)).isEqualTo("bound ready(T)");
+      }
       assertThat(bindLargeValue(active))
           .as("beside an idle transaction")
           .isEqualTo("parsed bound ready(I)");

@@ -1,6 +1,7 @@
 package dev.muro.common.resource;
 
 import dev.muro.common.CancellationScope;
+import java.time.Duration;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -14,6 +15,9 @@ public final class LedgerAccount implements AutoCloseable {
   public static final long FREE_BYTES = 16 * 1024;
 
   private static final long MAX_OVERTAKING_BYTES = 128 * 1024;
+
+  /** After a stall of this length, the memory probably belongs to idle sessions. */
+  private static final long IDLE_HOLDER_NANOS = Duration.ofSeconds(2).toNanos();
 
   /** Above any size, so that a closed account reserves nothing more. */
   private static final long CLOSED = Long.MAX_VALUE;
@@ -54,14 +58,25 @@ public final class LedgerAccount implements AutoCloseable {
 
   /**
    * Blocks until {@link #tryGrowTo} succeeds, or fails with 53200 if the waiters make no progress.
-   * A huge estimate reserves most of the soft limit, so the largest work runs alone.
+   * A huge estimate reserves most of the soft limit, so the largest work runs alone. After a stall,
+   * one reservation may cross the soft limit.
    */
   public void awaitGrowth(long sizeBytes, Runnable cancellationCheck) {
     long targetBytes = Math.min(sizeBytes, ledger.getSoftLimitBytes() / 8 * 7);
     // The waiters may need the memory that this account already holds.
     boolean mayOvertake = targetBytes <= MAX_OVERTAKING_BYTES || !isEmpty();
     if (!mayOvertake) {
-      ledger.awaitReservation(use, false, () -> tryGrowTo(targetBytes), cancellationCheck);
+      long startNanos = System.nanoTime();
+      long extendedLimitBytes =
+          Math.min(ledger.getSoftLimitBytes() + targetBytes, ledger.getUseLimitBytes());
+      ledger.awaitReservation(
+          use,
+          false,
+          () ->
+              ledger.measureStallNanos(use, startNanos) > IDLE_HOLDER_NANOS
+                  ? tryGrowWithin(targetBytes, extendedLimitBytes)
+                  : tryGrowTo(targetBytes),
+          cancellationCheck);
     } else if (!tryGrowToHardLimit(targetBytes)) {
       ledger.awaitReservation(use, true, () -> tryGrowToHardLimit(targetBytes), cancellationCheck);
     }

@@ -165,10 +165,8 @@ public final class MemoryLedger {
           return;
         }
         cancellationCheck.run();
-        long nowNanos = System.nanoTime();
-        if (nowNanos - Math.max(startNanos, balance.lastGrantNanos)
-                > stallTimeout.toNanos() / (mayOvertake ? 2 : 1)
-            || nowNanos - startNanos > 2 * stallTimeout.toNanos()) {
+        if (measureStallNanos(use, startNanos) > stallTimeout.toNanos() / (mayOvertake ? 2 : 1)
+            || System.nanoTime() - startNanos > 2 * stallTimeout.toNanos()) {
           throw createRefusal(use);
         }
         LockSupport.parkNanos(isFirst ? POLL_INTERVAL_NANOS : CANCELLATION_INTERVAL_NANOS);
@@ -177,6 +175,11 @@ public final class MemoryLedger {
       balance.waiters.remove(self);
       LockSupport.unpark(balance.waiters.peek());
     }
+  }
+
+  /** Returns for how long no waiter of {@code use} has been served since {@code startNanos}. */
+  long measureStallNanos(MemoryUse use, long startNanos) {
+    return System.nanoTime() - Math.max(startNanos, getBalance(use).lastGrantNanos);
   }
 
   /** Never exceeds the limit, even briefly: a large failing request must not fail a small one. */

@@ -151,7 +151,7 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
       }
     }
     // A position at the end of a page also needs the next one.
-    while (cachedBytes > 2 * positionCount * PAGE_BYTES) {
+    while (cachedBytes > 2L * positionCount * PAGE_BYTES) {
       cachedBytes -= cachedPages.removeFirst().heapBytes;
     }
     Page page = readPage(requireNonNull(extents.floorEntry(index)));

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** A statement with its parameter values and, once it has run, its cursor. */
 final class Portal {
   private final ClientStatement statement;
-  private final @Nullable Object[] parameters;
+  private @Nullable Object[] parameters;
   private final FormatCodes resultFormats;
 
   /** Ascends in the order in which the session binds its portals. */
@@ -23,6 +23,8 @@ final class Portal {
 
   /** Whether fetching a row may write, through a function. */
   private boolean mayWrite;
+
+  private boolean isComplete;
 
   Portal(
       long number,
@@ -69,10 +71,25 @@ final class Portal {
     return result;
   }
 
+  /** Closes the result, whose last row was fetched. */
+  void completeExecution(String commandTag) {
+    replaceResult(StatementResult.ofTag(commandTag));
+    mayWrite = false;
+    isComplete = true;
+  }
+
+  /** Drops the parameters of a complete portal. No replay may be possible any more. */
+  void discardUsedParameters() {
+    if (isComplete) {
+      parameters = new Object[0];
+    }
+  }
+
   /** Closes the current result, if any. A null {@code newResult} lets the portal run again. */
   void replaceResult(@Nullable StatementResult newResult) {
     StatementResult oldResult = result;
     result = newResult;
+    isComplete = false;
     if (oldResult != null) {
       oldResult.close();
     }

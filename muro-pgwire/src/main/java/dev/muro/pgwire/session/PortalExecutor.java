@@ -191,8 +191,7 @@ final class PortalExecutor {
       }
     }
     String commandTag = result.getCommandTag();
-    portal.replaceResult(StatementResult.ofTag(commandTag));
-    portal.setMayWrite(false);
+    portal.completeExecution(commandTag);
     if (commandTag.startsWith("SELECT")) {
       return "SELECT " + rowCount;
     }

@@ -59,6 +59,7 @@ final class SessionObjects {
 
   /** Compacts the statements. Returns their estimated heap, with the portals' parameters. */
   long compactStatements(SessionMemory memory) {
+    portals.visitEntries((_, portal) -> portal.discardUsedParameters());
     return statements.listEntries().stream().mapToLong(statement -> statement.compact(memory)).sum()
         + portals.listEntries().stream()
             .flatMap(portal -> Arrays.stream(portal.getParameters()))

@@ -372,16 +372,20 @@ public final class ExpressionBuilder {
     if (!(expression instanceof Constant constant)) {
       return cast;
     }
-    if (constant.getValue() == null) {
+    Object literal = constant.getValue();
+    if (literal == null) {
       return Constant.of(null, type);
+    }
+    if (source.kind() == TypeKind.UNKNOWN && type.equals(SqlType.TEXT)) {
+      // A large literal is not copied again.
+      return new Constant(constant.encodedValue(), type);
     }
     if (source.kind() != TypeKind.UNKNOWN) {
       return Expressions.foldConstants(cast);
     }
     // A malformed literal is an error at bind time, even if no row ever evaluates it.
     Object value = Expressions.evaluateInAnyDateStyle(cast);
-    boolean isImmutable =
-        TextFormat.isContextIndependent(String.valueOf(constant.getValue()), type.kind());
+    boolean isImmutable = TextFormat.isContextIndependent(String.valueOf(literal), type.kind());
     return isImmutable ? Constant.of(value, type) : timeLiteralResolver.apply(cast);
   }
 

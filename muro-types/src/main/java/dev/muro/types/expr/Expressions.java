@@ -235,6 +235,7 @@ public final class Expressions {
       boolean isTooLarge =
           node instanceof Call
               && maxVolatility == Volatility.IMMUTABLE
+              && Values.estimateHeapBytes(value) > MAX_FOLDED_GROWTH_BYTES
               && Values.estimateHeapBytes(value)
                   > MAX_FOLDED_GROWTH_BYTES
                       + 2
