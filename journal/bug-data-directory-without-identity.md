@@ -18,7 +18,7 @@ Directories of earlier releases adopt the configuration of their first start. Th
 from another's backup has that one's. So a directory also records the certificate authority under which its node has last caught up. Data of an
 earlier release or another authority is accepted only until every node has caught up, which ends an upgrade or a replacement of the credentials.
 Afterwards it is refused, and its node quarantines it once most peers have refused it. A mere start would not do for that: nodes without
-their volumes would lock out the real data.
+their volumes would lock out the real data. Above 128 nodes, each node reports for its neighbors.
 
 **Cost.** A larger first frame, now in both directions, and one flush at a directory's first start. A node that has lost `log/` is copied
 again, where it used to continue from its store. So is one that is restored from a backup from before an upgrade or new credentials.
@@ -26,5 +26,4 @@ again, where it used to continue from its store. So is one that is restored from
 **Tests.** `DirectoryIdentityTest`, `PeerAdmissionTest`.
 
 **Still open:** a clone that runs with the original's credentials. Its directories and certificates are those that the original would have had
-after the same writes, so only a comparison of whole histories could tell them apart. `ClusterIdentityTest` has the expected failure. Above 128
-nodes, no node is connected to all others, so the acceptance may never end.
+after the same writes, so only a comparison of whole histories could tell them apart. `ClusterIdentityTest` has the expected failure.

@@ -1,7 +1,9 @@
-# Quarantined copies are never deleted (open)
+# A node did not start after its fourth corruption
 
 - **Found by:** reading.
-- **Symptom:** A quarantined copy keeps deleted data on disk. With three copies, a node refuses to start after a fourth corruption.
-- **Cause:** A copy can hold the only record of acknowledged updates, and a node cannot tell whether it does.
-- **Fix:** None, since an automatic deletion could lose data. A node also still opens no port on an exhausted disk, and stops at other I/O errors.
-- **Test:** `QuarantineLimitTest`, an expected failure.
+- **Symptom:** With three quarantined copies, a node that found corruption again refused to start, however much space was free.
+- **Cause:** A fixed limit, meant for a failing disk. Forced recoveries and restored backups also use the quarantine.
+- **Fix:** Only the free space limits the copies, as for [any full disk](../docs/repair.md#full-disk).
+- **Rejected:** Deleting a copy once the node has caught up. After an accepted loss, it can hold the only record of acknowledged updates.
+- **Cost:** A disk that keeps corrupting data is copied to until it is full or replaced.
+- **Test:** `QuarantineLimitTest`.

@@ -14,15 +14,13 @@ import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** The layout of a node's files, and the quarantine of corrupt ones. All methods block. */
 public record DataDirectory(Path root) {
   private static final Logger LOG = LoggerFactory.getLogger(DataDirectory.class);
-
-  /** A disk that corrupts this many copies needs an operator, not another copy. */
-  private static final int MAX_QUARANTINE_COUNT = 3;
 
   private static final Duration SPACE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final String CORRUPTION_MARKER = "corrupt";
@@ -150,16 +148,12 @@ public record DataDirectory(Path root) {
     LOG.warn("moved the corrupt data to {}; the node copies its replicas from its peers", target);
   }
 
-  private Path findUnusedQuarantine() throws IOException {
-    for (int number = 1; number <= MAX_QUARANTINE_COUNT; number++) {
-      Path candidate = getQuarantineDirectory().resolve(Integer.toString(number));
-      if (!Files.exists(candidate.resolve(CORRUPTION_MARKER))) {
-        return candidate;
-      }
-    }
-    throw new IOException(
-        "the data is corrupt again after %d repairs: check the disk, then empty %s"
-            .formatted(MAX_QUARANTINE_COUNT, getQuarantineDirectory()));
+  private Path findUnusedQuarantine() {
+    return IntStream.iterate(1, number -> number + 1)
+        .mapToObj(number -> getQuarantineDirectory().resolve(Integer.toString(number)))
+        .filter(candidate -> !Files.exists(candidate.resolve(CORRUPTION_MARKER)))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** Returns whether this node has discarded data, and so must not bootstrap a second history. */

@@ -5,7 +5,10 @@ import dev.muro.net.netty.ClusterIdentity;
 import dev.muro.net.netty.DirectoryConfirmation;
 import dev.muro.net.netty.DirectoryConfirmation.State;
 import dev.muro.storage.Store;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
+import java.util.TreeSet;
+import java.util.UUID;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -32,8 +35,11 @@ final class IdentityStore {
   }
 
   DirectoryConfirmation createConfirmation(Consumer<Throwable> onForeignData) {
+    byte[] sortedKeys =
+        String.join("\n", new TreeSet<>(authorityKeys)).getBytes(StandardCharsets.UTF_8);
     return new DirectoryConfirmation(
         getState(),
+        UUID.nameUUIDFromBytes(sortedKeys).getLeastSignificantBits(),
         () ->
             updateIdentity(
                 stored -> stored.withState(authorityKeys, State.ALL_CONFIRMED), () -> {}),

@@ -100,7 +100,11 @@ record StoredIdentity(
   }
 
   State getStateUnder(List<String> currentKeys) {
-    return Collections.disjoint(authorityKeys, currentKeys) ? State.UNCONFIRMED : state;
+    if (Collections.disjoint(authorityKeys, currentKeys) || state == State.UNCONFIRMED) {
+      return State.UNCONFIRMED;
+    }
+    // Other nodes may trust only the added authority, and must not be refused.
+    return authorityKeys.containsAll(currentKeys) ? state : State.NEW;
   }
 
   void write(Store store) {

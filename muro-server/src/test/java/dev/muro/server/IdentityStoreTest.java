@@ -46,8 +46,22 @@ class IdentityStoreTest {
     }
   }
 
-  private IdentityStore openIdentity(RocksStore store, String authorityKey) throws IOException {
-    List<String> keys = List.of(authorityKey);
+  @Test
+  void addedAuthorityEndsTheRefusalOfUnconfirmedData() throws IOException {
+    try (RocksStore store =
+        RocksStore.open(directory.resolve("store"), 1 << 20, 1 << 20, _ -> {})) {
+      List<String> keys = List.of("old");
+      StoredIdentity.verifyOrCreate(CONFIG, store, new FileDisk(directory.resolve("log")), keys)
+          .withState(keys, State.ALL_CONFIRMED)
+          .write(store);
+
+      assertThat(openIdentity(store, "old").getState()).isEqualTo(State.ALL_CONFIRMED);
+      assertThat(openIdentity(store, "old", "new").getState()).isEqualTo(State.NEW);
+    }
+  }
+
+  private IdentityStore openIdentity(RocksStore store, String... authorityKeys) throws IOException {
+    List<String> keys = List.of(authorityKeys);
     return new IdentityStore(
         store,
         StoredIdentity.verifyOrCreate(CONFIG, store, new FileDisk(directory.resolve("log")), keys),

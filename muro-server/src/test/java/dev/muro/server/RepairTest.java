@@ -18,7 +18,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.api.io.TempDir;
 
 /** Corrupt files and blocked recovery on real nodes. The test performs the process restarts. */
 @Timeout(180)
@@ -92,17 +91,6 @@ class RepairTest extends ClusterTestBase {
     waitUntil(() -> executeSql("CREATE TABLE IF NOT EXISTS resumed (id int)").isEmpty());
     startNode(2);
     waitUntilRecovered();
-  }
-
-  @Test
-  void quarantineHasALimit(@TempDir Path root) throws IOException {
-    DataDirectory directory = new DataDirectory(root);
-    for (int repairCount = 0; repairCount < 3; repairCount++) {
-      directory.markCorrupt("test");
-      directory.quarantineIfCorrupt();
-    }
-    directory.markCorrupt("test");
-    assertThatThrownBy(directory::quarantineIfCorrupt).hasMessageContaining("after 3 repairs");
   }
 
   private void startNode(int index) throws IOException {

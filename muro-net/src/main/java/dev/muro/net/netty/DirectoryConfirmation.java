@@ -2,6 +2,7 @@ package dev.muro.net.netty;
 
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
+import dev.muro.net.PeerGrid;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -17,7 +18,7 @@ public final class DirectoryConfirmation {
   public enum State {
     /** It last served under other credentials, or under an earlier release. */
     UNCONFIRMED,
-    /** It was created empty, and its node has not caught up yet. */
+    /** It was created empty or has gained an authority, and its node has not caught up since. */
     NEW,
     /** Its node has caught up. */
     CONFIRMED,
@@ -25,26 +26,41 @@ public final class DirectoryConfirmation {
     ALL_CONFIRMED
   }
 
+  /**
+   * What a node tells its peers.
+   *
+   * @param authorityDigest of the authorities that it trusts. Its confirmation holds only for those
+   * @param neighborsConfirmed whether it and all its neighbors have confirmed directories
+   */
+  record Report(State state, long authorityDigest, boolean neighborsConfirmed) {}
+
+  private final long authorityDigest;
   private final Runnable onAllConfirmed;
   private final Runnable onRefusedByMajority;
   private final Set<NodeId> confirmedPeers = new HashSet<>();
+  private final Set<NodeId> peersWithConfirmedNeighbors = new HashSet<>();
   private final Set<NodeId> refusingPeers = new HashSet<>();
   private State state;
+  private boolean neighborsConfirmed;
   private boolean reportedAllConfirmed;
 
   /** Neither action may block. */
-  public DirectoryConfirmation(State state, Runnable onAllConfirmed, Runnable onRefusedByMajority) {
+  public DirectoryConfirmation(
+      State state, long authorityDigest, Runnable onAllConfirmed, Runnable onRefusedByMajority) {
     this.state = state;
+    this.authorityDigest = authorityDigest;
     this.onAllConfirmed = onAllConfirmed;
     this.onRefusedByMajority = onRefusedByMajority;
   }
 
-  State getState() {
-    return state;
+  Report getReport() {
+    return new Report(state, authorityDigest, neighborsConfirmed);
   }
 
-  /** Records the state of {@code peer}, and returns whether the two nodes may connect. */
-  boolean admitPeer(NodeId peer, State peerState, ClusterTopology topology) {
+  /** Records the report of {@code peer}, and returns whether the two nodes may connect. */
+  boolean admitPeer(NodeId peer, Report report, PeerGrid grid) {
+    ClusterTopology topology = grid.getTopology();
+    State peerState = report.state();
     if (state == State.UNCONFIRMED && peerState == State.ALL_CONFIRMED) {
       if (!isRefusedByMajority(topology)
           && refusingPeers.add(peer)
@@ -53,19 +69,24 @@ public final class DirectoryConfirmation {
       }
       return false;
     }
-    if (peerState == State.CONFIRMED) {
-      confirmedPeers.add(peer);
+    if (report.authorityDigest() == authorityDigest) {
+      if (peerState == State.CONFIRMED) {
+        confirmedPeers.add(peer);
+      }
+      if (report.neighborsConfirmed()) {
+        peersWithConfirmedNeighbors.add(peer);
+      }
+      reportedAllConfirmed |= peerState == State.ALL_CONFIRMED;
+      updateState(grid);
     }
-    reportedAllConfirmed |= peerState == State.ALL_CONFIRMED;
-    updateState(topology);
     return peerState != State.UNCONFIRMED
         || (state != State.ALL_CONFIRMED && !reportedAllConfirmed);
   }
 
-  void confirmDirectory(ClusterTopology topology) {
+  void confirmDirectory(PeerGrid grid) {
     if (state != State.ALL_CONFIRMED) {
       state = State.CONFIRMED;
-      updateState(topology);
+      updateState(grid);
     }
   }
 
@@ -76,9 +97,14 @@ public final class DirectoryConfirmation {
         || (siteCount > 1 && 2 * siteCount > topology.getSites().size());
   }
 
-  private void updateState(ClusterTopology topology) {
-    int peerCount = topology.getNodeIds().size() - 1;
-    if (state == State.CONFIRMED && (reportedAllConfirmed || confirmedPeers.size() == peerCount)) {
+  /** Every node is a neighbor of a neighbor. */
+  private void updateState(PeerGrid grid) {
+    neighborsConfirmed |=
+        state == State.CONFIRMED && confirmedPeers.containsAll(grid.getNeighbors());
+    boolean allConfirmed =
+        neighborsConfirmed
+            && (grid.isFullMesh() || peersWithConfirmedNeighbors.containsAll(grid.getNeighbors()));
+    if (state == State.CONFIRMED && (reportedAllConfirmed || allConfirmed)) {
       state = State.ALL_CONFIRMED;
       onAllConfirmed.run();
     }

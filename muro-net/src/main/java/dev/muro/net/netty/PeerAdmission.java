@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerAdmission {
   /** The payload of {@link Frame#CLUSTER_ID}. */
-  record ClusterIdUpdate(long clusterId, DirectoryConfirmation.State directoryState) {}
+  record ClusterIdUpdate(long clusterId, DirectoryConfirmation.Report directoryState) {}
 
   private final NettyEventLoop loop;
   private final PeerGrid grid;
@@ -69,7 +69,7 @@ final class PeerAdmission {
                 trafficClass,
                 topologyDigest,
                 identity.getClusterId(),
-                confirmation.getState(),
+                confirmation.getReport(),
                 processes.getLocalProcessId(),
                 processes.getUptimeNanos(),
                 processes.listFencedProcesses(destination)));
@@ -129,12 +129,12 @@ final class PeerAdmission {
   }
 
   void confirmDirectory() {
-    confirmation.confirmDirectory(grid.getTopology());
+    confirmation.confirmDirectory(grid);
     announceClusterId();
   }
 
   private ClusterIdUpdate describeLocalData() {
-    return new ClusterIdUpdate(identity.getClusterId(), confirmation.getState());
+    return new ClusterIdUpdate(identity.getClusterId(), confirmation.getReport());
   }
 
   /** Does nothing without a change since the last call. */
@@ -152,12 +152,12 @@ final class PeerAdmission {
           .formatted(
               getName(grid.getSelf()), getName(peer), identity.getClusterId(), data.clusterId());
     }
-    return confirmation.admitPeer(peer, data.directoryState(), grid.getTopology())
+    return confirmation.admitPeer(peer, data.directoryState(), grid)
         ? null
         : "the data directory of %s last served under other credentials or an earlier release"
             .formatted(
                 getName(
-                    data.directoryState() == DirectoryConfirmation.State.UNCONFIRMED
+                    data.directoryState().state() == DirectoryConfirmation.State.UNCONFIRMED
                         ? peer
                         : grid.getSelf()));
   }

@@ -52,7 +52,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       TrafficClass trafficClass,
       long topologyDigest,
       long clusterId,
-      DirectoryConfirmation.State directoryState,
+      DirectoryConfirmation.Report directoryState,
       long processId,
       long uptimeNanos,
       List<Long> fencedProcessIds) {}

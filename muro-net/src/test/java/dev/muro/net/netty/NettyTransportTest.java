@@ -257,7 +257,7 @@ class NettyTransportTest {
                       TrafficClass.CONTROL,
                       0,
                       0,
-                      DirectoryConfirmation.State.NEW,
+                      new DirectoryConfirmation.Report(DirectoryConfirmation.State.NEW, 0, false),
                       0,
                       0,
                       List.of()));

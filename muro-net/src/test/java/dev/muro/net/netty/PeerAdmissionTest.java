@@ -61,7 +61,7 @@ final class PeerAdmissionTest {
               new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
               TlsFiles.resolve(directory, id),
               new ClusterIdentity(clusterId, adoptedClusterId::complete),
-              new DirectoryConfirmation(DirectoryConfirmation.State.NEW, () -> {}, () -> {}));
+              new DirectoryConfirmation(DirectoryConfirmation.State.NEW, 0, () -> {}, () -> {}));
       transport.register(Service.RAFT, (_, _, bytes) -> received.add(bytes));
       processes.add(this);
     }
