@@ -64,6 +64,9 @@ public interface RaftGroup {
    */
   DiskSpace getQuorumDiskSpace();
 
+  /** Returns whether this node's disk hangs or is full, so that its log does not advance. */
+  boolean isLogBlocked();
+
   /**
    * Returns false while a command above {@link #BULK_COMMAND_BYTES} should wait for a slow voter.
    * {@link #propose} does not check it, and nothing reports a change.

@@ -40,6 +40,9 @@ public interface Replica {
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();
 
+  /** See {@link dev.muro.raft.RaftGroup#isLogBlocked}. */
+  boolean isLogBlocked();
+
   /** See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
   boolean hasBulkCapacity();
 

@@ -411,6 +411,11 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
+  public boolean isLogBlocked() {
+    return host.isLogBlocked();
+  }
+
+  @Override
   public DiskSpace getQuorumDiskSpace() {
     Leader leader = replica.getLeaderRole();
     return leader == null ? host.getDiskSpace() : leader.getQuorumDiskSpace();

@@ -529,6 +529,11 @@ final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
+  public boolean isLogBlocked() {
+    return getRaftGroup().isLogBlocked();
+  }
+
+  @Override
   public DiskSpace getQuorumDiskSpace() {
     return getRaftGroup().getQuorumDiskSpace();
   }

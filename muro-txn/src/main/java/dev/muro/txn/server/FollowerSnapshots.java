@@ -13,6 +13,7 @@ final class FollowerSnapshots {
   private final GroupContext group;
   private final LocalCopy copy;
   private final SnapshotExecutor executor;
+  private long lastClosedIndex;
 
   FollowerSnapshots(GroupContext group, LocalCopy copy) {
     this.group = group;
@@ -35,6 +36,7 @@ final class FollowerSnapshots {
     NodeId leader = group.replica().getLeaderHint();
     NodeServices node = group.node();
     if (mode != SnapshotMode.EXACT
+        || isStalled()
         || leader == null
         || leader.equals(node.getSelf())
         || !node.isReachable(leader)) {
@@ -53,7 +55,19 @@ final class FollowerSnapshots {
         });
   }
 
+  /** Returns whether this copy lags and cannot catch up, so that each read would time out. */
+  private boolean isStalled() {
+    return !copy.isDiscarded()
+        && group.replica().getAppliedIndex() < lastClosedIndex
+        && group.replica().isLogBlocked();
+  }
+
   private void readWhenApplied(Request.SnapshotRead request, Response.Closed closed, Call call) {
+    lastClosedIndex = closed.index();
+    if (isStalled()) {
+      call.sendReply(group.createNotLeader());
+      return;
+    }
     group
         .waitList()
         .waitUntil(
