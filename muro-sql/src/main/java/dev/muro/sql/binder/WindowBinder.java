@@ -48,11 +48,17 @@ final class WindowBinder {
       throw SqlErrors.createUnsupported("DISTINCT or ORDER BY in the call of a window function");
     }
     WindowSpecification window = resolveBase(specification);
+    WindowSpecification.Frame clause = window.frame();
+    // The bounds of a RANGE frame repeat the sort key.
+    boolean repeatsKey =
+        clause != null
+            && clause.unit() == WindowFrame.Unit.RANGE
+            && (clause.start().offset() != null || clause.end().offset() != null);
     WindowKeys keys =
         new WindowKeys(
                 operands.bindAll(window.partitionBy()), operands.bindOrderItems(window.orderBy()))
-            .mapValues(builder::requireComparable);
-    WindowSpecification.Frame clause = window.frame();
+            .mapValues(builder::requireComparable)
+            .mapValues(key -> repeatsKey ? operands.computeOnce(key) : key);
     WindowFrame frame =
         clause == null
             ? WindowFrame.DEFAULT

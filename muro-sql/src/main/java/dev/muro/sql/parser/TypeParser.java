@@ -131,8 +131,14 @@ final class TypeParser {
   /** Returns whether a constant such as {@code date '2027-01-31'} is next. */
   static boolean isAtTypedLiteral(TokenStream tokens) {
     return (tokens.peek().isIdentifier() && tokens.peek(1).kind() == Kind.STRING)
+        || (tokens.peek().isIdentifier()
+            && tokens.peek(1).is("(")
+            && tokens.peek(2).kind() == Kind.NUMBER
+            && tokens.peek(3).is(")")
+            && tokens.peek(4).kind() == Kind.STRING)
         || tokens.isAt("double", "precision")
         || tokens.isAt("character", "varying")
+        || tokens.isAt("time", "with", "time")
         || tokens.isAt("timestamp", "with", "time")
         || tokens.isAt("time", "without", "time")
         || tokens.isAt("timestamp", "without", "time");

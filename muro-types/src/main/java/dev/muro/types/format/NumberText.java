@@ -20,7 +20,7 @@ final class NumberText {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?([0-9]++\\.?[0-9]*+|\\.[0-9]++)(?:[eE][+-]?[0-9]++)?");
   private static final Pattern NON_FINITE =
-      Pattern.compile("nan|[+-]?inf(?:inity)?", Pattern.CASE_INSENSITIVE);
+      Pattern.compile("[+-]?(?:nan|inf(?:inity)?)", Pattern.CASE_INSENSITIVE);
   private static final int MIN_PLAIN_EXPONENT = -4;
   private static final int MAX_PLAIN_EXPONENT = 14;
   private static final int MAX_PLAIN_REAL_EXPONENT = 5;
@@ -75,7 +75,7 @@ final class NumberText {
     if (!NON_FINITE.matcher(trimmed).matches()) {
       throw TextFormat.createSyntaxError(text, kind);
     }
-    if (trimmed.equalsIgnoreCase("nan")) {
+    if (trimmed.toLowerCase(Locale.ROOT).endsWith("nan")) {
       return Double.NaN;
     }
     return trimmed.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;

@@ -173,7 +173,9 @@ public final class TextFormat {
 
   private static Bytes parseHex(String digits) {
     try {
-      return Bytes.wrap(HEX.parseHex(digits.replace(" ", "").replace("\n", "")));
+      return Bytes.wrap(
+          HEX.parseHex(
+              digits.replace(" ", "").replace("\n", "").replace("\r", "").replace("\t", "")));
     } catch (IllegalArgumentException _) {
       throw new MuroException(
           SqlState.INVALID_PARAMETER_VALUE, "invalid hexadecimal data for type bytea");

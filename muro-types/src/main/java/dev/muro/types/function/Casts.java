@@ -64,6 +64,16 @@ public final class Casts {
    */
   public static Object castValue(
       Object value, TypeKind source, SqlType target, boolean explicit, EvaluationContext context) {
+    if (source == TypeKind.BYTE_CHAR && target.kind() == TypeKind.INT4) {
+      return (long) ((String) value).chars().findFirst().orElse(0);
+    }
+    if (source == TypeKind.INT4 && target.kind() == TypeKind.BYTE_CHAR) {
+      long code = (Long) value;
+      if (code != (byte) code) {
+        throw Values.createOutOfRangeError(TypeKind.BYTE_CHAR);
+      }
+      return convert("\\%03o".formatted(code & 0xff), TypeKind.BYTE_CHAR, context);
+    }
     Object converted = source == target.kind() ? value : convert(value, target.kind(), context);
     return TypeModifiers.apply(converted, target, explicit);
   }

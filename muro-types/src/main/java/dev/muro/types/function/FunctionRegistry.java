@@ -140,6 +140,16 @@ public final class FunctionRegistry {
               arguments,
               (argument, parameter) -> argument == TypeKind.UNKNOWN && isPreferred(parameter));
     }
+    List<TypeKind> knownKinds =
+        arguments.stream().filter(kind -> kind != TypeKind.UNKNOWN).distinct().toList();
+    if (knownKinds.size() == 1) {
+      candidates =
+          keepBest(
+              candidates,
+              arguments,
+              (argument, parameter) ->
+                  argument == TypeKind.UNKNOWN && parameter == knownKinds.getFirst());
+    }
     return candidates;
   }
 
