@@ -10,10 +10,10 @@
   elsewhere still run in no fixed order, as in PostgreSQL.
 - **Test:** `LivePostgresTest`, with `live-edge-cases.sql` and `ReportGenerator.generateEdgeCase`.
 - **Cost:** More subqueries read their outer rows twice.
-- **Batches:** A condition also failed for a later row of its batch. Filters, projections, seeks and lookups now output the earlier rows
+- **Batches:** A condition also failed for a later row of its batch. Filters, projections, seeks and joins now output the earlier rows
   first (`RowFailures`, `teller-first-error.sql`).
-- **Still open:** A join tests a batch of pairs at once, and a subquery runs for all outer rows before the first is output
-  (`PostgresDifferenceTest.testsNoPairBeyondTheLimit`, an expected failure). A volatile condition guards only a subquery with side effects,
+- **Still open:** A subquery that becomes a join runs for all outer rows before the first is output
+  (`PostgresDifferenceTest.runsNoSubqueryBeyondTheLimit`, an expected failure). Running it per row would take a round trip for each. A volatile condition guards only a subquery with side effects,
   since computing it ahead would reorder the calls of the select list.
 - **First attempt:** Each restriction copied the earlier ones, so the tester of this change got 54001 for ten
   subqueries. Those against overflow now copy only the plain input, and at most 100 operators per statement

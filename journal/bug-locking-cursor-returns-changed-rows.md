@@ -7,5 +7,7 @@
 - **Fix:** Such a query has a plan of its own, which runs on demand and rechecks each row between the select list and the limit against
   `ReplacedRowTracker`. The write buffer cannot serve for that, since an update to equal values writes nothing. A subquery's own locking
   clause has no recheck: when PostgreSQL locks those rows depends on its plan.
-- **Cost:** While the cursor is open, each changed row of its tables takes memory. If that runs out, its next fetch gets 53200.
+- **First attempt:** Reading on demand kept the statement's snapshot open, so the tester of clients got 53200 after updating 560,000 fetched rows.
+  A cursor without `LIMIT` or volatile functions now spills its rows at the first fetch, and the keys are packed.
+- **Cost:** While the cursor is open, each changed row of its tables takes about 35 bytes. If memory runs out, its next fetch gets 53200.
 - **Test:** `LockingCursorTest`, `PostgresDifferenceTest`.

@@ -7,7 +7,7 @@
   rejected: with `LIMIT` or `random()`, a client that stops reading early would keep a mix of two results.
 - **Cost:** One SHA-256 and 16 bytes of spill space per row of a distributed query's result; not measured. A resumption needs 80 bytes of memory per
   sent row, or fails with 53200.
-- **Still open:** A query whose second result differs, as with volatile functions, float sums, ties in `ORDER BY` or an unordered `LIMIT`, and one
-  that calls routines or has side effects. Only sending no row before the query ends would cover those, and would end streaming.
-- **Test:** `OutputLogTest`, `DistributedJoinTest.joinSurvivesANodeThatDiesAfterTheFirstRow` and `ExecutionTest`, where
-  `losingANodeAfterTheFirstVolatileRowReturnsAllRows` is an expected failure.
+- **Varying results:** With volatile functions, float sums, ties in `ORDER BY` or `LIMIT`, a second attempt can lack the sent rows. Such a query
+  now has its whole result at the gateway before its first row, and ignores later failures. Unless a sort or an aggregation already held it, that
+  delays the first row, and takes spill space for a result above 8 MiB.
+- **Test:** `OutputLogTest`, `DistributedJoinTest.joinSurvivesANodeThatDiesAfterTheFirstRow` and `ExecutionTest`.

@@ -24,6 +24,10 @@
       <artifactId>zstd-jni</artifactId>
     </dependency>
     <dependency>
+      <groupId>it.unimi.dsi</groupId>
+      <artifactId>fastutil</artifactId>
+    </dependency>
+    <dependency>
       <groupId>dev.muro</groupId>
       <artifactId>muro-simenv</artifactId>
       <scope>test</scope>

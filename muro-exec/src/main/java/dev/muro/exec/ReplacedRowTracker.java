@@ -1,21 +1,19 @@
 package dev.muro.exec;
 
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.ReplacedRowAccess;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
 import java.util.List;
-import java.util.SequencedMap;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the open locking queries of a transaction which rows it replaces. Not thread-safe. */
 public final class ReplacedRowTracker {
-  private static final long ENTRY_HEAP_BYTES = 128;
 
   /** The attachment that stands for a read-write transaction. */
   public interface Owner {
@@ -23,7 +21,6 @@ public final class ReplacedRowTracker {
   }
 
   private final List<Subscription> subscriptions = new ArrayList<>(0);
-  private long changeCount;
 
   /** Returns the tracker of the transaction of {@code evaluation}, if it has a subscription. */
   public static @Nullable ReplacedRowTracker findActive(EvaluationContext evaluation) {
@@ -37,37 +34,52 @@ public final class ReplacedRowTracker {
     return !subscriptions.isEmpty();
   }
 
-  /** Starts to collect the replaced rows of {@code tableIds}. The result owns {@code memory}. */
-  public Subscription subscribeTo(Set<Integer> tableIds, MemoryAccount memory) {
-    subscriptions.add(new Subscription(tableIds, memory));
+  /**
+   * Starts to collect the replaced rows of {@code tableIds}. The result owns {@code memory}, and
+   * runs {@code afterReads} once its query has read all rows.
+   */
+  public Subscription subscribeTo(
+      Set<Integer> tableIds, MemoryAccount memory, Runnable afterReads) {
+    subscriptions.add(new Subscription(tableIds, memory, afterReads));
     return subscriptions.getLast();
   }
 
   public void recordReplacement(TableDescriptor table, @Nullable Object[] primaryKey) {
-    changeCount++;
+
     subscriptions.forEach(subscription -> subscription.addRow(table.id(), primaryKey));
   }
 
   /** Returns an action that forgets the replacements from now on, and can run repeatedly. */
   public Runnable createUndoAction() {
-    long retainedCount = changeCount;
-    return () -> subscriptions.forEach(subscription -> subscription.removeRowsAfter(retainedCount));
+    Map<Subscription, Integer> counts = new HashMap<>();
+    subscriptions.forEach(subscription -> counts.put(subscription, subscription.rows.size()));
+    return () ->
+        subscriptions.forEach(
+            subscription ->
+                subscription.rows.retainOldestKeys(counts.getOrDefault(subscription, 0)));
   }
 
   /** The replaced rows for one query. */
   public final class Subscription implements ReplacedRowAccess, AutoCloseable {
     private final Set<Integer> tableIds;
     private final MemoryAccount memory;
+    private final Runnable afterReads;
 
-    /** The number of each row's first change, in ascending order. */
-    private SequencedMap<Bytes, Long> changeNumbers = new LinkedHashMap<>();
+    private PackedKeySet rows = new PackedKeySet();
+    private long allocatedBytes;
 
     /** A lack of memory fails the query's next row, and not the writing statement. */
     private @Nullable MuroException shortage;
 
-    private Subscription(Set<Integer> tableIds, MemoryAccount memory) {
+    private Subscription(Set<Integer> tableIds, MemoryAccount memory, Runnable afterReads) {
       this.tableIds = tableIds;
       this.memory = memory;
+      this.afterReads = afterReads;
+    }
+
+    @Override
+    public void finishReads() {
+      afterReads.run();
     }
 
     @Override
@@ -75,8 +87,7 @@ public final class ReplacedRowTracker {
       if (shortage != null) {
         throw shortage;
       }
-      return !changeNumbers.isEmpty()
-          && changeNumbers.containsKey(ModifiedRows.encodeIdentity(tableId, primaryKey));
+      return rows.size() > 0 && rows.containsKey(ModifiedRows.encodeIdentity(tableId, primaryKey));
     }
 
     @Override
@@ -89,21 +100,15 @@ public final class ReplacedRowTracker {
       if (shortage != null || !tableIds.contains(tableId)) {
         return;
       }
-      Bytes identity = ModifiedRows.encodeIdentity(tableId, primaryKey);
+      rows.addKey(ModifiedRows.encodeIdentity(tableId, primaryKey));
+      long growthBytes = Math.max(0, rows.estimateHeapBytes() - allocatedBytes);
+      allocatedBytes += growthBytes;
       try {
-        if (changeNumbers.putIfAbsent(identity, changeCount) == null) {
-          memory.allocate(ENTRY_HEAP_BYTES + identity.length());
-        }
+        memory.allocate(growthBytes);
       } catch (MuroException error) {
         shortage = error;
-        changeNumbers = new LinkedHashMap<>();
+        rows = new PackedKeySet();
         memory.close();
-      }
-    }
-
-    private void removeRowsAfter(long retainedCount) {
-      while (!changeNumbers.isEmpty() && changeNumbers.lastEntry().getValue() > retainedCount) {
-        memory.free(ENTRY_HEAP_BYTES + changeNumbers.pollLastEntry().getKey().length());
       }
     }
   }

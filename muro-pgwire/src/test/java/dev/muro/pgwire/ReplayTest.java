@@ -148,6 +148,28 @@ class ReplayTest extends ServerFixture {
   }
 
   @Test
+  void timeoutOfConfirmationFailsOnlyTheCursorWhoseRowsAreDiscarded() throws IOException {
+    client.runQuery("BEGIN; " + INSERT);
+    client.addMessage('P', "scan", "SELECT * FROM items", (short) 0);
+    for (String portal : List.of("fetched", "idle")) {
+      client.addMessage('B', portal, "scan", (short) 0, (short) 0, (short) 0);
+    }
+    client
+        .addMessage('E', "idle", 1)
+        .addExtendedQuery("SAVEPOINT a")
+        .addMessage('S')
+        .readResponses(1);
+    engine.confirmationFailures.add(new MuroException(SqlState.LOCK_NOT_AVAILABLE, "lock timeout"));
+    assertThat(client.addMessage('E', "fetched", 1).addMessage('S').readResponses(1))
+        .isEqualTo("error(55P03) ready(E)");
+
+    client.runQuery("ROLLBACK TO a");
+    client.addMessage('E', "idle", 1).addMessage('E', "fetched", 1);
+    assertThat(client.addMessage('S').readResponses(1))
+        .isEqualTo("tag(SELECT 0) error(55000) ready(E)");
+  }
+
+  @Test
   void limitsReplayCount() throws IOException {
     engine.commitFailures.addAll(Collections.nCopies(1000, CONFLICT));
     assertThat(client.runQuery(INSERT)).isEqualTo("error(40001) ready(I)");

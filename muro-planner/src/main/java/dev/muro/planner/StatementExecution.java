@@ -131,7 +131,9 @@ final class StatementExecution {
             owner
                 .getReplacedRowTracker()
                 .subscribeTo(
-                    plan.getReadColumns().keySet(), new MemoryAccount(tasks.getMemoryPool()));
+                    plan.getReadColumns().keySet(),
+                    new MemoryAccount(tasks.getMemoryPool()),
+                    ownSnapshot::close);
         evaluation = evaluation.attach(replacedRows);
       }
     }
@@ -316,7 +318,7 @@ final class StatementExecution {
             snapshot,
             new CopyChooser(environments),
             plan.getPhysicalPlan().getCost().cpuSeconds(),
-            plan.getEffects().hasSideEffects() || plan.getEffects().callsRoutines(),
+            plan.isRepeatable(),
             cancellationCheck);
     return distributed;
   }

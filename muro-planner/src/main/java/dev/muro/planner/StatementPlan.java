@@ -48,6 +48,7 @@ public final class StatementPlan {
   private final Output output;
   private final boolean isDistributed;
   private final boolean locksRows;
+  private final boolean isRepeatable;
   private final long layoutVersion;
   private final CostModel costModel;
   private final @Nullable EvaluationContext plannedEvaluation;
@@ -65,7 +66,9 @@ public final class StatementPlan {
       @Nullable StepPlans steps,
       FunctionEffects effects,
       Output output,
+      boolean isRepeatable,
       EvaluationContext evaluation) {
+    this.isRepeatable = isRepeatable;
     this.effects = effects;
     this.steps = steps;
     this.plannedEvaluation = physical.isShort() ? null : evaluation;
@@ -245,6 +248,11 @@ public final class StatementPlan {
 
   Output getOutput() {
     return output;
+  }
+
+  /** Returns whether every execution on one snapshot has the same rows, in some order. */
+  boolean isRepeatable() {
+    return isRepeatable;
   }
 
   boolean isDistributed() {

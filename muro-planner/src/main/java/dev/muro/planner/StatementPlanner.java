@@ -7,6 +7,7 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.table.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
 import org.jspecify.annotations.Nullable;
@@ -57,8 +58,12 @@ record StatementPlanner(
               environment,
               mayDistribute && !query.locksRows() && steps == null,
               evaluation);
+      boolean isRepeatable =
+          LogicalPlans.isRepeatable(query.plan())
+              && LogicalPlans.streamOperators(query.plan())
+                  .noneMatch(LogicalPlan.Shared.class::isInstance);
       return new StatementPlan(
-          environment, physical, null, null, steps, effects, output, evaluation);
+          environment, physical, null, null, steps, effects, output, isRepeatable, evaluation);
     }
     BoundStatement.Modification modification = (BoundStatement.Modification) action;
     UpdateProjection projection =
@@ -89,6 +94,7 @@ record StatementPlanner(
         steps,
         effects,
         output,
+        false,
         evaluation);
   }
 

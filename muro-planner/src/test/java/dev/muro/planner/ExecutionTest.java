@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.QuerySettings;
 import java.math.BigDecimal;
 import java.util.Map;
@@ -217,7 +216,14 @@ class ExecutionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "query-loses-node-after-first-row", message = "could not resume")
+  void losingANodeAfterTheFirstOfTiedRowsReturnsAllRows() {
+    cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
+    assertThat(
+            countRowsDespiteNodeLoss("SELECT * FROM (" + LARGE_RESULT + ") r (id) ORDER BY id % 2"))
+        .isEqualTo(800_000);
+  }
+
+  @Test
   void losingANodeAfterTheFirstVolatileRowReturnsAllRows() {
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
     assertThat(countRowsDespiteNodeLoss(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")))

@@ -138,6 +138,14 @@ class PostgresDifferenceTest extends ClusterTestBase {
 
   @Test
   @ExpectedFailure(bug = "failure-for-discarded-rows", message = "division by zero")
+  void runsNoSubqueryBeyondTheLimit() throws SQLException {
+    assertThat(
+            executeSql(
+                "SELECT x FROM generate_series(1, 3) x WHERE (SELECT sum(6 / (3 - y)) FROM generate_series(1, 3) y WHERE y = x) > 0 LIMIT 1"))
+        .containsExactly("1");
+  }
+
+  @Test
   void testsNoPairBeyondTheLimit() throws SQLException {
     assertThat(
             executeSql(

@@ -58,6 +58,7 @@ class TellerSqlTest extends ClusterTestBase {
         "statement-effects",
         "repeated-keys",
         "long-names",
+        "conflict-targets",
         "first-error",
         "assumptions"
       })

@@ -11,7 +11,9 @@ import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.OutputLog;
 import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.operator.RowBatch;
+import dev.muro.exec.operator.SharedRows;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.schedule.CopySource;
 import dev.muro.exec.schedule.Stage;
@@ -30,7 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Runs one execution of a plan with exchanges, and its root stage. If an attempt cannot continue,
- * another starts at the same timestamp, and skips the rows that were output.
+ * another starts at the same timestamp, and skips the rows that were output. An attempt whose rows
+ * another need not repeat outputs none while it needs other nodes.
  */
 public final class DistributedExecution implements Operator, AutoCloseable {
   /** After this many lost nodes all tasks run at the gateway, which reads through the leaders. */
@@ -64,6 +67,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final CopySource copies;
   private final boolean isLarge;
   private final boolean mayResume;
+  private final boolean isCompleteAtFirstRow;
   private final OutputLog output;
   private final Runnable cancellationCheck;
   private final Set<NodeId> excludedNodes = new HashSet<>();
@@ -94,14 +98,18 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       KvSnapshot snapshot,
       CopySource copies,
       double estimatedCpuSeconds,
-      boolean hasSideEffects,
+      boolean isRepeatable,
       Runnable cancellationCheck) {
     this.isLarge = estimatedCpuSeconds >= LargeQueryGate.MIN_CPU_SECONDS;
-    this.mayResume = !hasSideEffects && !snapshot.isStale();
+    boolean isBlocking = isBlocking(definition.plan());
+    boolean readsAhead =
+        !isBlocking && !snapshot.isStale() && (!isRepeatable || hasSort(definition.plan()));
+    this.isCompleteAtFirstRow = isBlocking || readsAhead;
+    this.mayResume = !isCompleteAtFirstRow && !snapshot.isStale();
     this.output = new OutputLog(service.getMemoryPool());
     this.service = service;
     this.definition = definition;
-    this.root = root;
+    this.root = readsAhead ? SharedRows.compileReadAhead(root) : root;
     this.snapshot = snapshot;
     this.copies = copies;
     this.cancellationCheck = cancellationCheck;
@@ -237,7 +245,9 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         TaskThread.createUnlimited(
             () -> {
               cancellationCheck.run();
-              query.checkFailure();
+              if (!isCompleteAtFirstRow || attemptPhase.get() != Phase.HAS_OUTPUT) {
+                query.checkFailure();
+              }
             });
     memory = query.createTaskMemory(thread);
     return new OperatorRun(query, Stage.ROOT_ID, thread)
@@ -258,9 +268,24 @@ public final class DistributedExecution implements Operator, AutoCloseable {
                     + ", and could not resume after the rows that were sent"));
   }
 
-  private static boolean mayBeOrdered(PlanNode node) {
+  /** Returns whether {@code node} has read all its exchanges when it outputs its first row. */
+  private static boolean isBlocking(PlanNode node) {
+    return switch (node) {
+      case PlanNode.Exchange _ -> false;
+      case PlanNode.Sort _ -> true;
+      case PlanNode.Aggregate aggregate -> aggregate.step() != AggregationStep.PARTIAL;
+      default -> node.getInputs().size() == 1 && isBlocking(node.getInputs().getFirst());
+    };
+  }
+
+  /** Rows with equal sort keys come in no fixed order. */
+  private static boolean hasSort(PlanNode node) {
     return node instanceof PlanNode.Sort
-        || (node instanceof PlanNode.IndexSeek seek && seek.isOrdered())
+        || node.getInputs().stream().anyMatch(DistributedExecution::hasSort);
+  }
+
+  private static boolean mayBeOrdered(PlanNode node) {
+    return (node instanceof PlanNode.IndexSeek seek && seek.isOrdered())
         || node.getInputs().stream().anyMatch(DistributedExecution::mayBeOrdered);
   }
 }

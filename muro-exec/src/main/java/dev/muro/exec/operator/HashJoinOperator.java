@@ -68,6 +68,7 @@ final class HashJoinOperator implements ColumnOperator {
 
   @Override
   public @Nullable ColumnBatch nextColumns() {
+    pairs.checkFailure();
     if (!isBuilt) {
       isBuilt = true;
       buildTable();

@@ -10,6 +10,7 @@ import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.Arrays;
 import java.util.BitSet;
 import org.jspecify.annotations.Nullable;
@@ -25,6 +26,7 @@ final class JoinPairs {
   private final int probeWidth;
   private final int[] outputColumns;
   private final @Nullable VectorFilter residual;
+  private final boolean hasSideEffects;
   private final int[] residualColumns;
   private final ColumnBatch residualInput;
   private final ColumnBatch output;
@@ -48,6 +50,9 @@ final class JoinPairs {
 
   private boolean isLastChunk;
 
+  /** Follows the rows of the last flush; see {@link RowFailures}. */
+  private @Nullable MuroException failure;
+
   /** The probe rows before the current batch. */
   private long probeOffset;
 
@@ -58,6 +63,7 @@ final class JoinPairs {
     Expression condition = specification.residual();
     residual =
         condition.equals(Expression.Constant.TRUE) ? null : new VectorFilter(condition, evaluation);
+    hasSideEffects = GatewayFunctions.hasSideEffects(condition);
     residualColumns = Expressions.getReferencedColumns(condition).stream().toArray();
     residualInput = new ColumnBatch(residual == null ? 0 : probeWidth + specification.buildWidth());
     output = new ColumnBatch(outputColumns.length);
@@ -69,6 +75,11 @@ final class JoinPairs {
     return new MuroException(
         SqlState.CARDINALITY_VIOLATION,
         "more than one row returned by a subquery used as an expression");
+  }
+
+  /** Throws the error that ended the last flush. Must precede any further entry, and the end. */
+  void checkFailure() {
+    RowFailures.throwIfPresent(failure);
   }
 
   boolean isEmpty() {
@@ -178,6 +189,7 @@ final class JoinPairs {
     int count = kind == JoinKind.INNER ? entryCount : applyKind();
     entryCount = 0;
     if (count == 0) {
+      checkFailure();
       return null;
     }
     for (int index = 0; index < outputColumns.length; index++) {
@@ -212,8 +224,18 @@ final class JoinPairs {
         pairs[pairCount++] = entry;
       }
     }
-    int passedCount = filter.selectRows(residualInput, pairs, pairCount);
-    int[] passed = filter.getSelectedRows();
+    int passedCount;
+    int[] passed;
+    try {
+      passedCount = filter.selectRows(residualInput, pairs, pairCount);
+      passed = filter.getSelectedRows();
+    } catch (MuroException error) {
+      if (hasSideEffects || !RowFailures.isCausedByRow(error)) {
+        throw error;
+      }
+      passed = new int[entryCount];
+      passedCount = selectPairsBeforeFailure(filter, passed);
+    }
     int nextPassed = 0;
     int keptCount = 0;
     for (int entry = 0; entry < entryCount; entry++) {
@@ -224,6 +246,25 @@ final class JoinPairs {
       }
     }
     entryCount = keptCount;
+  }
+
+  /** Tests the pairs one by one, and drops the entries from the first that fails. */
+  private int selectPairsBeforeFailure(VectorFilter filter, int[] passed) {
+    int passedCount = 0;
+    for (int entry = 0; entry < entryCount; entry++) {
+      try {
+        if (isPair(entry) && filter.selectRows(residualInput, new int[] {entry}, 1) == 1) {
+          passed[passedCount++] = entry;
+        }
+      } catch (MuroException error) {
+        if (!RowFailures.isCausedByRow(error)) {
+          throw error;
+        }
+        failure = error;
+        entryCount = entry;
+      }
+    }
+    return passedCount;
   }
 
   /** Keeps the entries that are output rows, and returns their count. */

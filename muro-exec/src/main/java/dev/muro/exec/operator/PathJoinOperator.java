@@ -56,6 +56,7 @@ final class PathJoinOperator implements ColumnOperator {
 
   @Override
   public @Nullable ColumnBatch nextColumns() {
+    pairs.checkFailure();
     while (true) {
       boolean canAdvance = true;
       while (canAdvance && !pairs.isFull()) {

@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.ReplacedRowAccess;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
@@ -30,6 +31,9 @@ public final class PlanCompiler {
 
   /** The input of a recheck, which must lock no more rows than its consumer needs. */
   private int recheckedNodeId = -1;
+
+  /** The first node below the root's selections of columns. */
+  private int topNodeId;
 
   private PlanCompiler(int firstNodeId, Map<Integer, PlanNode> replacements) {
     this.replacements = replacements;
@@ -166,10 +170,17 @@ public final class PlanCompiler {
   }
 
   private OperatorFactory compileFilter(PlanNode.Filter node) {
+    boolean isFinalRecheck =
+        GatewayFunctions.isRowRecheck(node.condition()) && nextNodeId - 1 == topNodeId;
     if (GatewayFunctions.isRowRecheck(node.condition())) {
       recheckedNodeId = nextNodeId;
     }
     OperatorFactory source = compileCounted(node.input());
+    if (isFinalRecheck
+        && rowAtATimeCount == 0
+        && !GatewayFunctions.callsRoutine(node.condition())) {
+      source = readAheadOfRecheck(source);
+    }
     OperatorFactory input =
         recordSideEffects(Stream.of(node.condition())) ? splitBatches(source) : source;
     Evaluator condition = ExpressionCompiler.compile(node.condition());
@@ -183,7 +194,23 @@ public final class PlanCompiler {
     };
   }
 
+  /** The rows of a cursor can spill, unlike the writes that its snapshot would have to hide. */
+  private static OperatorFactory readAheadOfRecheck(OperatorFactory source) {
+    return context -> {
+      Operator rows = SharedRows.compileReadAhead(source).createOperator(context);
+      return () -> {
+        RowBatch batch = rows.nextBatch();
+        context.evaluation().getAttachment(ReplacedRowAccess.class).finishReads();
+        return batch;
+      };
+    };
+  }
+
   private OperatorFactory compileProject(PlanNode.Project node, boolean isRechecked) {
+    if (nextNodeId - 1 == topNodeId
+        && node.expressions().stream().allMatch(Expression.ColumnReference.class::isInstance)) {
+      topNodeId++;
+    }
     OperatorFactory source = compileCounted(node.input());
     // The input must not see the writes of the calls for its own earlier rows.
     OperatorFactory rows =

@@ -14,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * memory runs out.
  */
 public final class SharedRows {
+  /** A slow client can hold rows that were read ahead for long, so they spill early. */
+  private static final long MAX_READ_AHEAD_HEAP_BYTES = 8 << 20;
+
   private final TaskContext context;
   private final List<Supplier<List<@Nullable Object[]>>> batches = new ArrayList<>();
   private final MemoryReservation memory;
@@ -22,6 +25,7 @@ public final class SharedRows {
   private boolean isComplete;
   private @Nullable SpillFile file;
   private long heapBytes;
+  private long maxHeapBytes = Long.MAX_VALUE;
 
   private SharedRows(TaskContext context, OperatorFactory definition) {
     this.context = context;
@@ -52,9 +56,10 @@ public final class SharedRows {
   }
 
   /** Returns an operator that reads {@code source} to its end before it outputs a row. */
-  static OperatorFactory compileReadAhead(OperatorFactory source) {
+  public static OperatorFactory compileReadAhead(OperatorFactory source) {
     return context -> {
       SharedRows rows = new SharedRows(context, source);
+      rows.maxHeapBytes = MAX_READ_AHEAD_HEAP_BYTES;
       Operator scan = rows.openScan(null);
       return () -> {
         while (!rows.isComplete) {
@@ -97,7 +102,9 @@ public final class SharedRows {
       return;
     }
     long batchBytes = batch.getRows().stream().mapToLong(MemoryAccount::estimateRowBytes).sum();
-    if (file == null && memory.tryResize(heapBytes + batchBytes)) {
+    if (file == null
+        && heapBytes + batchBytes <= maxHeapBytes
+        && memory.tryResize(heapBytes + batchBytes)) {
       heapBytes += batchBytes;
       batches.add(batch::getRows);
       return;

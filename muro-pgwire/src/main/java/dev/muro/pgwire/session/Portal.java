@@ -24,6 +24,9 @@ final class Portal {
   /** Whether fetching a row may write, through a function. */
   private boolean mayWrite;
 
+  /** {@link TransactionController#getOutputNumber} after the last execution. */
+  private long outputNumber = -1;
+
   private boolean isComplete;
 
   Portal(
@@ -57,6 +60,14 @@ final class Portal {
 
   void setMayWrite(boolean newMayWrite) {
     mayWrite = newMayWrite;
+  }
+
+  long getOutputNumber() {
+    return outputNumber;
+  }
+
+  void setOutputNumber(long newOutputNumber) {
+    outputNumber = newOutputNumber;
   }
 
   boolean mayWrite() {

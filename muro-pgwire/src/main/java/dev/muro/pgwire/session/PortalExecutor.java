@@ -146,6 +146,7 @@ final class PortalExecutor {
       // The tag and its row count are results too.
       transactions.recordUnconfirmedRows();
     }
+    portal.setOutputNumber(transactions.getOutputNumber());
     if (commandTag == null) {
       writer.writeEmptyMessage(MessageWriter.EmptyMessage.PORTAL_SUSPENDED);
       return;

@@ -64,6 +64,7 @@ final class TransactionController {
    */
   private @Nullable Checkpoint unconfirmedStart;
 
+  private long outputNumber;
   private boolean hasConfirmationFailed;
 
   private @Nullable Checkpoint checkpoint;
@@ -345,7 +346,13 @@ final class TransactionController {
   void recordUnconfirmedRows() {
     if (unconfirmedStart == null && options != null && !options.readOnly()) {
       unconfirmedStart = createCheckpoint();
+      outputNumber++;
     }
+  }
+
+  /** Identifies the latest run of output that is confirmed or discarded as a whole. */
+  long getOutputNumber() {
+    return outputNumber;
   }
 
   /** Makes the buffered output final, after which no replay is possible. */
@@ -448,7 +455,9 @@ final class TransactionController {
       if (unconfirmedStart != null) {
         // The client can continue only by undoing the statements whose results are discarded.
         restoreCheckpoint(unconfirmedStart);
-        objects.listPortals().forEach(portal -> portal.replaceResult(FailedResult.REPORTED));
+        objects.listPortals().stream()
+            .filter(portal -> portal.getOutputNumber() == outputNumber)
+            .forEach(portal -> portal.replaceResult(FailedResult.REPORTED));
       }
       hasConfirmationFailed = false;
       EngineSavepoint innermost =

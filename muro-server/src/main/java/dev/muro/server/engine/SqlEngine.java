@@ -1,6 +1,7 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -21,6 +22,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements of sessions and begins their transactions. */
@@ -107,6 +109,11 @@ public final class SqlEngine implements Engine {
     return ledger.getReservedBytes(MemoryUse.SESSIONS) < ledger.getUseLimitBytes() / 4
         ? null
         : StatementFile.tryWrite(services.queries().getTaskService().getMemoryPool(), text);
+  }
+
+  @Override
+  public UnaryOperator<String> createIdentifierResolver() {
+    return new LongNames(services.catalogStore().getCache().getCatalog())::resolveIdentifier;
   }
 
   @Override

@@ -107,7 +107,8 @@ final class BindContext {
                 types.set(index, type);
               }
             },
-            this::resolveTimeLiteral);
+            this::resolveTimeLiteral,
+            new LongNames(relations.catalog())::resolveIdentifier);
   }
 
   private Expression resolveTimeLiteral(Expression.Cast cast) {

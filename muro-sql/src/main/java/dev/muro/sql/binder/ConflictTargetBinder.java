@@ -6,6 +6,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.expr.Implications;
@@ -80,7 +81,29 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
   }
 
   private Expression normalizeExpression(Expression expression) {
-    return Expressions.foldConstants(Expressions.rewrite(expression, this::rebindNode));
+    return Expressions.rewrite(
+        Expressions.foldConstants(Expressions.rewrite(expression, this::rebindNode)),
+        ConflictTargetBinder::simplifyCondition);
+  }
+
+  /** Gives the spellings of a condition one form, as PostgreSQL's planner does. */
+  private static Expression simplifyCondition(Expression node) {
+    return switch (node) {
+      case Expression.Not(Expression.Not(var operand)) -> operand;
+      case Expression.Not(Expression.Comparison(var operator, var left, var right))
+          when operator.isStrict() ->
+          new Expression.Comparison(operator.negate(), left, right);
+      case Expression.Comparison(var operator, Expression.Constant left, var right)
+          when !(right instanceof Expression.Constant) ->
+          simplifyCondition(new Expression.Comparison(operator.commute(), right, left));
+      case Expression.Comparison(var operator, var left, Expression.Constant right)
+          when (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NOT_EQUAL)
+              && right.getValue() instanceof Boolean value ->
+          value == (operator == ComparisonOperator.EQUAL)
+              ? left
+              : simplifyCondition(new Expression.Not(left));
+      default -> node;
+    };
   }
 
   /** Maps the forms in which an index of format 2 stores a cast or a jsonb subscript to today's. */

@@ -33,6 +33,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +52,7 @@ public final class ExpressionBuilder {
           "jsonb_build_object");
 
   private final ParameterTypeListener listener;
+  private final UnaryOperator<String> nameResolver;
   private final Function<Cast, Expression> timeLiteralResolver;
 
   /** Receives the type inferred for a parameter whose type was unknown. */
@@ -62,7 +64,7 @@ public final class ExpressionBuilder {
 
   /** Creates a builder whose time literals are read in the session of each execution. */
   public ExpressionBuilder(ParameterTypeListener listener) {
-    this(listener, cast -> cast);
+    this(listener, cast -> cast, Identifiers::truncateName);
   }
 
   /**
@@ -70,7 +72,10 @@ public final class ExpressionBuilder {
    * depends on the session or the transaction's time.
    */
   public ExpressionBuilder(
-      ParameterTypeListener listener, Function<Cast, Expression> timeLiteralResolver) {
+      ParameterTypeListener listener,
+      Function<Cast, Expression> timeLiteralResolver,
+      UnaryOperator<String> nameResolver) {
+    this.nameResolver = nameResolver;
     this.listener = listener;
     this.timeLiteralResolver = timeLiteralResolver;
   }
@@ -97,11 +102,12 @@ public final class ExpressionBuilder {
   /** Builds a comparison. Integer types compare without casts, so indexes remain usable. */
   public Expression buildComparison(
       ComparisonOperator operator, Expression left, Expression right) {
-    if (isLongNameLiteral(left, right) || isLongNameLiteral(right, left)) {
-      return new Comparison(operator, truncateName(left), truncateName(right));
-    }
+
     SqlType type = findComparisonType(operator, left.type(), right.type());
-    return new Comparison(operator, coerceOperand(left, type), coerceOperand(right, type));
+    return new Comparison(
+        operator,
+        coerceOperand(resolveNameLiteral(left, right), type),
+        coerceOperand(resolveNameLiteral(right, left), type));
   }
 
   /**
@@ -191,14 +197,7 @@ public final class ExpressionBuilder {
    */
   public Expression buildInList(
       Expression operand, List<Expression> elements, Predicate<Expression> isIndependent) {
-    if (elements.stream().anyMatch(element -> isLongNameLiteral(element, operand))) {
-      return buildInList(
-          truncateName(operand),
-          elements.stream()
-              .map(element -> isLongNameLiteral(element, operand) ? truncateName(element) : element)
-              .toList(),
-          isIndependent);
-    }
+
     boolean isUntyped = operand instanceof Parameter && operand.type().kind() == TypeKind.UNKNOWN;
     // Exact numbers compare alike in any common type, so they stay one list.
     boolean isExact =
@@ -213,7 +212,8 @@ public final class ExpressionBuilder {
     Map<Expression, List<Expression>> lists = new LinkedHashMap<>();
     Map<SqlType, List<Expression>> listsByType = new HashMap<>();
     Expression value = operand;
-    for (Expression element : elements) {
+    for (Expression listed : elements) {
+      Expression element = resolveNameLiteral(listed, operand);
       Expression converted =
           (commonType != null && isUnified.test(element))
               ? coerceOperand(element, commonType)
@@ -502,17 +502,14 @@ public final class ExpressionBuilder {
         .toList();
   }
 
-  private static boolean isLongNameLiteral(Expression literal, Expression comparedValue) {
-    return comparedValue.type().kind() == TypeKind.NAME
-        && literal.type().kind() == TypeKind.UNKNOWN
-        && literal instanceof Constant constant
-        && constant.getValue() instanceof String text
-        && !Identifiers.truncateName(text).equals(text);
-  }
-
-  /** Also truncates a name from the catalog, which releases up to 0.3.0 could make longer. */
-  private Expression truncateName(Expression value) {
-    return cast(cast(value, SqlType.TEXT), SqlType.of(TypeKind.NAME));
+  /** Truncates {@code literal} as an identifier if it is compared with a {@code name}. */
+  private Expression resolveNameLiteral(Expression literal, Expression comparedValue) {
+    return (comparedValue.type().kind() == TypeKind.NAME
+            && literal.type().kind() == TypeKind.UNKNOWN
+            && literal instanceof Constant constant
+            && constant.getValue() instanceof String text)
+        ? Constant.of(nameResolver.apply(text), SqlType.UNKNOWN)
+        : literal;
   }
 
   private Expression castToText(Expression expression) {

@@ -4,6 +4,8 @@ import java.util.List;
 
 /** Proves that one condition follows from others. It may fail to prove one that does. */
 public final class Implications {
+  private static final int MAX_LIST_LENGTH = 100;
+
   private Implications() {}
 
   /**
@@ -21,7 +23,25 @@ public final class Implications {
         };
   }
 
+  /** Returns the conditions of which one is true whenever {@code fact} is, or an empty list. */
+  private static List<Expression> listAlternatives(Expression fact) {
+    return switch (fact) {
+      case Expression.Or(var operands) -> operands;
+      case Expression.InList(var operand, var elements) when elements.size() <= MAX_LIST_LENGTH ->
+          elements.stream()
+              .<Expression>map(
+                  element -> new Expression.Comparison(ComparisonOperator.EQUAL, operand, element))
+              .toList();
+      default -> List.of();
+    };
+  }
+
   private static boolean isImpliedBy(Expression condition, Expression fact) {
+    List<Expression> alternatives = listAlternatives(fact);
+    if (!alternatives.isEmpty()
+        && alternatives.stream().allMatch(alternative -> isImpliedBy(condition, alternative))) {
+      return true;
+    }
     if (!(fact instanceof Expression.Comparison(var operator, var left, var right))
         || !operator.isStrict()
         || fact.equals(condition)) {

@@ -1,0 +1,8 @@
+# ON CONFLICT needed a partial index's own spelling
+
+- **Found by:** the tester of clients.
+- **Symptom:** `WHERE deleted = false` got 42P10 for an index `WHERE NOT deleted`, as did a reordered `IN` list.
+- **Cause:** Conditions were compared without normalization, and only an equality could imply another condition.
+- **Fix:** Negations and comparisons with constants get one form, and a list implies what each of its elements does. A parameter in the condition
+  still implies nothing, as in PostgreSQL's generic plans.
+- **Test:** `teller-conflict-targets.sql`.
