@@ -134,7 +134,7 @@ public final class MessageWriter {
       } else {
         byte[] bytes =
             formats.isBinary(index)
-                ? BinaryFormat.encode(value, columns.get(index).type().kind())
+                ? BinaryFormat.encodeValue(value, columns.get(index).type())
                 : TextFormat.format(value, timeZone).getBytes(StandardCharsets.UTF_8);
         buffer.putInt(bytes.length).putBytes(bytes);
       }

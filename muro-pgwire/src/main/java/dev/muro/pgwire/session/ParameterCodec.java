@@ -45,9 +45,7 @@ final class ParameterCodec {
       } else {
         values[index] =
             TypeModifiers.apply(
-                BinaryFormat.decode(bytes, 0, bytes.length, types.get(index).kind()),
-                types.get(index),
-                false);
+                BinaryFormat.decodeValue(bytes, types.get(index)), types.get(index), false);
       }
     }
     return values;

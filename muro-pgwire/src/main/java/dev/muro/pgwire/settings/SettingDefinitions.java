@@ -45,6 +45,8 @@ final class SettingDefinitions {
               SettingDefinitions::normalizeIsolation),
           define("extra_float_digits", "1", supportOnly("1", "2", "3")),
           define(Settings.IDLE_IN_TRANSACTION_TIMEOUT, "0", SettingValues::normalizeDuration),
+          // asyncpg turns this off around its type lookups. No result depends on it.
+          define("jit", "off", SettingValues::normalizeBoolean),
           define("lc_collate", "C", null),
           define(Settings.LOCK_TIMEOUT, "0", SettingValues::normalizeDuration),
           define("max_identifier_length", "63", null),

@@ -27,7 +27,8 @@ CREATE VIEW pg_catalog.pg_index AS
   SELECT indexrelid, indrelid, cardinality(keys)::int2 indnatts, cardinality(keys)::int2 indnkeyatts, indisunique,
     false indnullsnotdistinct, indisprimary, false indisexclusion, true indimmediate, false indisclustered, indisvalid,
     true indisready, true indislive, false indisreplident, array_to_string(keys, ' ')::int2vector indkey,
-    array_to_string(options, ' ')::int2vector indoption, indexprs, indpred
+    array_to_string(options, ' ')::int2vector indoption,
+    rtrim(repeat('0 ', cardinality(keys)))::oidvector indclass, indexprs, indpred
   FROM muro_catalog.indexes;
 
 CREATE VIEW pg_catalog.pg_constraint AS
@@ -69,6 +70,8 @@ CREATE VIEW pg_catalog.pg_settings AS TABLE muro_catalog.settings;
 
 CREATE VIEW pg_catalog.pg_am (oid, amname, amtype) AS VALUES (2::oid, 'heap'::name, 't'::"char"), (403::oid, 'btree'::name, 'i'::"char");
 
+CREATE VIEW pg_catalog.pg_tablespace (oid, spcname) AS VALUES (1663::oid, 'pg_default'::name), (1664::oid, 'pg_global'::name);
+
 CREATE VIEW pg_catalog.pg_database AS
   SELECT 13002::oid oid, current_database() datname, 10::oid datdba, 6 AS encoding, 'c'::"char" datlocprovider, false datistemplate,
     true datallowconn, -1 datconnlimit, 'C' datcollate, 'C' datctype, NULL::text daticulocale, NULL::text[] datacl;
@@ -94,6 +97,7 @@ CREATE VIEW pg_catalog.pg_auth_members AS SELECT 0::oid roleid, 0::oid member WH
 CREATE VIEW pg_catalog.pg_collation AS SELECT 0::oid oid, ''::name collname, 0::oid collnamespace WHERE false;
 CREATE VIEW pg_catalog.pg_extension AS SELECT 0::oid oid, ''::name extname, 0::oid extnamespace, '' extversion WHERE false;
 CREATE VIEW pg_catalog.pg_inherits AS SELECT 0::oid inhrelid, 0::oid inhparent, 0 inhseqno, false inhdetachpending WHERE false;
+CREATE VIEW pg_catalog.pg_opclass AS SELECT 0::oid oid, ''::name opcname, true opcdefault WHERE false;
 CREATE VIEW pg_catalog.pg_partitioned_table AS SELECT 0::oid partrelid, ''::"char" partstrat WHERE false;
 CREATE VIEW pg_catalog.pg_policy AS
   SELECT ''::name polname, 0::oid polrelid, ''::"char" polcmd, false polpermissive, NULL::oid[] polroles, '' polqual, '' polwithcheck
@@ -183,6 +187,7 @@ CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_ca
 
 CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN true;
 CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_collation_is_visible(_oid oid) RETURNS bool RETURN true;
 CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN true;
 CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;

@@ -17,12 +17,12 @@ final class ArrayBinary {
 
   private ArrayBinary() {}
 
-  static byte[] encode(SqlArray array, TypeKind elementKind) {
+  static byte[] encode(SqlArray array, TypeKind elementKind, int elementOid) {
     array.checkRoomToEncode();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     writeInt(output, array.size() == 0 ? 0 : 1);
     writeInt(output, array.getElements().contains(null) ? 1 : 0);
-    writeInt(output, elementKind.getOid());
+    writeInt(output, elementOid);
     if (array.size() > 0) {
       writeInt(output, array.size());
       writeInt(output, array.getLowerBound());
@@ -36,11 +36,11 @@ final class ArrayBinary {
     return output.toByteArray();
   }
 
-  static SqlArray decode(byte[] bytes, int offset, int length, TypeKind kind) {
+  static SqlArray decode(byte[] bytes, int offset, int length, TypeKind kind, int elementOid) {
     ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
     int dimensionCount = readInt(buffer, kind);
     readInt(buffer, kind);
-    if (readInt(buffer, kind) != kind.getElementKind().getOid()) {
+    if (readInt(buffer, kind) != elementOid) {
       throw new MuroException(
           SqlState.DATATYPE_MISMATCH,
           "binary data has the wrong element type for " + kind.getSqlName());

@@ -41,6 +41,26 @@ public final class BinaryFormat {
 
   private BinaryFormat() {}
 
+  /**
+   * Encodes {@code value}. An array of an enum names that enum, which its kind does not identify.
+   */
+  public static byte[] encodeValue(Object value, SqlType type) {
+    return isEnumArray(type)
+        ? ArrayBinary.encode((SqlArray) value, TypeKind.ENUM, type.getElementType().getOid())
+        : encode(value, type.kind());
+  }
+
+  /** Decodes the result of {@link #encodeValue}, or fails as {@link #decode} does. */
+  public static Object decodeValue(byte[] bytes, SqlType type) {
+    return isEnumArray(type)
+        ? ArrayBinary.decode(bytes, 0, bytes.length, type.kind(), type.getElementType().getOid())
+        : decode(bytes, 0, bytes.length, type.kind());
+  }
+
+  private static boolean isEnumArray(SqlType type) {
+    return type.enumType() != null && type.kind().isArray();
+  }
+
   /** Encodes {@code value}, which has the type {@code kind}. */
   public static byte[] encode(Object value, TypeKind kind) {
     return switch (kind) {
@@ -81,7 +101,9 @@ public final class BinaryFormat {
             .putLong(uuid.getLeastSignificantBits())
             .array();
       }
-      default -> ArrayBinary.encode((SqlArray) value, kind.getElementKind());
+      default ->
+          ArrayBinary.encode(
+              (SqlArray) value, kind.getElementKind(), kind.getElementKind().getOid());
     };
   }
 
@@ -132,7 +154,7 @@ public final class BinaryFormat {
         }
         yield Json.parse(Utf8.decode(bytes, offset + 1, length - 1), true);
       }
-      default -> ArrayBinary.decode(bytes, offset, length, kind);
+      default -> ArrayBinary.decode(bytes, offset, length, kind, kind.getElementKind().getOid());
     };
   }
 
