@@ -5,20 +5,21 @@
 **Cause.** To find a posting's new key, each writer and each batch read its account under a shared lock. That stopped the
 account's increments, and turned the writer's own into an update under an exclusive lock.
 
-**Fix.** If the parent keeps its key, a writer locks only its presence, or its entry in the primary key's index. Updates of
-the rewritten table itself still lock their rows, so the allocator starts no rewrite of a table with a row that gets over 10
+**Fix.** If the parent keeps its key, a writer locks only its presence, or its entry in the primary key's index. The
+allocator starts no rewrite of a table with a row that gets over 10
 writes a second.
 
 An update also stays a delta during a rewrite that changes only other columns or their constraints, such as `ADD COLUMN`.
 
-**Still open.** An operator's change of the layout, or of a constraint of the incremented column, makes each update lock its row. A delta
-would have to change both forms, of which the second may not exist yet; that was not attempted.
+An operator's change of the layout, or of a constraint of the incremented column, still made each update lock its row: at 50 payments a
+second, up to 1,003 were pending. A delta now carries both forms' constraints, and `ShadowDelta` repeats it on the row's copy. Only the
+update that finds no copy locks the row, and writes one.
 
 **Rerun.** Five sites sent 150 payments a second to Zipf 1.2 payees, after a load of 3 million postings at the head office. The allocator
 clustered the postings by itself, in about 80 s. None of 42,181 payments failed, and the slowest took 1.1 s (one run).
 
-**Cost.** A table keeps its layout for as long as it has a hot row.
+**Cost.** A table keeps its layout for as long as it has a hot row. A delta on a copied row takes up to three more round trips.
 
 **Test.** `TableBackfillTest.newPathDoesNotReadTheValuesOfParentRows`,
 `DesignSearchTest.rewriteWaitsUntilItsTableHasNoHotRow`, `HiddenColumnTest.updateOfAnotherColumnStaysInPlace`.
-`HiddenColumnTest.incrementStaysDeferredWhileThePathChanges` is an expected failure.
+`HotRowRewriteTest` bounds the backlog.

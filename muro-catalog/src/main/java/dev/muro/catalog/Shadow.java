@@ -61,14 +61,17 @@ public record Shadow(long rewriteId, TableDescriptor table, boolean changesPath,
                 .toList());
   }
 
-  /** Returns the columns whose definitions or constraints differ from those of {@code readForm}. */
+  /**
+   * Returns the columns whose type, visibility or foreign keys differ from those of {@code
+   * readForm}.
+   */
   BitSet findChangedColumns(TableDescriptor readForm) {
     BitSet changed = new BitSet();
     for (int index = 0; index < readForm.columns().size(); index++) {
-      changed.set(index, !readForm.columns().get(index).equals(table.columns().get(index)));
+      ColumnDescriptor read = readForm.columns().get(index);
+      ColumnDescriptor own = table.columns().get(index);
+      changed.set(index, read.hidden() != own.hidden() || !read.type().equals(own.type()));
     }
-    streamDifference(table.checks(), readForm.checks())
-        .forEach(check -> check.listColumns().forEach(changed::set));
     streamDifference(table.foreignKeys(), readForm.foreignKeys())
         .forEach(key -> key.columns().forEach(changed::set));
     return changed;

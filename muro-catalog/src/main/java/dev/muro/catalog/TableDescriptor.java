@@ -216,15 +216,15 @@ public record TableDescriptor(
 
   /**
    * Returns whether an update that reads and assigns only {@code usedColumns}, and assigns no key,
-   * changes nothing but the row's entry in the clustered index.
+   * changes nothing but the row's entry in the clustered index of each form.
    */
   public boolean isUpdatableInPlace(BitSet usedColumns) {
     return !layout.isSliced()
         && layout.listGroups(usedColumns).size() == 1
         && (shadow == null
             || shadow.mode() == Shadow.Mode.UNMAINTAINED
-            || (shadow.table().id == id
-                && shadow.table().layout.equals(layout)
+            || (shadow.table().primaryKey.equals(primaryKey)
+                && shadow.table().isUpdatableInPlace(usedColumns)
                 && !shadow.findChangedColumns(this).intersects(usedColumns)));
   }
 

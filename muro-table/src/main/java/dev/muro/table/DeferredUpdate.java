@@ -62,9 +62,18 @@ public final class DeferredUpdate {
   private final SortedMap<Integer, Evaluator> blindValues = new TreeMap<>();
 
   private final RowProgram source;
+  private final @Nullable ShadowDelta shadowDelta;
 
   private record EncodedOperation(
-      Bytes key, Bytes operation, boolean delta, EvaluationContext arguments) {}
+      Bytes key,
+      @Nullable Bytes shadowKey,
+      Bytes operation,
+      RowDelta amounts,
+      EvaluationContext arguments) {
+    boolean delta() {
+      return !amounts.entries().isEmpty();
+    }
+  }
 
   private DeferredUpdate(
       Catalog catalog,
@@ -88,6 +97,7 @@ public final class DeferredUpdate {
           }
         });
     source = program;
+    shadowDelta = ShadowDelta.compile(catalog, table, program);
     for (RowProgram.Assignment assignment : program.assignments()) {
       if (Expressions.isRowIndependent(assignment.value())) {
         blindValues.put(assignment.columnIndex(), ExpressionCompiler.compile(assignment.value()));
@@ -118,9 +128,15 @@ public final class DeferredUpdate {
           usedColumns.set(column);
           usedColumns.or(Expressions.getReferencedColumns(value));
         });
-    table.checks().stream()
-        .filter(check -> isAffected(check.condition(), assignments.keySet()))
-        .forEach(check -> check.listColumns().forEach(usedColumns::set));
+    // The ordinary execution decides an update that only the shadow's constraints decline.
+    TableDescriptor form =
+        (table.shadow() != null && table.shadow().isWritten()) ? table.shadow().table() : table;
+    List<CheckConstraint> checks =
+        Stream.concat(table.checks().stream(), form.checks().stream())
+            .distinct()
+            .filter(check -> isAffected(check.condition(), assignments.keySet()))
+            .toList();
+    checks.forEach(check -> check.listColumns().forEach(usedColumns::set));
     if (changesKey
         || !table.isUpdatableInPlace(usedColumns)
         || !key.keySet().equals(Set.copyOf(table.primaryKey()))) {
@@ -136,11 +152,11 @@ public final class DeferredUpdate {
                         new RowProgram.Assignment(
                             entry.getKey(),
                             extractArguments(entry.getValue(), arguments),
-                            table.columns().get(entry.getKey()).notNull()))
+                            table.columns().get(entry.getKey()).notNull()
+                                || form.columns().get(entry.getKey()).notNull()))
                 .toList(),
-            table.checks().stream()
+            checks.stream()
                 .map(CheckConstraint::condition)
-                .filter(check -> isAffected(check, assignments.keySet()))
                 .map(check -> extractArguments(check, arguments))
                 .toList());
     boolean isCheap =
@@ -191,11 +207,24 @@ public final class DeferredUpdate {
   /** Adds the update to {@code transaction}, or returns false and changes nothing. */
   public boolean bufferUpdate(
       KvTransaction transaction, KeyHints hints, EvaluationContext evaluation) {
-    EncodedOperation encoded = encodeOperation(hints, evaluation);
-    return encoded != null
-        && (encoded.delta()
-            ? transaction.addDeltaAtCommit(encoded.key(), encoded.operation())
-            : transaction.transformAtCommit(encoded.key(), encoded.operation()));
+    EncodedOperation encoded = encodeOperation(transaction, hints, evaluation);
+    boolean isAdded =
+        encoded != null
+            && (encoded.delta()
+                ? transaction.addDeltaAtCommit(encoded.key(), encoded.operation())
+                : transaction.transformAtCommit(encoded.key(), encoded.operation()));
+    if (encoded != null && isAdded) {
+      updateShadow(transaction, encoded, /* deferChecks= */ true);
+    }
+    return isAdded;
+  }
+
+  private void updateShadow(
+      KvTransaction transaction, EncodedOperation encoded, boolean deferChecks) {
+    if (shadowDelta != null && encoded.shadowKey() != null) {
+      shadowDelta.updateCopy(
+          transaction, encoded.shadowKey(), encoded.amounts(), encoded.arguments(), deferChecks);
+    }
   }
 
   /**
@@ -206,14 +235,15 @@ public final class DeferredUpdate {
    */
   private OptionalInt reserveUpdate(
       KvTransaction transaction, KeyHints hints, EvaluationContext evaluation) {
-    EncodedOperation encoded = increments.isEmpty() ? null : encodeOperation(hints, evaluation);
+    EncodedOperation encoded =
+        increments.isEmpty() ? null : encodeOperation(transaction, hints, evaluation);
     if (encoded == null || !encoded.delta()) {
       return OptionalInt.empty();
     }
     try {
-      return Futures.await(transaction.reserveDelta(encoded.key(), encoded.operation()))
-          ? OptionalInt.of(1)
-          : OptionalInt.empty();
+      if (!Futures.await(transaction.reserveDelta(encoded.key(), encoded.operation()))) {
+        return OptionalInt.empty();
+      }
     } catch (DeltaDeclinedException declined) {
       if (declined.getValue().isEmpty()) {
         return OptionalInt.empty();
@@ -223,6 +253,8 @@ public final class DeferredUpdate {
       checkConstraints(row, encoded.arguments(), evaluation);
       return reserveMismatch(transaction, encoded, row) ? OptionalInt.of(0) : OptionalInt.empty();
     }
+    updateShadow(transaction, encoded, /* deferChecks= */ false);
+    return OptionalInt.of(1);
   }
 
   private void checkConstraints(
@@ -269,7 +301,8 @@ public final class DeferredUpdate {
     return false;
   }
 
-  private @Nullable EncodedOperation encodeOperation(KeyHints hints, EvaluationContext evaluation) {
+  private @Nullable EncodedOperation encodeOperation(
+      KvTransaction transaction, KeyHints hints, EvaluationContext evaluation) {
     @Nullable Object[] keyRow = new Object[table.columns().size()];
     @Nullable Object[] values = new Object[arguments.length];
     EvaluationContext programArguments;
@@ -293,9 +326,16 @@ public final class DeferredUpdate {
     }
     Bytes operation = RowOperation.encode(amounts, program, programArguments);
     Bytes key = new KeyPredictor(catalog, hints).predictKey(table, keyRow);
-    return key == null || operation.length() > MAX_OPERATION_BYTES
+    if (key == null || operation.length() > MAX_OPERATION_BYTES) {
+      return null;
+    }
+    Bytes shadowKey =
+        shadowDelta == null || amounts.entries().isEmpty()
+            ? null
+            : shadowDelta.lockCopy(transaction, key, keyRow);
+    return shadowDelta != null && shadowKey == null
         ? null
-        : new EncodedOperation(key, operation, !amounts.entries().isEmpty(), programArguments);
+        : new EncodedOperation(key, shadowKey, operation, amounts, programArguments);
   }
 
   /** Returns none if an amount is NULL or would be rounded, which does not commute. */

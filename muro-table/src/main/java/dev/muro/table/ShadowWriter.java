@@ -225,6 +225,15 @@ final class ShadowWriter {
     Map<Bytes, Bytes> newEntries = encodeRows(form, newRows);
     Set<Bytes> oldKeys = RowEncoder.listPartKeys(form, oldRows);
     oldRows.forEach(row -> oldKeys.add(IndexKeys.getStorageKey(row)));
+    // Only a read lets a write replace an earlier ShadowDelta of this transaction.
+    List<Bytes> incrementedKeys =
+        Stream.concat(oldKeys.stream(), newEntries.keySet().stream())
+            .filter(transaction::hasOperation)
+            .distinct()
+            .toList();
+    if (!incrementedKeys.isEmpty()) {
+      var _ = reader.lockEntries(incrementedKeys);
+    }
     oldKeys.stream()
         .filter(key -> !newEntries.containsKey(key) && !readKeys.contains(key))
         .forEach(transaction::delete);

@@ -13,7 +13,6 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.BitSet;
@@ -62,7 +61,6 @@ class HiddenColumnTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "rewrite-stalls-hot-payee", message = "increment needs no lock")
   void incrementStaysDeferredWhileThePathChanges() {
     Catalog reclustering =
         Rewrites.begin(

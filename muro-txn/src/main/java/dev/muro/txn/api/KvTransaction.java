@@ -45,6 +45,11 @@ public interface KvTransaction extends LockingReader {
   /** Buffers a write of {@code key}. */
   void put(Bytes key, Bytes value);
 
+  /** Returns whether {@code key} has an operation or a delta that no read has applied yet. */
+  default boolean hasOperation(Bytes key) {
+    return false;
+  }
+
   /** Buffers a deletion of {@code key}. */
   void delete(Bytes key);
 

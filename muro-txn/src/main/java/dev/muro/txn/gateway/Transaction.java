@@ -172,6 +172,11 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public boolean hasOperation(Bytes key) {
+    return buffer.hasOperation(key);
+  }
+
+  @Override
   public void delete(Bytes key) {
     buffer.addWrite(key, null);
     spillIfFull();

@@ -309,6 +309,10 @@ final class WriteBuffer {
     return condition == null ? null : condition.present();
   }
 
+  boolean hasOperation(Bytes key) {
+    return operations.containsKey(key);
+  }
+
   boolean acceptsOperation(Bytes key) {
     return !hasUndoneOperation && findWrite(key) == null && operations.size() < MAX_TRANSFORMS;
   }
