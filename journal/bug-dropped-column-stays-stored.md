@@ -1,14 +1,14 @@
-# A dropped column's values stay stored (partly open)
+# A dropped column's values stayed stored
 
 **Found** by reading. No statement can read them. The documents said that the next write erased them, but every update kept
 them, and they counted towards the size limit of the row (54000).
 
 **Cause.** `DROP COLUMN` only hides the column, and an update copied all columns that it did not assign.
 
-**Fix.** An update that reads its row sets them to NULL.
+**Fix.** An update that reads its row sets them to NULL, and `DroppedColumnEraser` does so for all other rows in the background.
+A pass within `DROP COLUMN` would make it as slow as a backfill. A rewrite job afterwards would fail the next migration's transaction with 40001.
 
-**Open.** `DROP COLUMN` itself erases nothing, as in PostgreSQL, and neither do deferred updates and deltas. A pass over all rows was not
-attempted: it would make each `DROP COLUMN` as slow as a backfill, and fail in a transaction on a large table. Old versions,
-logs and quarantined directories would still hold the values.
+**Cost.** Each row of such a table is written once, also for columns that were dropped before an upgrade. As after a `DELETE`, old
+versions and files hold the values until they are collected.
 
-**Test.** `DroppedColumnTest`. `TableBackfillTest.droppedColumnIsErased` is expected to fail.
+**Test.** `DroppedColumnTest`, `DroppedColumnErasureTest`.

@@ -9,7 +9,7 @@ public final class RewriteInProgressException extends MuroException {
 
   private final long rewriteId;
 
-  RewriteInProgressException(String tableName, long rewriteId) {
+  public RewriteInProgressException(String tableName, long rewriteId) {
     super(SqlState.OBJECT_IN_USE, "table \"" + tableName + "\" is in use by rewrite " + rewriteId);
     this.rewriteId = rewriteId;
   }

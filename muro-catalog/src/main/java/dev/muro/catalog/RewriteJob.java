@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
@@ -15,6 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param phaseVersion the catalog version at which it entered {@code phase}
  * @param failure why it is being undone or was undone, or null
  * @param copiedBytes the keys and values that the backfill wrote, known from the switch on
+ * @param layoutChange what a client's statement has requested, if the job can be postponed
+ * @param isResumed whether a job with a {@code layoutChange} has lost its coordinator
  */
 public record RewriteJob(
     long id,
@@ -25,7 +28,16 @@ public record RewriteJob(
     Phase phase,
     long phaseVersion,
     @Nullable Failure failure,
-    long copiedBytes) {
+    long copiedBytes,
+    @AddedField @Nullable LayoutChange layoutChange,
+    @AddedField boolean isResumed) {
+
+  /** The failure of a job that is undone only to start again. */
+  public static final Failure POSTPONEMENT =
+      new Failure(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the rewrite starts again after another schema change",
+          null);
 
   /** The steps, in order. Transactions of two consecutive phases may run at the same time. */
   public enum Phase {
@@ -45,7 +57,9 @@ public record RewriteJob(
     RETIRED,
     /** The unused key spaces are cleared. */
     CLEARING,
-    FINISHED
+    FINISHED,
+    /** It was undone for a client's statement, and has no shadow. A new job will replace it. */
+    POSTPONED
   }
 
   /** The error that a statement which waits for the rewrite reports. */
@@ -87,9 +101,38 @@ public record RewriteJob(
     return phase == Phase.FINISHED;
   }
 
+  public boolean isPostponed() {
+    return phase == Phase.POSTPONED;
+  }
+
+  public RewriteJob markResumed() {
+    return new RewriteJob(
+        id,
+        tableName,
+        reason,
+        isAutomatic,
+        coordinator,
+        phase,
+        phaseVersion,
+        failure,
+        copiedBytes,
+        layoutChange,
+        true);
+  }
+
   public RewriteJob withPhase(Phase newPhase, long version) {
     return new RewriteJob(
-        id, tableName, reason, isAutomatic, coordinator, newPhase, version, failure, copiedBytes);
+        id,
+        tableName,
+        reason,
+        isAutomatic,
+        coordinator,
+        newPhase,
+        version,
+        failure,
+        copiedBytes,
+        layoutChange,
+        isResumed);
   }
 
   public RewriteJob withFailure(Failure newFailure) {
@@ -102,7 +145,9 @@ public record RewriteJob(
         phase,
         phaseVersion,
         newFailure,
-        copiedBytes);
+        copiedBytes,
+        layoutChange,
+        isResumed);
   }
 
   public RewriteJob addCopiedBytes(long byteCount) {
@@ -115,6 +160,8 @@ public record RewriteJob(
         phase,
         phaseVersion,
         failure,
-        copiedBytes + byteCount);
+        copiedBytes + byteCount,
+        layoutChange,
+        isResumed);
   }
 }

@@ -119,6 +119,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
+    refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);
     refreshTasks.put("statistics", statistics::refreshStatistics);
     refreshTasks.put(
         "hints",

@@ -578,6 +578,9 @@ public final class TableWriter {
                 List<@Nullable Object[]> children = selectMovableRows(child, page);
                 List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
                 moved.forEach(TableBackfill.createColumnFiller(child, evaluation));
+                child
+                    .listDroppedColumns()
+                    .forEach(column -> moved.forEach(row -> row[column] = null));
                 assignStorageKeys(child, moved);
                 replaceEntries(child, children, moved);
                 if (child.shadow() != null && !child.shadow().changesPath()) {

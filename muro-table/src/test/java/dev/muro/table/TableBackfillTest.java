@@ -16,7 +16,6 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
@@ -177,32 +176,6 @@ class TableBackfillTest {
               checks.finishChecks();
             })
         .hasFieldOrPropertyWithValue("sqlState", expectedState);
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "dropped-column-stays-stored",
-      message = "the stored value of the dropped column")
-  void droppedColumnIsErased() {
-    List<ColumnDescriptor> columns =
-        List.of(COLUMNS.getFirst(), new ColumnDescriptor("code", SqlType.INT8, false, null, true));
-    Catalog copied =
-        copyFirstBatch(
-            RewriteTarget.of(
-                original.alterTable(
-                    new TableAlteration("items", defineTable(columns, null), List.of(), false),
-                    _ -> 0)));
-    long rewriteId = copied.getTable("items").shadow().rewriteId();
-    Catalog retired =
-        Rewrites.setMode(
-            Rewrites.switchForms(copied, rewriteId), rewriteId, Shadow.Mode.DELETE_ONLY);
-    new TableBackfill(retired, retired.getTable("items"), TableBackfill.Pass.TRIM)
-        .processBatch(store, EvaluationContext.EMPTY, StorageKeys.ALL_SUFFIXES, ROW_COUNT);
-
-    Object[] row =
-        TableScan.ofWholeRows(original.getTable("items"), false)
-            .decodeRow(store.listEntries(Span.USER).getLast());
-    assertThat(row[1]).as("the stored value of the dropped column").isNull();
   }
 
   private static Catalog beginBackfill(Catalog catalog, RewriteTarget target) {

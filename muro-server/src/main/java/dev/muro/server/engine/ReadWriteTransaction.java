@@ -272,7 +272,9 @@ final class ReadWriteTransaction extends AbstractTransaction
     } catch (RewriteInProgressException e) {
       // The rewrite needs the catalog's lock to go on.
       rollback();
-      services.rewrites().awaitConflictingJob(e.getRewriteId());
+      services
+          .rewrites()
+          .awaitConflictingJob(e.getRewriteId(), options.singleStatement() ? change : null);
       throw new RetryTransactionException(String.valueOf(e.getMessage()));
     }
     return change.getCommandTag();

@@ -59,7 +59,7 @@ record CatalogEditor(
         reportCascades(alter.alteration().tableName(), result);
         yield applyEdits(result, alter.sequenceEdits());
       }
-      case BoundStatement.SetLayout(LayoutChange layoutChange) ->
+      case BoundStatement.SetLayout(LayoutChange layoutChange, _) ->
           catalog.applyLayoutChange(layoutChange);
       case BoundStatement.Truncate truncate -> {
         Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());

@@ -58,6 +58,7 @@ public final class IndexRebuilder {
                     ? InvalidIndexes.replaceIndexes(catalog, table, indexes)
                     : catalog);
           },
+          () -> null,
           EvaluationContext.EMPTY,
           formatReason(indexes),
           /* isAutomatic= */ false);

@@ -43,6 +43,7 @@ final class RewriteDriver {
   private final RewriteContext context;
   private final CatalogStore store;
   private final long rewriteId;
+  private final boolean isResumed;
 
   /** Older versions are fenced, so their transactions need not be waited for again. */
   private long fencedVersion;
@@ -52,7 +53,8 @@ final class RewriteDriver {
   /** The result of the finished copy pass, which a repeated verification does not run again. */
   private PassCoordinator.@Nullable Result copyResult;
 
-  RewriteDriver(RewriteContext context, long rewriteId) {
+  RewriteDriver(RewriteContext context, long rewriteId, boolean isResumed) {
+    this.isResumed = isResumed;
     this.context = context;
     this.store = context.store();
     this.rewriteId = rewriteId;
@@ -68,11 +70,13 @@ final class RewriteDriver {
     while (true) {
       StoredCatalog stored = store.getCache().getCurrent();
       RewriteJob job = stored.findRewrite(rewriteId);
-      if (job == null || job.isFinished()) {
-
+      if (job == null || job.isFinished() || job.isPostponed()) {
         return;
       }
       try {
+        if (isResumed && job.layoutChange() != null && !job.isResumed()) {
+          store.changeCatalog(newest -> PostponedRewrites.markResumed(newest, rewriteId));
+        }
         runPhase(stored.catalog(), job);
         obstacle = null;
       } catch (MuroException e) {
@@ -119,7 +123,7 @@ final class RewriteDriver {
           case BACKFILLING -> backfillShadows(catalog, job);
           case RETIRED ->
               new PassCoordinator(context, catalog, job, TableBackfill.Pass.TRIM).runPass();
-          case DELETE_ONLY, BACKFILLED, SWITCHED, CLEARING, FINISHED ->
+          case DELETE_ONLY, BACKFILLED, SWITCHED, CLEARING, FINISHED, POSTPONED ->
               PassCoordinator.Result.EMPTY;
         };
     DroppedSpans uncleared = job.phase() == Phase.CLEARING ? clearShadow(catalog, job) : null;
@@ -127,7 +131,7 @@ final class RewriteDriver {
         (stored, transaction) -> {
           StoredCatalog next = finishPhase(stored, job, result);
           RewriteJob nextJob = next.findRewrite(rewriteId);
-          if (nextJob != null && nextJob.isFinished()) {
+          if (nextJob != null && (nextJob.isFinished() || nextJob.isPostponed())) {
             transaction.delete(SystemKeys.createSessionKey(rewriteId));
           }
           if (job.phase() == Phase.BACKFILLING || job.phase() == Phase.RETIRED) {

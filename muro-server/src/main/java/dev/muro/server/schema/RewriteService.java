@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
+import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
@@ -27,6 +28,8 @@ import dev.muro.server.schema.RewriteProtocol.CountTransactions;
 import dev.muro.server.schema.RewriteProtocol.DriverState;
 import dev.muro.server.schema.RewriteProtocol.ProbeDriver;
 import dev.muro.server.schema.RewriteProtocol.RunPass;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.SchemaChange;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
@@ -40,6 +43,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -64,6 +68,9 @@ public final class RewriteService implements LayoutRewriter {
   private final CatalogLease lease;
   private final TableLeases tableLeases;
   private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
+
+  /** The catalog version at the previous call of {@link #resumeRewrites}. */
+  private volatile long previousResumeVersion;
 
   /** Starts to answer other nodes. Drivers and batches block threads of {@code executor}. */
   public RewriteService(
@@ -125,6 +132,7 @@ public final class RewriteService implements LayoutRewriter {
         () ->
             startJob(
                     stored -> RewriteTarget.of(stored.catalog().applyLayoutChange(change)),
+                    () -> null,
                     EvaluationContext.EMPTY,
                     reason,
                     true)
@@ -153,13 +161,33 @@ public final class RewriteService implements LayoutRewriter {
     NodeId self = context.environment().nodeId();
     boolean leadsSystemGroup =
         context.directory().getLayout().locateKey(SystemKeys.CATALOG).leader().equals(self);
-    for (RewriteJob job : listRewrites()) {
-      if (!job.isFinished() && leadsSystemGroup && !isDrivenAt(job.coordinator(), job.id())) {
-        startDriver(job.id());
+    StoredCatalog cached = store.getCache().getCurrent();
+    for (RewriteJob job : cached.rewrites()) {
+      if (job.isPostponed()) {
+        // The statement that has postponed a job gets one interval to start its own.
+        if (leadsSystemGroup && job.phaseVersion() <= previousResumeVersion) {
+          tryRestartJob(job);
+        }
+      } else if (!job.isFinished()
+          && leadsSystemGroup
+          && !isDrivenAt(job.coordinator(), job.id())) {
+        startDriver(job.id(), /* isResumed= */ true);
       }
     }
+    previousResumeVersion = cached.catalog().version();
     if (leadsSystemGroup) {
       new DroppedSpanCollector(context).clearRecordedSpans();
+    }
+  }
+
+  private void tryRestartJob(RewriteJob job) {
+    try {
+      StoredCatalog result =
+          store.changeCatalog(
+              stored -> PostponedRewrites.restartJob(stored, job, context.environment().nodeId()));
+      startDriver(result.catalog().version(), /* isResumed= */ false);
+    } catch (RewriteInProgressException e) {
+      LOG.debug("rewrite {} stays postponed: {}", job.id(), e.getMessage());
     }
   }
 
@@ -173,6 +201,10 @@ public final class RewriteService implements LayoutRewriter {
     Futures.await(context.client().checkWritable(spans, transaction));
     context.countTransactions(new RewriteProtocol.AnnounceFence(version, spans));
     Futures.await(context.client().fenceLaterTimestamps(spans, version));
+  }
+
+  public DroppedColumnEraser createColumnEraser() {
+    return new DroppedColumnEraser(context);
   }
 
   AllowedSitePlacer createPlacer(Catalog catalog) {
@@ -217,10 +249,13 @@ public final class RewriteService implements LayoutRewriter {
    * Starts the job that leads to the catalog which {@code change} computes under the catalog's
    * lock. Blocks.
    *
+   * @param statement gives the client's statement as the last call of {@code change} has bound it,
+   *     or null
    * @return its identifier, or empty if no table changes
    */
   Optional<Long> startJob(
       Function<StoredCatalog, RewriteTarget> change,
+      Supplier<@Nullable SchemaChange> statement,
       EvaluationContext evaluation,
       String reason,
       boolean isAutomatic) {
@@ -228,14 +263,21 @@ public final class RewriteService implements LayoutRewriter {
     store.changeCatalogAndKeys(
         (stored, transaction) -> {
           RewriteTarget target = change.apply(stored);
+          PostponedRewrites.checkNoConflict(stored, target.catalog(), statement.get());
+          LayoutChange layoutChange =
+              statement.get() instanceof BoundStatement.SetLayout set ? set.change() : null;
           List<TableDescriptor> changed =
               Rewrites.listChangedTables(stored.catalog(), target.catalog());
           if (changed.isEmpty()) {
             rewriteId.set(Optional.empty());
-            return stored;
+            return PostponedRewrites.removeReplacedJob(stored, layoutChange);
           }
           RewriteRequest request =
-              new RewriteRequest(changed.getFirst().name(), reason, isAutomatic);
+              new RewriteRequest(
+                  layoutChange == null ? changed.getFirst().name() : layoutChange.tableName(),
+                  reason,
+                  isAutomatic,
+                  layoutChange);
           StoredCatalog result =
               RewriteSteps.beginJob(
                   stored, target, evaluation, request, context.environment().nodeId());
@@ -247,7 +289,7 @@ public final class RewriteService implements LayoutRewriter {
           return result;
         });
     Optional<Long> started = requireNonNull(rewriteId.get());
-    started.ifPresent(this::startDriver);
+    started.ifPresent(id -> startDriver(id, /* isResumed= */ false));
     return started;
   }
 
@@ -305,15 +347,19 @@ public final class RewriteService implements LayoutRewriter {
   /**
    * Blocks until a job that is in the way of a client's statement has ended. An automatic one is
    * cancelled. Fails with 57P03 if a lost majority stalls the job.
+   *
+   * @param statement the statement, if it is an online change, which may postpone the job
    */
-  public void awaitConflictingJob(long rewriteId) {
+  public void awaitConflictingJob(long rewriteId, @Nullable SchemaChange statement) {
     for (int poll = 0; ; poll++) {
       if (poll % POLLS_PER_REFRESH == 0) {
         store.refreshCache();
       }
       StoredCatalog stored = store.getCache().getCurrent();
       RewriteJob job = stored.findRewrite(rewriteId);
-      if (job == null || job.isFinished()) {
+      if (job == null
+          || job.isFinished()
+          || (job.isPostponed() && PostponedRewrites.canPrecede(statement, job))) {
         return;
       }
       if (poll % POLLS_PER_REFRESH == 0) {
@@ -321,9 +367,24 @@ public final class RewriteService implements LayoutRewriter {
       }
       if (poll == 0 && job.isAutomatic()) {
         cancelJob(rewriteId, "a schema change needed its table");
+      } else if (PostponedRewrites.shouldPostpone(stored, rewriteId, statement)) {
+        postponeJob(rewriteId, statement);
       }
       CancellationScope.checkCancellation();
       context.sleepFor(POLL_INTERVAL);
+    }
+  }
+
+  /** As above, for a statement that must follow the job. */
+  public void awaitConflictingJob(long rewriteId) {
+    awaitConflictingJob(rewriteId, null);
+  }
+
+  private void postponeJob(long rewriteId, @Nullable SchemaChange statement) {
+    try {
+      store.changeCatalog(stored -> PostponedRewrites.postponeJob(stored, rewriteId, statement));
+    } catch (MuroException e) {
+      throw CatalogStore.toNotApplied(e, "the catalog to postpone rewrite " + rewriteId);
     }
   }
 
@@ -341,8 +402,8 @@ public final class RewriteService implements LayoutRewriter {
     return result != null && result.failure() != null;
   }
 
-  private void startDriver(long rewriteId) {
-    RewriteDriver driver = new RewriteDriver(context, rewriteId);
+  private void startDriver(long rewriteId, boolean isResumed) {
+    RewriteDriver driver = new RewriteDriver(context, rewriteId, isResumed);
     if (drivers.putIfAbsent(rewriteId, driver) == null) {
       LOG.info("{} drives rewrite {}", context.environment().nodeId(), rewriteId);
       executor.execute(

@@ -35,7 +35,9 @@ final class RewriteSteps {
             phase,
             id,
             null,
-            0);
+            0,
+            request.layoutChange(),
+            false);
     return enterPhase(stored, catalog, job, phase);
   }
 
@@ -71,11 +73,19 @@ final class RewriteSteps {
           // Only a job that an earlier release has cancelled is undone from here.
           case SWITCHED -> isUndone ? Phase.BACKFILLED : choosePhaseAfterWrites(catalog, job);
           case RETIRED -> Phase.CLEARING;
-          case CLEARING, FINISHED -> Phase.FINISHED;
+          case CLEARING, FINISHED, POSTPONED -> Phase.FINISHED;
         };
     boolean switches = next == Phase.SWITCHED || (job.phase() == Phase.SWITCHED && isUndone);
+    if (next == Phase.FINISHED && RewriteJob.POSTPONEMENT.equals(job.failure())) {
+      return enterPhase(stored, catalog, job, Phase.POSTPONED);
+    }
     return enterPhase(
-        stored, switches ? Rewrites.switchForms(catalog, job.id()) : catalog, job, next);
+        next == Phase.SWITCHED
+            ? PostponedRewrites.removeReplacedJob(stored, job.layoutChange()).withCatalog(catalog)
+            : stored,
+        switches ? Rewrites.switchForms(catalog, job.id()) : catalog,
+        job,
+        next);
   }
 
   private static Phase choosePhaseAfterWrites(Catalog catalog, RewriteJob job) {
@@ -104,7 +114,7 @@ final class RewriteSteps {
           case BACKFILLING -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.FILLED);
           case BACKFILLED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.WRITTEN);
           case SWITCHED -> Rewrites.setMode(catalog, job.id(), Shadow.Mode.SUPERSEDED);
-          case FINISHED -> Rewrites.finish(catalog, job.id());
+          case FINISHED, POSTPONED -> Rewrites.finish(catalog, job.id());
         };
     long version = stored.catalog().version() + 1;
     return stored

@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
@@ -62,13 +63,17 @@ public final class SchemaChanger {
       String commandTag,
       StatementContext context) {
     List<Notice> notices = new ArrayList<>();
+    AtomicReference<BoundStatement.SchemaChange> statement = new AtomicReference<>();
     Optional<Long> rewriteId =
         rewrites.startJob(
             stored -> {
               notices.clear();
+              BoundStatement.SchemaChange change = binder.apply(stored);
+              statement.set(change);
               return new CatalogEditor(stored.catalog(), tableSizes, notices::add)
-                  .applyChange(binder.apply(stored));
+                  .applyChange(change);
             },
+            statement::get,
             context.getEvaluationContext(),
             commandTag,
             false);

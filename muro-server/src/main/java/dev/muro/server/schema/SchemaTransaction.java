@@ -125,6 +125,12 @@ public final class SchemaTransaction {
                 tableSizes,
                 notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()))
             .applyChange(change);
+    PostponedRewrites.checkNoConflict(
+        current,
+        target.catalog(),
+        change instanceof BoundStatement.SetLayout set
+            ? new BoundStatement.SetLayout(set.change(), false)
+            : null);
     if (change instanceof BoundStatement.TableRewrite) {
       rewriteTables(target, context);
     } else {

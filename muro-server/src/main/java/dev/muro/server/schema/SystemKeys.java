@@ -47,6 +47,11 @@ public final class SystemKeys {
     return StorageKeys.createKey(1, Bytes.ofUtf8("session " + rewriteId));
   }
 
+  /** Returns the key of the progress of {@link DroppedColumnEraser} in a table. */
+  static Bytes createErasureKey(int tableId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("erasure " + tableId));
+  }
+
   /** Returns the key of a sequence's counter. */
   static Bytes createCounterKey(long counterId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("sequence " + counterId));

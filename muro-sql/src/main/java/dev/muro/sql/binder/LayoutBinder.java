@@ -5,6 +5,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.format.TextFormat;
@@ -28,7 +29,14 @@ record LayoutBinder(TableDescriptor table, Map<String, String> parameters) {
   private static final Pattern REFERENCE =
       Pattern.compile("(.+) REFERENCES (.+)", Pattern.CASE_INSENSITIVE);
 
-  LayoutChange bindChange() {
+  BoundStatement.SetLayout bindStatement() {
+    return new BoundStatement.SetLayout(
+        bindChange(),
+        parameters.containsKey(CLUSTERING_PATH)
+            || parameters.keySet().containsAll(List.of(COLUMN_GROUPS, SLICE_COLUMN, SLICE_BOUNDS)));
+  }
+
+  private LayoutChange bindChange() {
     for (String name : parameters.keySet()) {
       if (!List.of(COLUMN_GROUPS, SLICE_COLUMN, SLICE_BOUNDS, CLUSTERING_PATH).contains(name)
           && !HINT_NAME.matcher(name).matches()) {

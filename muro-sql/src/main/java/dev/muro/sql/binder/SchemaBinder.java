@@ -91,9 +91,8 @@ final class SchemaBinder {
               ? bindChange(alteration)
               : skipAlteration(table);
       case Statement.SetTableParameters set ->
-          new BoundStatement.SetLayout(
-              new LayoutBinder(context.getRelations().resolveTable(set.table()), set.parameters())
-                  .bindChange());
+          new LayoutBinder(context.getRelations().resolveTable(set.table()), set.parameters())
+              .bindStatement();
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(
               getNames(truncate.names()), truncate.cascade(), truncate.restartsIdentity());

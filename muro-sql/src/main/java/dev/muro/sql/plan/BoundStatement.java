@@ -262,8 +262,12 @@ public record BoundStatement(
       boolean needsSession)
       implements TableRewrite {}
 
-  /** ALTER TABLE with the parameters of a layout. */
-  public record SetLayout(LayoutChange change) implements TableRewrite {}
+  /**
+   * ALTER TABLE with the parameters of a layout.
+   *
+   * @param isComplete whether the statement gives all parameters of {@code change}
+   */
+  public record SetLayout(LayoutChange change, boolean isComplete) implements TableRewrite {}
 
   /** TRUNCATE. */
   public record Truncate(List<String> tableNames, boolean cascade, boolean restartsIdentity)
