@@ -163,6 +163,12 @@ final class PassCoordinator {
                         snapshotTimestamp),
                     PassProgress.class,
                     WORK_TIMEOUT)));
+    CompletableFuture<?> answers = Futures.collectAll(List.copyOf(calls.values()));
+    while (!context.awaitSuccess(answers, RETRY_INTERVAL)) {
+      if (isObsolete()) {
+        return;
+      }
+    }
     boolean hasAdvanced = calls.isEmpty();
     for (Map.Entry<Chunk, CompletableFuture<Optional<PassProgress>>> call : calls.entrySet()) {
       Chunk chunk = call.getKey();

@@ -40,6 +40,13 @@ record RewriteContext(
     Futures.await(timer);
   }
 
+  /** Returns whether {@code future} completes normally within {@code timeout}. Blocks. */
+  boolean awaitSuccess(CompletableFuture<?> future, Duration timeout) {
+    CompletableFuture<Boolean> outcome = future.handle((_, failure) -> failure == null);
+    environment.loop().schedule(timeout.toNanos(), () -> outcome.complete(false));
+    return Futures.await(outcome);
+  }
+
   /** Returns the answer of {@code node}, or empty if none arrives within {@code timeout}. */
   <R extends RewriteProtocol.Response> CompletableFuture<Optional<R>> callNode(
       NodeId node, RewriteProtocol.Request request, Class<R> responseType, Duration timeout) {

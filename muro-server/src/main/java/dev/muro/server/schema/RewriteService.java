@@ -112,10 +112,7 @@ public final class RewriteService implements LayoutRewriter {
 
   /** Returns whether the catalog lease is valid within {@code timeout}. Blocks. */
   public boolean tryAwaitCatalogLease(Duration timeout) {
-    CompletableFuture<Boolean> outcome =
-        lease.findRequiredVersion().handle((_, failure) -> failure == null);
-    context.environment().loop().schedule(timeout.toNanos(), () -> outcome.complete(false));
-    return Futures.await(outcome);
+    return context.awaitSuccess(lease.findRequiredVersion(), timeout);
   }
 
   public TableLeases getTableLeases() {

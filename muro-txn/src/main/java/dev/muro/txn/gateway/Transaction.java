@@ -26,6 +26,7 @@ import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
 import dev.muro.txn.state.SortedWrites;
 import java.time.Duration;
@@ -147,10 +148,8 @@ final class Transaction implements KvTransaction {
             .filter(condition -> condition.present() == present)
             .<ReadRequest>map(condition -> new ReadRequest.Get(condition.key()))
             .toList();
-    List<ReadResult> results =
-        reads.isEmpty()
-            ? List.of()
-            : Futures.await(submitRead(() -> session.read(reads, !present)));
+    Supplier<CompletableFuture<List<ReadResult>>> read = () -> session.read(reads, !present);
+    List<ReadResult> results = reads.isEmpty() ? List.of() : Futures.await(submitRead(read));
     for (int index = 0; index < results.size(); index++) {
       if (results.get(index).rows().isEmpty() == present) {
         throw new ConditionFailedException(KeyRange.ofRead(reads.get(index)).start());
@@ -160,9 +159,8 @@ final class Transaction implements KvTransaction {
 
   @Override
   public List<Span> partitionScan(Span span) {
-    return gateway.node().getLayout().partitionSpan(span).stream()
-        .map(Layout.Segment::span)
-        .toList();
+    Layout layout = gateway.node().getLayout();
+    return layout.partitionSpan(span).stream().map(Layout.Segment::span).toList();
   }
 
   @Override
@@ -194,25 +192,22 @@ final class Transaction implements KvTransaction {
 
   /** Repeats the interruption, since a read that has applied operations queues its second step. */
   private void interruptRead(CompletableFuture<?> read) {
-    gateway
-        .node()
-        .execute(
-            () -> {
-              if (!read.isDone()) {
-                session.interruptReads();
-                gateway.node().schedule(Timeouts.MILLISECOND, () -> interruptRead(read));
-              }
-            });
+    NodeServices node = gateway.node();
+    node.execute(
+        () -> {
+          if (!read.isDone()) {
+            session.interruptReads();
+            node.schedule(Timeouts.MILLISECOND, () -> interruptRead(read));
+          }
+        });
   }
 
   @Override
   public CompletableFuture<Boolean> tryConfirmReads(Duration timeout) {
     CompletableFuture<Boolean> isConfirmed = KvTransaction.super.tryConfirmReads(timeout);
     if (!isConfirmed.isDone()) {
-      gateway
-          .node()
-          .execute(
-              () -> gateway.node().schedule(timeout.toNanos(), () -> isConfirmed.complete(false)));
+      NodeServices node = gateway.node();
+      node.execute(() -> node.schedule(timeout.toNanos(), () -> isConfirmed.complete(false)));
     }
     return isConfirmed;
   }
