@@ -138,7 +138,8 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
   }
 
   /**
-   * Returns the action that gives a row's NULLs in the columns that are being added their defaults.
+   * Returns the action that gives a row's NULLs in the columns that are being added their defaults,
+   * and erases its dropped columns.
    */
   static Consumer<@Nullable Object[]> createColumnFiller(
       TableDescriptor table, EvaluationContext evaluation) {
@@ -148,7 +149,9 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
       defaults.add(
           ExpressionCompiler.compile(requireNonNull(table.columns().get(column).defaultValue())));
     }
+    List<Integer> droppedColumns = table.listDroppedColumns();
     return row -> {
+      droppedColumns.forEach(column -> row[column] = null);
       for (int index = 0; index < columns.size(); index++) {
         if (row[columns.get(index)] == null) {
           row[columns.get(index)] = defaults.get(index).evaluate(row, evaluation);

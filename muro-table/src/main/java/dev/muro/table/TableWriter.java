@@ -178,7 +178,6 @@ public final class TableWriter {
       List<@Nullable Object[]> newRows,
       @Nullable BitSet loadedColumns) {
     checkUpdatedRows(table, newRows, loadedColumns);
-    table.listDroppedColumns().forEach(column -> newRows.forEach(row -> row[column] = null));
     assignStorageKeys(
         table, IndexKeys.selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     replaceEntries(table, oldRows, newRows);
@@ -577,10 +576,6 @@ public final class TableWriter {
               page -> {
                 List<@Nullable Object[]> children = selectMovableRows(child, page);
                 List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
-                moved.forEach(TableBackfill.createColumnFiller(child, evaluation));
-                child
-                    .listDroppedColumns()
-                    .forEach(column -> moved.forEach(row -> row[column] = null));
                 assignStorageKeys(child, moved);
                 replaceEntries(child, children, moved);
                 if (child.shadow() != null && !child.shadow().changesPath()) {
