@@ -96,6 +96,13 @@ final class Portal {
     }
   }
 
+  /** Returns the result, which the caller must close or hand back. */
+  @Nullable StatementResult detachResult() {
+    StatementResult detached = result;
+    result = null;
+    return detached;
+  }
+
   /** Closes the current result, if any. A null {@code newResult} lets the portal run again. */
   void replaceResult(@Nullable StatementResult newResult) {
     StatementResult oldResult = result;

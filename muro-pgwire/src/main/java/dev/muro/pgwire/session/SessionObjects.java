@@ -1,11 +1,15 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.Values;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -143,6 +147,27 @@ final class SessionObjects {
     portals.undoChanges(version.portalChangeCount());
     sequenceValues = version.sequenceValues();
     areSequenceValuesShared = true;
+  }
+
+  /**
+   * Runs {@code restorer}, which restores a version for steps that are not repeated. The portals
+   * that those steps closed, or ran with {@code outputNumber}, fail. The others keep their
+   * position.
+   */
+  void discardOutput(long outputNumber, Runnable restorer) {
+    Map<Portal, Optional<StatementResult>> keptResults = new HashMap<>();
+    for (Portal portal : listPortals()) {
+      if (portal.getOutputNumber() != outputNumber) {
+        keptResults.put(portal, Optional.ofNullable(portal.detachResult()));
+      }
+    }
+    restorer.run();
+    for (Portal portal : listPortals()) {
+      portal.replaceResult(
+          keptResults.getOrDefault(portal, Optional.of(FailedResult.REPORTED)).orElse(null));
+      keptResults.remove(portal);
+    }
+    keptResults.values().forEach(result -> result.ifPresent(StatementResult::close));
   }
 
   void clearUndoLogs() {

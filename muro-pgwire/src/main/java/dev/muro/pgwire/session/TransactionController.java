@@ -454,10 +454,8 @@ final class TransactionController {
             : savepoint.equals(unconfirmedStart.state().savepoint()))) {
       if (unconfirmedStart != null) {
         // The client can continue only by undoing the statements whose results are discarded.
-        restoreCheckpoint(unconfirmedStart);
-        objects.listPortals().stream()
-            .filter(portal -> portal.getOutputNumber() == outputNumber)
-            .forEach(portal -> portal.replaceResult(FailedResult.REPORTED));
+        Checkpoint start = unconfirmedStart;
+        objects.discardOutput(outputNumber, () -> restoreCheckpoint(start));
       }
       hasConfirmationFailed = false;
       EngineSavepoint innermost =
