@@ -576,6 +576,7 @@ public final class TableWriter {
               page -> {
                 List<@Nullable Object[]> children = selectMovableRows(child, page);
                 List<@Nullable Object[]> moved = children.stream().map(Object[]::clone).toList();
+                moved.forEach(TableBackfill.createColumnFiller(child, evaluation));
                 assignStorageKeys(child, moved);
                 replaceEntries(child, children, moved);
                 if (child.shadow() != null && !child.shadow().changesPath()) {
