@@ -183,6 +183,7 @@ final class TokenIssuer {
       return null;
     }
     LogPosition position = floor.isAtLeast(log.getLastPosition()) ? floor : log.getLastPosition();
+    context.invalidateWatermark();
     if (token == null) {
       boundAppliedIndex = replica.getAppliedIndex();
     }
@@ -211,6 +212,10 @@ final class TokenIssuer {
       token = token == null || isValid(token) ? createToken() : null;
       nextSendNanos = replica.getNowNanos();
     }
+  }
+
+  boolean isBound() {
+    return token != null || stopped;
   }
 
   boolean isStopped() {

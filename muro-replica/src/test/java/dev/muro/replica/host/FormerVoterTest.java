@@ -106,6 +106,24 @@ final class FormerVoterTest {
     assertThat(cluster.isServed(region.start())).isEqualTo(!provisional);
   }
 
+  @Test
+  void forcedRecoveryEndsTheWaitForTwoOtherSitesWithoutLoss() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 7);
+    cluster.runForSeconds(3);
+    cluster.crashAllNodes();
+    toNodeIds(1, 2, 3, 4, 5).forEach(node -> cluster.startNode(node.value()));
+    cluster.runForSeconds(10);
+    for (int node = 1; node <= 3; node++) {
+      assertThat(cluster.getManager(node).forceRecovery())
+          .contains(new BlockedGroup(INITIAL_USER_GROUP, true, toNodeIds(6, 7)));
+    }
+    cluster.runForSeconds(5);
+
+    assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start())).isTrue();
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
+  }
+
   private static void moveGroupAndRollBack(SimulatedCluster cluster, List<NodeId> absentNodes) {
     Simulation simulation = cluster.getSimulation();
     cluster.runForSeconds(3);
