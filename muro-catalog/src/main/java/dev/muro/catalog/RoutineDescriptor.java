@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param resultColumns one unnamed column for a scalar or void result
  * @param strict whether a NULL argument gives NULL without a call
  * @param resultTableName the table whose row type the result has; see {@link RowTypes}
+ * @param searchPath the value of its SET clause
  */
 public record RoutineDescriptor(
     String name,
@@ -30,7 +31,9 @@ public record RoutineDescriptor(
     Volatility volatility,
     boolean strict,
     String body,
-    @AddedField @Nullable String resultTableName)
+    @AddedField @Nullable String resultTableName,
+    @AddedField @Nullable String searchPath,
+    @AddedField boolean isSecurityDefiner)
     implements SchemaObject {
   /** The result of a routine that returns nothing. */
   public static final List<Column> VOID_RESULT = List.of(new Column("", SqlType.of(TypeKind.VOID)));
@@ -67,7 +70,9 @@ public record RoutineDescriptor(
         Volatility.VOLATILE,
         false,
         body,
-        null);
+        null,
+        null,
+        false);
   }
 
   /**
@@ -136,7 +141,9 @@ public record RoutineDescriptor(
         volatility,
         strict,
         body,
-        resultTableName);
+        resultTableName,
+        searchPath,
+        isSecurityDefiner);
   }
 
   RoutineDescriptor withResultTable(TableDescriptor table) {
@@ -150,6 +157,8 @@ public record RoutineDescriptor(
         volatility,
         strict,
         body,
-        table.name());
+        table.name(),
+        searchPath,
+        isSecurityDefiner);
   }
 }

@@ -116,8 +116,10 @@ public final class SchemaObjects {
     Catalog targets = result;
     return replaceObjects(
         result,
-        object -> object instanceof ObjectComment comment && !comment.hasTargetIn(targets),
-        List.of());
+        object ->
+            object instanceof RelationOid
+                || (object instanceof ObjectComment comment && !comment.hasTargetIn(targets)),
+        ObjectIdentifiers.listIrregularOids(result));
   }
 
   /**
@@ -133,7 +135,7 @@ public final class SchemaObjects {
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _ -> before.tables().values();
-              case ObjectComment _, TablePlacement _ -> List.of();
+              case ObjectComment _, RelationOid _, TablePlacement _ -> List.of();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }
@@ -154,7 +156,11 @@ public final class SchemaObjects {
         Set.of(
             ObjectComment.Kind.RELATION, ObjectComment.Kind.COLUMN, ObjectComment.Kind.CONSTRAINT);
     return mapObjects(
-        TablePlacement.renameTable(catalog, oldName, newName),
+        replaceObjects(
+            TablePlacement.renameTable(catalog, oldName, newName),
+            object -> object instanceof RelationOid stored && stored.relationName().equals(oldName),
+            List.of(
+                new RelationOid(newName, new ObjectIdentifiers(catalog).getRelationOid(oldName)))),
         object -> {
           if (object instanceof SequenceDescriptor sequence
               && sequence.owner()

@@ -21,6 +21,7 @@ import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineAccess;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import java.util.ArrayList;
 import java.util.List;
@@ -61,6 +62,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
 
   private final EvaluationContext evaluation;
   private int callDepth;
+
+  /** That of the innermost running routine that has one. */
+  private @Nullable String searchPath;
 
   /** Null until the statement first uses a sequence. */
   private @Nullable Catalog sequenceCatalog;
@@ -118,6 +122,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   @Override
   public @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments) {
     boolean wasVolatile = isVolatile;
+    String callerPath = searchPath;
     RoutineCache callerCache = cache;
     try {
       if (++callDepth > MAX_CALL_DEPTH) {
@@ -135,6 +140,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
         routine = replacement;
       }
       isVolatile = routine.isVolatile();
+      searchPath = routine.getSearchPath() == null ? callerPath : routine.getSearchPath();
       return routine.call(arguments, this);
     } catch (StackOverflowError _) {
       // The limits on calls and on the nesting within each of them multiply.
@@ -142,6 +148,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     } finally {
       callDepth--;
       isVolatile = wasVolatile;
+      searchPath = callerPath;
       cache = callerCache;
     }
   }
@@ -149,7 +156,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   @Override
   public EvaluationContext createEvaluation(@Nullable Object[] values) {
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
-    return (session == null ? evaluation : session.refreshSettings(evaluation))
+    EvaluationContext context =
+        searchPath == null ? evaluation : evaluation.attach(new SearchPath(searchPath));
+    return (session == null ? context : session.refreshSettings(context))
         .withParameters(values)
         .withCancellation(cancellationCheck::run);
   }

@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,18 @@ class SequenceDifferenceTest extends ClusterTestBase {
       executeSql("SELECT setval('invoices', 900)", "COMMIT");
       assertThat(TestCluster.executeSql(other, "SELECT nextval('invoices')"))
           .containsExactly("901");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "sequence-order-across-nodes", message = "the third value")
+  void valuesAscendAcrossNodes() throws SQLException {
+    executeSql("CREATE SEQUENCE turns", "SELECT nextval('turns')");
+    try (Connection other = cluster.connect(0)) {
+      String second = TestCluster.executeSql(other, "SELECT nextval('turns')").getFirst();
+      assertThat(executeSql("SELECT nextval('turns') > " + second))
+          .as("the third value")
+          .containsExactly("t");
     }
   }
 

@@ -59,6 +59,7 @@ class TellerSqlTest extends ClusterTestBase {
         "repeated-keys",
         "long-names",
         "conflict-targets",
+        "name-resolution",
         "first-error",
         "assumptions"
       })

@@ -23,7 +23,7 @@ public enum BaseTable {
       "oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool"),
   ENUM_LABELS("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
   ROUTINES(
-      "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text"),
+      "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, prosecdef bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text"),
   COMMENTS("objoid oid, classoid oid, objsubid int4, description text"),
   SETTINGS("name text, setting text"),
   KEYWORDS("word text");

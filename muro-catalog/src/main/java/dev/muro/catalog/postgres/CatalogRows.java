@@ -8,6 +8,7 @@ import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.ObjectComment;
+import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
@@ -65,6 +66,7 @@ final class CatalogRows {
     this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     this.oids = new ObjectIdentifiers(catalog);
+    SYSTEM_RELATION_OIDS.forEach(oids.getRelationOids()::putIfAbsent);
     Set<Integer> referencedTableIds =
         catalog.tables().values().stream()
             .flatMap(table -> table.foreignKeys().stream())
@@ -254,7 +256,8 @@ final class CatalogRows {
     addRow(
         BaseTable.CONSTRAINTS,
         constraintOids.computeIfAbsent(
-            List.of(table.name(), name), names -> oids.assignOid(names.toString())),
+            List.of(table.name(), name),
+            _ -> oids.assignOid(getRelationOid(table.name()) + " " + name)),
         name,
         type,
         getRelationOid(table.name()),
@@ -315,6 +318,7 @@ final class CatalogRows {
         routine.returnsSet(),
         routine.volatility().name().substring(0, 1).toLowerCase(Locale.ROOT),
         routine.strict(),
+        routine.isSecurityDefiner(),
         toArray(
             parameters.stream().filter(RoutineDescriptor.Parameter::isInput).toList(), toTypeOid),
         routine.hasOutputParameters() ? toArray(parameters, toTypeOid) : null,

@@ -77,6 +77,10 @@ public final class CompiledRoutine {
     }
   }
 
+  public @Nullable String getSearchPath() {
+    return descriptor.searchPath();
+  }
+
   public boolean isVolatile() {
     return descriptor.volatility() == Volatility.VOLATILE;
   }

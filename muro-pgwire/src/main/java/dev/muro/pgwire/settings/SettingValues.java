@@ -3,13 +3,13 @@ package dev.muro.pgwire.settings;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TimeZones;
 import dev.muro.types.ZoneHistories;
 import dev.muro.types.format.TextFormat;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -104,8 +104,8 @@ final class SettingValues {
   static String normalizeSearchPath(String name, String value) {
     // pg_dump empties the path, and then qualifies every name.
     if (!value.isEmpty()
-        && Arrays.stream(value.split(",", -1))
-            .noneMatch(schema -> schema.trim().matches("\"?public\"?"))) {
+        && !value.equals("\"\"")
+        && !new SearchPath(value).listSchemas().contains("public")) {
       throw createUnsupportedValueError(name, value);
     }
     return value;

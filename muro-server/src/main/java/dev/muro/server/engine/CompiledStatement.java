@@ -1,10 +1,10 @@
 package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.catalog.postgres.BaseTable;
-import dev.muro.catalog.postgres.ObjectIdentifiers;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.Timing;
 import dev.muro.pgwire.engine.PreparedStatement;

@@ -115,6 +115,7 @@ public sealed interface Expr {
    * @param filter the condition of an aggregate's FILTER clause
    * @param orderBy the order of an aggregate's input
    * @param withinGroup whether WITHIN GROUP gave that order
+   * @param isBuiltIn whether {@code pg_catalog} qualifies the name
    */
   record Call(
       String name,
@@ -124,7 +125,8 @@ public sealed interface Expr {
       @Nullable Expr filter,
       List<Query.OrderItem> orderBy,
       boolean withinGroup,
-      @Nullable WindowSpecification window)
+      @Nullable WindowSpecification window,
+      boolean isBuiltIn)
       implements Expr {
     /** Returns whether it has a clause that only an aggregate may have. */
     public boolean hasAggregateClause() {
@@ -133,7 +135,7 @@ public sealed interface Expr {
 
     /** Returns a plain function call. */
     public static Call of(String name, Expr... arguments) {
-      return new Call(name, List.of(arguments), false, false, null, List.of(), false, null);
+      return new Call(name, List.of(arguments), false, false, null, List.of(), false, null, false);
     }
   }
 }

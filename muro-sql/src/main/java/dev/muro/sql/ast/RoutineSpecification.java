@@ -19,7 +19,9 @@ public record RoutineSpecification(
     RoutineDescriptor.Language language,
     Volatility volatility,
     boolean strict,
-    String body) {
+    String body,
+    @Nullable String searchPath,
+    boolean isSecurityDefiner) {
   /** A parameter, whose {@code name} may be empty. */
   public record Parameter(
       String name,

@@ -128,6 +128,14 @@ final class BindContext {
     return constant;
   }
 
+  boolean isSchemaChange() {
+    return timeLiterals != null;
+  }
+
+  boolean isInViewText() {
+    return view != null;
+  }
+
   TimeLiterals getTimeLiterals() {
     return requireNonNull(timeLiterals, "timeLiterals");
   }

@@ -483,8 +483,7 @@ final class ExpressionBinder {
               + call.name()
               + " is not an aggregate function");
     }
-
-    return result;
+    return routines.guardBuiltInCall(call, result);
   }
 
   private Expression bindNullIf(List<Expression> arguments) {

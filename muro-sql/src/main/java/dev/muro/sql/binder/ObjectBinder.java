@@ -137,7 +137,9 @@ record ObjectBinder(BindContext context) {
             specification.resultType() instanceof VariableType.Named named
                     && createTypeResolver().findRowType(named) != null
                 ? named.name().name()
-                : null);
+                : null,
+            specification.searchPath(),
+            specification.isSecurityDefiner());
     RoutineParser.parseBody(routine, context.getRelations().catalog());
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",

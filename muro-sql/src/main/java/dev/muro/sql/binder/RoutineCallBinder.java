@@ -8,6 +8,7 @@ import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -22,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -49,7 +51,7 @@ record RoutineCallBinder(BindContext context) {
     boolean isQualified = call.name().startsWith(USER_SCHEMA_PREFIX);
     String name = isQualified ? call.name().substring(USER_SCHEMA_PREFIX.length()) : call.name();
     List<RoutineDescriptor> overloads = context.listRoutines(name);
-    if (overloads.isEmpty() || call.star() || call.hasAggregateClause()) {
+    if (overloads.isEmpty() || call.isBuiltIn() || call.star() || call.hasAggregateClause()) {
       return null;
     }
     List<NamedValue> arguments = new ArrayList<>();
@@ -75,8 +77,8 @@ record RoutineCallBinder(BindContext context) {
     if (matches.isEmpty()
         || (!isQualified
             && !isProcedure
-            && FunctionRegistry.hasOverload(
-                name, kinds, matches.getFirst().score() == EXACT_SCORE * kinds.size()))) {
+            && arguments.stream().allMatch(argument -> argument.name().isEmpty())
+            && scoreBuiltIns(name, kinds) >= matches.getFirst().score())) {
       return null;
     }
     if (matches.size() > 1 && matches.get(1).score() == matches.getFirst().score()) {
@@ -106,6 +108,43 @@ record RoutineCallBinder(BindContext context) {
     context.getNamedRelations().add(routine.getSignature());
     context.editViewDefinition(definition -> definition.recordRoutineCall(call, routine));
     return createCall(routine, inputs);
+  }
+
+  /**
+   * Makes {@code value} fail where {@code search_path} prefers a routine with its signature. All
+   * sessions share one bound form, so it cannot call that routine instead.
+   */
+  Expression guardBuiltInCall(Expr.Call call, Expression value) {
+    if (call.isBuiltIn()
+        || context.isInViewText()
+        || !(value instanceof Expression.Call bound)
+        || context.listRoutines(call.name()).stream()
+            .noneMatch(
+                routine ->
+                    routine.listCallParameters().stream()
+                        .map(parameter -> parameter.type().kind())
+                        .toList()
+                        .equals(
+                            FunctionRegistry.getFunction(bound.signature()).parameterKinds()))) {
+      return value;
+    }
+    if (context.isSchemaChange()) {
+      new SearchPath(
+              context
+                  .getTimeLiterals()
+                  .getSession()
+                  .getSettings()
+                  .getOrDefault(SearchPath.SETTING_NAME, ""))
+          .checkBuiltInPrecedence(call.name());
+      return value;
+    }
+    Expression check =
+        PlanFunctions.call(
+            "check_precedence",
+            List.of(Expression.Constant.of(call.name(), SqlType.TEXT)),
+            SqlType.BOOLEAN);
+    return new Expression.Case(
+        List.of(check), List.of(value), Expression.Constant.of(null, value.type()), value.type());
   }
 
   /** Returns the value of {@code call} outside FROM. */
@@ -192,6 +231,25 @@ record RoutineCallBinder(BindContext context) {
             context.getRoutineUsage().recordRoutineCall(routine)));
   }
 
+  private static int scoreArgument(TypeKind kind, TypeKind expected) {
+    return kind == expected
+        ? EXACT_SCORE
+        : expected == TypeKind.TEXT ? 2 : FunctionRegistry.isPreferred(expected) ? 1 : 0;
+  }
+
+  /** Returns the score of the best built-in function for {@code kinds}, or -1 without one. */
+  private static int scoreBuiltIns(String name, List<TypeKind> kinds) {
+    return FunctionRegistry.listOverloads(name).stream()
+        .filter(function -> function.acceptsArguments(kinds))
+        .mapToInt(
+            function ->
+                IntStream.range(0, kinds.size())
+                    .map(index -> scoreArgument(kinds.get(index), function.getParameterKind(index)))
+                    .sum())
+        .max()
+        .orElse(-1);
+  }
+
   private static @Nullable Match matchArguments(
       RoutineDescriptor routine, List<NamedValue> arguments) {
     List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
@@ -209,10 +267,7 @@ record RoutineCallBinder(BindContext context) {
           && (kind != TypeKind.VOID || parameters.get(index).isInput())) {
         return null;
       }
-      score +=
-          kind == expected
-              ? EXACT_SCORE
-              : expected == TypeKind.TEXT ? 2 : FunctionRegistry.isPreferred(expected) ? 1 : 0;
+      score += scoreArgument(kind, expected);
     }
     List<Expression> ordered = new ArrayList<>();
     for (RoutineDescriptor.Parameter parameter : parameters) {

@@ -24,6 +24,10 @@ final class TimeLiterals {
     this.session = session;
   }
 
+  EvaluationContext getSession() {
+    return session;
+  }
+
   /** Records that {@code constant} was bound from {@code literal}. */
   void recordSource(Expression constant, Expr.StringLiteral literal) {
     sources.put(constant, literal);

@@ -45,7 +45,7 @@ final class CallParser {
   }
 
   Expr.Call parseCall() {
-    tokens.accept("pg_catalog", ".");
+    boolean isBuiltIn = tokens.accept("pg_catalog", ".");
     String name = tokens.parseLabel();
     if (tokens.accept(".")) {
       name += "." + tokens.parseLabel();
@@ -85,13 +85,14 @@ final class CallParser {
         filter,
         orderBy,
         withinGroup,
-        window);
+        window,
+        isBuiltIn);
   }
 
   private Expr.Call parseArguments(String name) {
     boolean star = tokens.accept("*");
     if (star || tokens.isAt(")")) {
-      return new Expr.Call(name, List.of(), false, star, null, List.of(), false, null);
+      return new Expr.Call(name, List.of(), false, star, null, List.of(), false, null, false);
     }
     boolean distinct = !tokens.accept("all") && tokens.accept("distinct");
     List<Expr> arguments = new ArrayList<>();
@@ -115,7 +116,8 @@ final class CallParser {
         null,
         expressions.parseOrderBy(),
         false,
-        null);
+        null,
+        false);
   }
 
   Expr parseArgument() {

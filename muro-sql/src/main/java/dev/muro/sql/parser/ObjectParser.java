@@ -199,6 +199,8 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     String body = null;
     Volatility volatility = Volatility.VOLATILE;
     boolean strict = false;
+    String searchPath = null;
+    boolean isSecurityDefiner = false;
     while (!tokens.isAtStatementEnd()) {
       Volatility declared = tokens.acceptConstant(Volatility.values());
       if (declared != null) {
@@ -215,6 +217,15 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
       } else if (tokens.accept("strict")
           || tokens.accept("returns", "null", "on", "null", "input")) {
         strict = true;
+      } else if (tokens.accept("security")) {
+        isSecurityDefiner = !tokens.accept("invoker");
+        if (isSecurityDefiner) {
+          tokens.expect("definer");
+        }
+      } else if (tokens.accept("set", "search_path")) {
+        tokens.acceptAny("to", "=");
+        searchPath =
+            tokens.accept("from", "current") ? null : new SessionParser(tokens).parseSearchPath();
       } else {
         skipAttribute();
       }
@@ -236,17 +247,17 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
         RoutineDescriptor.Language.valueOf(language.toUpperCase(Locale.ROOT)),
         volatility,
         strict,
-        body);
+        body,
+        searchPath,
+        isSecurityDefiner);
   }
 
-  /** Skips a planner hint, or an attribute that has no effect with one role and one schema. */
+  /** Skips a planner hint, or an attribute that restates a default. */
   private void skipAttribute() {
     tokens.rejectUnsupported("begin", "atomic");
-    if (tokens.acceptAny("security", "parallel", "cost", "rows")) {
+    if (tokens.acceptAny("parallel", "cost", "rows")) {
       tokens.next();
-    } else if (tokens.accept("set", "search_path")) {
-      tokens.acceptAny("to", "=", "from");
-      tokens.parseList(tokens::next);
+
     } else if (!tokens.accept("called", "on", "null", "input")) {
       tokens.rejectUnsupported("set");
       tokens.accept("not");

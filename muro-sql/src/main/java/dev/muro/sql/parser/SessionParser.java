@@ -3,6 +3,7 @@ package dev.muro.sql.parser;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.Identifiers;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -101,17 +102,30 @@ final class SessionParser {
       return new Statement.SetVariable("client_encoding", parseValues(), local);
     }
     if (tokens.accept("schema")) {
-      return new Statement.SetVariable("search_path", parseValues(), local);
+      return new Statement.SetVariable("search_path", parseSearchPath(), local);
     }
     String name = parseSettingName();
     if (!tokens.accept("to")) {
       tokens.expect("=");
     }
-    return new Statement.SetVariable(name, parseValues(), local);
+    return new Statement.SetVariable(
+        name, name.equals("search_path") ? parseSearchPath() : parseValues(), local);
   }
 
   private @Nullable String parseValues() {
     return tokens.accept("default") ? null : String.join(", ", tokens.parseList(this::parseValue));
+  }
+
+  @Nullable String parseSearchPath() {
+    return tokens.accept("default")
+        ? null
+        : String.join(", ", tokens.parseList(this::parseSchemaName));
+  }
+
+  /** A string with commas stays a list, although PostgreSQL takes it for one name. */
+  private String parseSchemaName() {
+    String name = parseValue();
+    return name.contains(",") ? name : Identifiers.quoteIfNeeded(name);
   }
 
   private String parseValue() {

@@ -59,7 +59,7 @@ CREATE VIEW pg_catalog.pg_depend AS
 CREATE VIEW pg_catalog.pg_language (oid, lanname) AS VALUES (14::oid, 'sql'::name), (13001::oid, 'plpgsql'::name);
 
 CREATE VIEW pg_catalog.pg_proc AS
-  SELECT r.oid, proname, 2200::oid pronamespace, 10::oid proowner, l.oid prolang, prokind, false prosecdef, proisstrict, proretset,
+  SELECT r.oid, proname, 2200::oid pronamespace, 10::oid proowner, l.oid prolang, prokind, prosecdef, proisstrict, proretset,
     provolatile, 'u'::"char" proparallel, cardinality(input_types)::int2 pronargs, prorettype,
     array_to_string(input_types, ' ')::oidvector proargtypes, proallargtypes, proargmodes, proargnames, prosrc, NULL::text[] proacl
   FROM muro_catalog.routines r JOIN pg_catalog.pg_language l USING (lanname);
@@ -162,8 +162,6 @@ CREATE VIEW information_schema.routines AS
     CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END::varchar routine_type, prosrc::varchar routine_definition
   FROM muro_catalog.routines;
 
-CREATE FUNCTION current_schemas(_implicit bool) RETURNS name[]
-  RETURN CASE WHEN _implicit THEN '{pg_catalog,public}'::name[] ELSE '{public}' END;
 CREATE FUNCTION obj_description(_oid oid, _catalog name = NULL) RETURNS text
   RETURN (SELECT description FROM muro_catalog.comments WHERE objoid = _oid AND objsubid = 0);
 CREATE FUNCTION col_description(_oid oid, _column int) RETURNS text

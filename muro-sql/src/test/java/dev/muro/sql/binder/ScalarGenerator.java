@@ -151,7 +151,8 @@ final class ScalarGenerator {
             DateTimeTemplate.parse(template)
                 .formatValue(
                     Instant.ofEpochMilli(random.nextLong(2_000_000_000_000L)),
-                    ZoneId.of(pickWord("-03:30 +02:00"))));
+                    ZoneId.of(pickWord("-03:30 +02:00")),
+                    () -> null));
     for (int count = random.nextInt(3); count > 0; count--) {
       int index = random.nextInt(text.length());
       text.replace(index, index + random.nextInt(2), pick("", " ", " ", "-", "1", "0"));

@@ -15,8 +15,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** A template of {@code to_char}, {@code to_date} or {@code to_timestamp}. */
 public record DateTimeTemplate(List<Item> items) {
@@ -91,7 +93,7 @@ public record DateTimeTemplate(List<Item> items) {
   }
 
   /** Formats a timestamp, a timestamptz in {@code zone}, or an interval. */
-  public String formatValue(Object value, ZoneId zone) {
+  public String formatValue(Object value, ZoneId zone, Supplier<@Nullable String> zoneNames) {
     StringBuilder result = new StringBuilder();
     for (Item item : items) {
       if (item.keyword().equals("FX")) {
@@ -102,7 +104,12 @@ public record DateTimeTemplate(List<Item> items) {
               ? item.text()
               : switch (value) {
                 case Interval interval -> formatIntervalField(item, interval);
-                case Instant instant -> formatField(item, instant.atZone(zone));
+                case Instant instant -> {
+                  String name = item.keyword().equals("TZ") ? zoneNames.get() : null;
+                  yield name == null
+                      ? formatField(item, instant.atZone(zone))
+                      : applyCase(item, name);
+                }
                 default ->
                     item.keyword().equals("TZ")
                         ? ""

@@ -35,7 +35,7 @@ public record FunctionDefinition(
     return !(body instanceof FunctionBody.NullAware);
   }
 
-  boolean acceptsArguments(List<TypeKind> argumentKinds) {
+  public boolean acceptsArguments(List<TypeKind> argumentKinds) {
     int surplusCount = argumentKinds.size() - parameterKinds.size();
     return (variadic ? surplusCount >= 0 : surplusCount == 0)
         && IntStream.range(0, argumentKinds.size())

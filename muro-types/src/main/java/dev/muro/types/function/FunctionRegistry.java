@@ -44,19 +44,6 @@ public final class FunctionRegistry {
             SqlState.AMBIGUOUS_FUNCTION, describeCall(name, arguments) + " is not unique");
   }
 
-  /**
-   * Returns whether an overload of {@code name} accepts {@code arguments}, with {@code exactly}
-   * without any cast.
-   */
-  public static boolean hasOverload(String name, List<TypeKind> arguments, boolean exactly) {
-    return listOverloads(name).stream()
-        .anyMatch(
-            overload ->
-                exactly
-                    ? overload.parameterKinds().equals(arguments)
-                    : overload.acceptsArguments(arguments));
-  }
-
   /** Creates the error 42883, or 0A000 for a function that only PostgreSQL has. */
   public static MuroException createUndefinedFunctionError(String name, List<TypeKind> arguments) {
     return createUndefinedError(
@@ -64,7 +51,7 @@ public final class FunctionRegistry {
   }
 
   /** Returns the overloads of {@code name}. */
-  static List<FunctionDefinition> listOverloads(String name) {
+  public static List<FunctionDefinition> listOverloads(String name) {
     return OVERLOADS_BY_NAME.getOrDefault(name, List.of());
   }
 

@@ -8,10 +8,13 @@ import static dev.muro.types.TypeKind.TEXT;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SessionValues;
+import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -27,7 +30,30 @@ final class SystemFunctions {
         List.of(),
         TEXT,
         (_, _) -> "PostgreSQL " + SessionValues.SERVER_VERSION + " (Muro Ledger)");
-    functions.addStable("current_schema", List.of(), NAME, (_, _) -> "public");
+    functions.addStable(
+        "current_schema",
+        List.of(),
+        NAME,
+        (_, context) -> getSearchPath(context).listSchemas().stream().findFirst().orElse(null));
+    functions.addStable(
+        "current_schemas",
+        List.of(BOOLEAN),
+        NAME.findArrayKind().orElseThrow(),
+        (values, context) -> {
+          List<String> schemas = new ArrayList<>(getSearchPath(context).listSchemas());
+          if ((Boolean) values[0] && !schemas.contains("pg_catalog")) {
+            schemas.addFirst("pg_catalog");
+          }
+          return SqlArray.of(schemas);
+        });
+    functions.addStable(
+        PlanFunctions.PREFIX + "check_precedence",
+        List.of(TEXT),
+        BOOLEAN,
+        (values, context) -> {
+          getSearchPath(context).checkBuiltInPrecedence((String) values[0]);
+          return true;
+        });
     for (String name : List.of("current_user", "session_user", "current_role", "user")) {
       functions.addStable(
           name, List.of(), NAME, (_, context) -> getSetting(SessionValues.USER, context));
@@ -68,7 +94,15 @@ final class SystemFunctions {
     }
   }
 
+  private static SearchPath getSearchPath(EvaluationContext context) {
+    return new SearchPath(getSetting(SearchPath.SETTING_NAME, context));
+  }
+
   private static @Nullable String findSetting(String name, EvaluationContext context) {
+    SearchPath routinePath = context.findAttachment(SearchPath.class);
+    if (routinePath != null && name.equalsIgnoreCase(SearchPath.SETTING_NAME)) {
+      return routinePath.text();
+    }
     // A call of set_config may have followed the start of the statement.
     SessionAccess session = context.findAttachment(SessionAccess.class);
     String value =
@@ -83,7 +117,7 @@ final class SystemFunctions {
     return value;
   }
 
-  private static String getSetting(String name, EvaluationContext context) {
+  static String getSetting(String name, EvaluationContext context) {
     String value = findSetting(name, context);
     if (value == null) {
       throw UnsupportedBuiltIns.createUndefinedSettingError(name);

@@ -10,15 +10,30 @@ import static dev.muro.types.TypeKind.TEXT;
 import static dev.muro.types.TypeKind.TIMESTAMP;
 import static dev.muro.types.TypeKind.TIMESTAMPTZ;
 
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.TypeKind;
 import dev.muro.types.format.DateTimeScanner;
 import dev.muro.types.format.DateTimeTemplate;
 import dev.muro.types.format.NumberTemplate;
+import java.time.ZoneOffset;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The functions that format and parse values by a template, in the C locale. */
 final class TemplateFunctions {
   private TemplateFunctions() {}
+
+  /** Returns the abbreviation in a setting such as EST, UTC+3 or {@code <+03>-03}. */
+  private static @Nullable String findOffsetName(EvaluationContext context) {
+    // A context outside any session has UTC and no settings.
+    boolean isDefault =
+        context.getTimeZone().equals(ZoneOffset.UTC)
+            && !context.getSettings().containsKey("timezone");
+    return context.getTimeZone() instanceof ZoneOffset && !isDefault
+        ? SystemFunctions.getSetting("timezone", context)
+            .replaceFirst("^(?:<([^>]*)>|([A-Z]*)).*", "$1$2")
+        : null;
+  }
 
   static void register(FunctionList functions) {
     for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
@@ -30,7 +45,8 @@ final class TemplateFunctions {
               values[1].equals("")
                   ? null
                   : DateTimeTemplate.parse((String) values[1])
-                      .formatValue(values[0], context.getTimeZone()));
+                      .formatValue(
+                          values[0], context.getTimeZone(), () -> findOffsetName(context)));
     }
     for (TypeKind kind : List.of(INT4, INT8, NUMERIC, TypeKind.FLOAT4, FLOAT8)) {
       functions.addImmutable(
