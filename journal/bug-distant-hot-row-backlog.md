@@ -23,6 +23,8 @@ under the lock would allow only 12 a second.
 | No replay if the contended row is itself distant | 886 commits in the same time on 8100032, with nearly twice the lost locks |
 | No wound until a round trip after the holder got its lock | 874 commits; all four seeds still fail |
 | Both | 832 commits |
+| Only a row with half of its leader's waiters counts as contended | 196, 280 and 8100032 still fail, the first two with 137 and 157 commits instead of 152 and 146 |
+| That, and no wound for 300 ms | Worse: 96 and 91 commits, and seeds 36 and 9400232 fail too |
 
 None was kept. The failures follow from a seed's faults and moves, and depend little on the messages. Seeds 1 and 2, which `bin/test` runs, passed on
 all of 30 other traces, with at least 813 commits against the floor of 200.

@@ -7,6 +7,7 @@
 |---|---|---|
 | A join with one large key or none | No hash divides its rows. | It is joined in chunks, with one pass over the stored probe side for each. |
 | A window's partition, `RETURNING`, a query in a writing transaction | The rows were a list in the heap. | `SpillingRowList` pages them, and the inputs and states of window aggregates. Peer groups take one bit per row. |
+| `ON CONFLICT` and `UPDATE ... FROM` of 1.5 million rows, found by the tester of clients | The changed keys were a set in the heap. | `SpillingKeySet` keeps 8 to 16 bytes of each. |
 | Concurrent `INSERT ... SELECT`s and keyless joins | Only a query's start could wait. | [Running statements wait](bug-running-queries-cannot-wait.md). |
 | A query over about 60 tables | All its stages run at once. | Beyond one stage per 3 MiB of query memory, or 128 stages, it runs at the gateway. |
 

@@ -4,28 +4,26 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.exec.operator.SpillingKeySet;
+import dev.muro.exec.operator.TaskContext;
 import dev.muro.table.UniqueKeys;
 import dev.muro.types.KeyCodec;
-import java.util.HashSet;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The rows that one statement has decided to change and has not yet written. */
 public final class ModifiedRows {
-  private static final long ENTRY_HEAP_BYTES = 96;
-
-  private final MemoryAccount memory;
   private final Set<Integer> conflictTableIds;
-  private final Set<Bytes> replacedRows = new HashSet<>();
-  private final Set<Bytes> newUniqueKeys = new HashSet<>();
+  private final SpillingKeySet replacedRows;
+  private final SpillingKeySet newUniqueKeys;
 
   /**
    * Creates an empty set, which records new unique keys only for the tables {@code
    * conflictTableIds}.
    */
-  public ModifiedRows(MemoryAccount memory, Set<Integer> conflictTableIds) {
-    this.memory = memory;
+  public ModifiedRows(TaskContext context, Set<Integer> conflictTableIds) {
+    this.replacedRows = new SpillingKeySet(context);
+    this.newUniqueKeys = new SpillingKeySet(context);
     this.conflictTableIds = conflictTableIds;
   }
 
@@ -34,7 +32,7 @@ public final class ModifiedRows {
    * already was.
    */
   public boolean claimKey(TableDescriptor table, @Nullable Object[] primaryKey) {
-    return addEntry(replacedRows, encodeIdentity(table.id(), primaryKey));
+    return replacedRows.addKey(encodeIdentity(table.id(), primaryKey));
   }
 
   boolean claimRow(TableDescriptor table, @Nullable Object[] row) {
@@ -42,7 +40,7 @@ public final class ModifiedRows {
   }
 
   boolean isReplaced(TableDescriptor table, @Nullable Object[] row) {
-    return replacedRows.contains(encodeIdentity(table.id(), selectPrimaryKey(table, row)));
+    return replacedRows.containsKey(encodeIdentity(table.id(), selectPrimaryKey(table, row)));
   }
 
   void addNewRow(TableDescriptor table, @Nullable Object[] row) {
@@ -50,20 +48,14 @@ public final class ModifiedRows {
       for (IndexDescriptor index : table.indexes()) {
         Bytes key = index.unique() ? UniqueKeys.encodeKey(index, row) : null;
         if (key != null) {
-          addEntry(newUniqueKeys, key);
+          newUniqueKeys.addKey(key);
         }
       }
     }
   }
 
   boolean hasNewKey(Bytes uniqueKey) {
-    return newUniqueKeys.contains(uniqueKey);
-  }
-
-  private boolean addEntry(Set<Bytes> set, Bytes entry) {
-    boolean isNew = set.add(entry);
-    memory.allocate(isNew ? ENTRY_HEAP_BYTES + entry.length() : 0);
-    return isNew;
+    return newUniqueKeys.containsKey(uniqueKey);
   }
 
   static @Nullable Object[] selectPrimaryKey(TableDescriptor table, @Nullable Object[] row) {

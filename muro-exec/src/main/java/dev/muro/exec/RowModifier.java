@@ -152,7 +152,7 @@ public final class RowModifier {
     onStart.accept(changes);
     ModifiedRows modified =
         otherChanges == null && mayRepeatRows
-            ? new ModifiedRows(context.memory(), conflicts == null ? Set.of() : Set.of(table.id()))
+            ? new ModifiedRows(context, conflicts == null ? Set.of() : Set.of(table.id()))
             : otherChanges;
     try {
       if (conflicts == null) {

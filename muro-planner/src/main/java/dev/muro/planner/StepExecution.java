@@ -74,7 +74,7 @@ final class StepExecution {
     this.pendingChanges = pendingChanges;
     this.writers = writers;
     this.pointUpdater = pointUpdater;
-    this.modified = new ModifiedRows(context.memory(), plans.conflictTableIds());
+    this.modified = new ModifiedRows(context, plans.conflictTableIds());
   }
 
   /** Runs all steps, and {@code afterReads} before their last writes. */

@@ -44,6 +44,16 @@ class StatementSpillTest {
   }
 
   @Test
+  void keysOfChangedRowsSpill() {
+    cluster.execute("CREATE TABLE tokens (token text PRIMARY KEY)");
+    assertThat(
+            cluster.execute(
+                "INSERT INTO tokens SELECT g % 7000 || repeat('x', 4000) FROM generate_series(1, 9000) g"
+                    + " ON CONFLICT DO NOTHING"))
+        .isEqualTo(7000);
+  }
+
+  @Test
   void frameAsLongAsItsPartitionSpills() {
     assertThat(
             cluster.query(

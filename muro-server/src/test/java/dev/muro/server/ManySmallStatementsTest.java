@@ -1,0 +1,21 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testing.ExpectedFailure;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+class ManySmallStatementsTest extends ClusterTestBase {
+  @Test
+  @ExpectedFailure(
+      bug = "single-row-inserts-fill-read-set",
+      message = "read locks exceed the limit")
+  void singleRowInsertsCommitBeyondTheLimitOfLockedKeys() throws SQLException {
+    executeSql("CREATE TABLE tokens (token text PRIMARY KEY)", "BEGIN");
+    for (int index = 0; index < 500; index++) {
+      executeSql("INSERT INTO tokens VALUES (repeat('x', 16000) || " + index + ")");
+    }
+    assertThat(executeSql("COMMIT", "SELECT count(*) FROM tokens")).containsExactly("500");
+  }
+}
