@@ -103,8 +103,11 @@ record StoredIdentity(
     if (Collections.disjoint(authorityKeys, currentKeys) || state == State.UNCONFIRMED) {
       return State.UNCONFIRMED;
     }
-    // Other nodes may trust only the added authority, and must not be refused.
-    return authorityKeys.containsAll(currentKeys) ? state : State.NEW;
+    // Other nodes may trust only an added or a dropped authority, and must not be refused.
+    boolean unchanged =
+        authorityKeys.containsAll(currentKeys)
+            && (state != State.ALL_CONFIRMED || currentKeys.containsAll(authorityKeys));
+    return unchanged ? state : State.NEW;
   }
 
   void write(Store store) {

@@ -47,16 +47,19 @@ class IdentityStoreTest {
   }
 
   @Test
-  void addedAuthorityEndsTheRefusalOfUnconfirmedData() throws IOException {
+  void changedAuthoritiesEndTheRefusalOfUnconfirmedData() throws IOException {
     try (RocksStore store =
         RocksStore.open(directory.resolve("store"), 1 << 20, 1 << 20, _ -> {})) {
-      List<String> keys = List.of("old");
+      List<String> keys = List.of("old", "new");
       StoredIdentity.verifyOrCreate(CONFIG, store, new FileDisk(directory.resolve("log")), keys)
           .withState(keys, State.ALL_CONFIRMED)
           .write(store);
 
-      assertThat(openIdentity(store, "old").getState()).isEqualTo(State.ALL_CONFIRMED);
-      assertThat(openIdentity(store, "old", "new").getState()).isEqualTo(State.NEW);
+      assertThat(openIdentity(store, "new", "old").getState()).isEqualTo(State.ALL_CONFIRMED);
+      assertThat(openIdentity(store, "old", "new", "newer").getState()).isEqualTo(State.NEW);
+      // Other nodes may still trust the dropped authority, and the operator may go back to it.
+      openIdentity(store, "new").confirmDirectory(() -> {});
+      assertThat(openIdentity(store, "old").getState()).isEqualTo(State.CONFIRMED);
     }
   }
 

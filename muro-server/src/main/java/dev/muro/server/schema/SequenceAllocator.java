@@ -113,7 +113,7 @@ public final class SequenceAllocator {
         Catalog catalog = catalogs.get();
         SequenceDescriptor sequence = catalog.getSequence(sequenceName);
         SequenceBlockCache cache = caches.get(sequence.counterId());
-        if (cache == null || !cache.getSequence().hasSameValuesAs(sequence)) {
+        if (cache == null || !cache.isUsableFor(sequence, catalog)) {
           caches
               .values()
               .removeIf(
@@ -124,7 +124,7 @@ public final class SequenceAllocator {
               caches.compute(
                   sequence.counterId(),
                   (_, current) ->
-                      current != null && current.getSequence().hasSameValuesAs(sequence)
+                      current != null && current.isUsableFor(sequence, catalog)
                           ? current
                           : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
         }

@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Clock;
 import dev.muro.common.Futures;
+import dev.muro.raft.log.Fork;
 import dev.muro.server.schema.SequenceCounters.Block;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.SqlType;
@@ -50,6 +51,7 @@ final class SequenceBlockCache {
   private final Executor executor;
   private final long maxBlockSize;
   private final boolean usesKeyRanges;
+  private final long recoveryEpoch;
   private long blockCount;
   private Block current = Block.NONE;
 
@@ -72,6 +74,7 @@ final class SequenceBlockCache {
       Clock clock,
       Executor executor) {
     this.sequence = sequence;
+    this.recoveryEpoch = Fork.computeEpoch(catalog.version());
     this.counters = counters;
     this.clock = clock;
     this.executor = executor;
@@ -85,6 +88,12 @@ final class SequenceBlockCache {
 
   SequenceDescriptor getSequence() {
     return sequence;
+  }
+
+  /** After a forced recovery of the system group, other nodes can reserve the same blocks. */
+  boolean isUsableFor(SequenceDescriptor definition, Catalog catalog) {
+    return sequence.hasSameValuesAs(definition)
+        && Fork.computeEpoch(catalog.version()) <= recoveryEpoch;
   }
 
   long takeValue(@Nullable AttemptAccess attempt) {

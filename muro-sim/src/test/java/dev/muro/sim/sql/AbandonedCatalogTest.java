@@ -13,6 +13,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Site 3 has no replica, and keeps the catalog of schema changes that a forced recovery abandons.
@@ -71,6 +73,29 @@ class AbandonedCatalogTest {
     forceRecoveryWithoutTwoDisks();
 
     assertOneRowMatches("region = 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void abandonedSequenceBlockIsNotUsed(boolean abandonsSetval) {
+    cluster.runStatement(0, "CREATE SEQUENCE numbers");
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(2).getFirst());
+    if (abandonsSetval) {
+      cluster.runStatement(3, "SELECT setval('numbers', 1)");
+    }
+    cluster.runStatement(3, "SELECT nextval('numbers')");
+    forceRecoveryWithoutTwoDisks();
+
+    assertThat(
+            IntStream.of(0, 0, 0, 3)
+                .mapToObj(
+                    site ->
+                        cluster
+                            .runStatement(site, "SELECT nextval('numbers')")
+                            .rows()
+                            .getFirst()[0]))
+        .doesNotHaveDuplicates();
   }
 
   private void moveUserGroup(int... sites) {
