@@ -13,7 +13,8 @@ descendants move there. Children of a changed key stay where they are until anot
 `RESTRICT`, under which no other row can take over a key; older ones act as `NO ACTION`.
 
 While a clustering path is being rewritten, the shadow's children cannot be found without their parent. A statement that restores
-a removed key then waits for the rewrite and is replayed.
+a removed key then waits for the rewrite and is replayed. So does one whose routine reads renumbered children before
+their parent has its new key, which a later tester found to get 23503.
 
 **Cost.** A statement that fails with 23503 reads its keys once more.
 

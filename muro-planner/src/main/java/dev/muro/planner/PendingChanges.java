@@ -1,10 +1,12 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.exec.RowChanges;
 import dev.muro.exec.RowModifier;
 import dev.muro.sql.SqlErrors;
@@ -123,7 +125,17 @@ final class PendingChanges implements PendingRowAccess {
     if (isVisible
         && !entries.isEmpty()
         && entries.stream().anyMatch(entry -> plan.dependsOnTable(entry.changes().getTable()))) {
-      writeAll();
+      try {
+        writeAll();
+      } catch (ConstraintViolationException violation) {
+        Optional<Shadow> rewrite = findPathRewrite(plan.getCatalog());
+        // Without the rewrite, these rows would wait as orphans for their parent.
+        throw (canRestoreParents
+                && rewrite.isPresent()
+                && violation.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION)
+            ? new PendingRewriteException(rewrite.get().rewriteId(), violation)
+            : violation;
+      }
     }
     if (canRestoreParents && !allowsOrphans && postponedChecks.hasPendingChecks()) {
       postponedChecks.retryChecks();

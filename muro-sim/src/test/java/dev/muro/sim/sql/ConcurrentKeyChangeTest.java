@@ -52,6 +52,28 @@ class ConcurrentKeyChangeTest {
     assertThat(cluster.runStatement(0, "SELECT id FROM accounts").rows()).hasSize(100);
   }
 
+  @Test
+  void routineCanReadRenumberedRowsWhileAPathIsRewritten() {
+    executeSql(
+        "CREATE TABLE accounts (id int PRIMARY KEY)",
+        "CREATE TABLE postings (account int NOT NULL REFERENCES accounts, n int, amount int, PRIMARY KEY (account, n))",
+        "INSERT INTO accounts VALUES (1)",
+        "INSERT INTO postings VALUES (1, 1, 0), (1, 2, 0)",
+        "CREATE FUNCTION count_postings() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM postings); END'");
+    CompletableFuture<?> rewrite = submitSql(0, "ALTER TABLE postings SET (clustering_path = '')");
+    int accountId = 1;
+    for (; !rewrite.isDone(); accountId++) {
+      executeSql(
+          "WITH u AS (UPDATE accounts SET id = id + 1) UPDATE postings SET account = account + 1, amount = count_postings()");
+    }
+    assertThat(
+            cluster
+                .runStatement(
+                    0, "SELECT n FROM postings WHERE amount = 2 AND account = " + accountId)
+                .rows())
+        .hasSize(2);
+  }
+
   private void executeSql(String... statements) {
     List.of(statements).forEach(sql -> cluster.runStatement(0, sql));
   }
