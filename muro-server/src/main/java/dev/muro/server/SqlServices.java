@@ -89,7 +89,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     SystemViews views =
         new SystemViews(
             topology,
-            catalog,
+            data.rewrites().getCatalogLease(),
             new FragmentView(environment.loop(), topology, groups, admin),
             data.moves(),
             placements,

@@ -46,6 +46,18 @@ public final class CatalogLease {
     return findRequiredVersion().state() == Future.State.SUCCESS;
   }
 
+  /**
+   * Returns the cached catalog, however old. A node that has never read one does so now, or fails
+   * with 57P03.
+   */
+  public StoredCatalog requireKnownCatalog() {
+    CatalogCache cache = store.getCache();
+    if (cache.getConfirmation() == null && cache.getCurrent().equals(StoredCatalog.EMPTY)) {
+      refreshCache();
+    }
+    return cache.getCurrent();
+  }
+
   /** Returns whether {@link #refreshCache} would probably fail. */
   public boolean isSystemGroupUnavailable() {
     return hasRefreshFailed || !store.reachesSystemGroup();

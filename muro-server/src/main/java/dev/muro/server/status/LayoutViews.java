@@ -15,7 +15,7 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
-import dev.muro.server.schema.CatalogCache;
+import dev.muro.server.schema.CatalogLease;
 import dev.muro.server.schema.PlacementStore;
 import dev.muro.types.DateTimes;
 import dev.muro.types.SqlType;
@@ -31,9 +31,10 @@ import org.jspecify.annotations.Nullable;
 final class LayoutViews {
   private LayoutViews() {}
 
-  static ViewDefinition<FragmentView.Row> defineFragments(FragmentView view, CatalogCache cache) {
+  static ViewDefinition<FragmentView.Row> defineFragments(FragmentView view, CatalogLease lease) {
     return new ViewDefinition<>(
-            "fragments", () -> Futures.await(view.listFragments(cache.getCatalog())))
+            "fragments",
+            () -> Futures.await(view.listFragments(lease.requireKnownCatalog().catalog())))
         .addColumn("fragment_id", TEXT, FragmentView.Row::fragmentId)
         .addColumn("table_name", TEXT, FragmentView.Row::tableName)
         .addColumn("row_predicate", TEXT, FragmentView.Row::rowPredicate)
@@ -94,8 +95,8 @@ final class LayoutViews {
             .addColumn("ends_at", TIMESTAMPTZ, peak -> toInstant(peak.endNanos())));
   }
 
-  static ViewDefinition<RewriteJob> defineRewrites(CatalogCache cache) {
-    return new ViewDefinition<>("rewrites", () -> cache.getCurrent().rewrites())
+  static ViewDefinition<RewriteJob> defineRewrites(CatalogLease lease) {
+    return new ViewDefinition<>("rewrites", () -> lease.requireKnownCatalog().rewrites())
         .addColumn("rewrite_id", INT8, RewriteJob::id)
         .addColumn("table_name", TEXT, RewriteJob::tableName)
         .addColumn("phase", TEXT, job -> job.phase().name().toLowerCase(Locale.ROOT))

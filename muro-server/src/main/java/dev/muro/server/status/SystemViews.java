@@ -4,7 +4,7 @@ import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
 import dev.muro.exec.operator.SystemViewSource;
-import dev.muro.server.schema.CatalogCache;
+import dev.muro.server.schema.CatalogLease;
 import dev.muro.server.schema.PlacementStore;
 import dev.muro.sql.plan.SystemView;
 import java.util.ArrayList;
@@ -17,7 +17,7 @@ public final class SystemViews implements SystemViewSource {
 
   public SystemViews(
       ClusterTopology topology,
-      CatalogCache catalog,
+      CatalogLease catalog,
       FragmentView fragments,
       AllocatorStore moves,
       PlacementStore placements,

@@ -35,6 +35,20 @@ class CutOffCatalogTest {
             e -> assertThat(e.getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
   }
 
+  @Test
+  void wipedNodeAtACutOffSiteDoesNotReportZeroFragments() {
+    cluster.runStatement(0, "CREATE TABLE items (id int PRIMARY KEY)");
+    cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(4));
+    for (NodeId node : cluster.listSiteNodes(4)) {
+      cluster.crashNode(node);
+      cluster.getSimulation().getNode(node).wipe();
+    }
+    cluster.startStoppedNodes();
+
+    assertThatThrownBy(() -> cluster.runStatement(4, "SELECT count(*) FROM muro.fragments"))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.CANNOT_CONNECT_NOW);
+  }
+
   @ParameterizedTest
   @ValueSource(
       strings = {
