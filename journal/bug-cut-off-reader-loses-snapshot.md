@@ -8,4 +8,5 @@
 - **Cost:** No old version is collected in the first 30 minutes of any node's outage.
 - **Still open:** Longer partitions, nearly full disks and dropped data. Keeping all versions would fill the disks in a long outage, and so stop
   the majority's writes, against P5. Any finite limit leaves the case. Another SQLSTATE would only hide it from retry loops.
+  Reading the site's own copies would not do either, since a site has only some fragments.
 - **Test:** `OpenSnapshotTest.snapshotOutlastsALongPartitionOfItsOwnSite`. `snapshotOutlastsALongPartitionWhileDiskSpaceIsLow` is an expected failure.

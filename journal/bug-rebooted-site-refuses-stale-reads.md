@@ -4,4 +4,6 @@
 - **Why no fix keeps P6:** Compare two runs. In one, the machines are off for a second. In the other they are off for a day, and
   their wall clocks come back a day behind. Disks, uptimes, wall clocks and messages at the site are equal, so it answers alike.
   In the second run, an answer exceeds any `muro.max_staleness` below a day.
+- **Review:** A second engineer found no way around this. The protocol carries no client's time, and `muro.max_staleness` has no unbounded value.
+  The times of files and certificates come from the same wall clock.
 - **Test:** `OpenSnapshotTest.cutOffSiteServesStaleReadsAfterAllItsMachinesRebooted`, an expected failure.

@@ -8,4 +8,6 @@
   ahead equals one in which those clocks were a day behind and are corrected; the right notices differ by a day. Likewise a
   suspension of a cut-off site equals a forward step of its clocks. There the nodes keep the earlier time, so that a result still
   has every update from before it.
+- **Review:** A second engineer found no way around this. Ignoring forward jumps is wrong in the second run, and the lowest clock is wrong when a single
+  node lags. Neither helps if all clocks were ahead from the first start.
 - **Test:** `StaleReadTimeTest.timeIsRightWhileMostWallClocksAreWrong`, an expected failure.

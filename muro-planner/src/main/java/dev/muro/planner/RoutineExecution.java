@@ -277,6 +277,10 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       if (!isHandled.test(error)) {
         throw error;
       }
+      AttemptAccess attempt = evaluation.findAttachment(AttemptAccess.class);
+      if (attempt != null) {
+        attempt.recordCaughtError(error);
+      }
       if (error.getSqlState() == SqlState.QUERY_CANCELED && session != null) {
         session.clearCancellation();
       }

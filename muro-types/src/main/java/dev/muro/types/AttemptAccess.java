@@ -1,5 +1,7 @@
 package dev.muro.types;
 
+import dev.muro.common.MuroException;
+
 /**
  * One attempt of the calling transaction, which the node may discard and replay unnoticed. Used
  * only on the session's thread.
@@ -26,6 +28,9 @@ public interface AttemptAccess {
 
   /** Runs and removes the replay actions from {@code firstIndex} on. */
   default void runReplayActions(int firstIndex) {}
+
+  /** Declares that the attempt continues after {@code error}. */
+  default void recordCaughtError(MuroException error) {}
 
   /** Ends the reads of an interrupted statement. Returns false if the attempt has ended too. */
   boolean abandonStatement();

@@ -446,14 +446,11 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     }
   }
 
-  /** Fails unless {@code statement} has the views that this transaction must see. Blocks. */
+  /** Fails unless {@code statement} has the newest views. Blocks. */
   final void confirmViews(CompiledStatement statement) {
     CatalogStore store = services.catalogStore();
-    if (catalogSnapshot != null && statement.hasViewsOf(store.readCatalogAt(catalogSnapshot))) {
-      return;
-    }
     store.refreshCache();
-    if (catalogSnapshot != null || !statement.hasViewsOf(store.getCache().getCurrent())) {
+    if (!statement.hasViewsOf(store.getCache().getCurrent())) {
       throw new RetryTransactionException("a view changed during the transaction");
     }
   }

@@ -87,7 +87,11 @@ final class CompiledStatement implements PreparedStatement {
                             column.source().columnNumber()))
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
-    this.views = Views.listViews(schema.catalog(), bound.relationNames());
+    this.views =
+        Views.listViews(
+            schema.catalog(),
+            Stream.concat(bound.relationNames().stream(), bound.effects().viewNames().stream())
+                .toList());
     this.hasUnfencedObjects =
         bound.effects().readsCatalog()
             || Stream.concat(
@@ -213,6 +217,11 @@ final class CompiledStatement implements PreparedStatement {
         && tables.contains(BaseTable.TYPES)
         && bound.relationNames().isEmpty()
         && !bound.effects().callsRoutines();
+  }
+
+  /** Returns the views that it or its routines may read. */
+  List<ViewDescriptor> getViews() {
+    return views;
   }
 
   StoredCatalog getSchema() {

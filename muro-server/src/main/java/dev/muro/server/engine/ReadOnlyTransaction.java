@@ -97,7 +97,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     boolean usesSnapshot = hasUnfencedViews || (readsTables && !(isSingleStatement && isFresh));
 
     boolean fixesDefinitions = !isSingleStatement && plan.readsDefinitions();
-    boolean readsCatalog = !plan.getCatalogTables().isEmpty();
+    boolean readsCatalog = hasUnfencedViews || !plan.getCatalogTables().isEmpty();
     if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
       requestTableLeases(statement);
       snapshot = openSnapshot(statement, plan.getReadSpans(), readsCatalog);
@@ -125,7 +125,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     if (snapshot != null && (needsCatalogTime || readsCatalog)) {
       if (!isFresh) {
         OptionalLong catalogTime = findEarlierCatalogTime(snapshot, readsCatalog);
-        recordReads(usesSnapshot, readsCatalog && catalogTime.isPresent());
+        recordReads(readsTables, readsCatalog && catalogTime.isPresent());
         staleTime = LongStream.concat(staleTime.stream(), catalogTime.stream()).min();
       }
       statement = isFresh ? confirmSystemCatalog(statement) : bindToSnapshotSchema(statement);
@@ -133,11 +133,7 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     } else if (!isFresh && !usesSnapshot && staleTime.isEmpty() && dependsOnCatalog(statement)) {
       staleTime = findStaleCatalogTime(statement);
     }
-    recordReads(usesSnapshot, false);
-    if (hasUnfencedViews) {
-      // A change that this check misses commits above the timestamp that is already chosen.
-      confirmViews(statement);
-    }
+    recordReads(readsTables, false);
     if (staleTime.isPresent()) {
       context.reportStaleRead(Instant.EPOCH.plusNanos(staleTime.getAsLong()));
       return executePlan(plan, usesSnapshot, context);

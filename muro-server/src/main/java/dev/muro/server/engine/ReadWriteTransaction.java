@@ -4,8 +4,6 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.catalog.postgres.BaseTable;
-import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -24,7 +22,6 @@ import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.OwnCatalogSource;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.BulkLoad;
-import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.SchemaChanger;
 import dev.muro.server.schema.SchemaTransaction;
 import dev.muro.server.schema.StoredCatalog;
@@ -39,11 +36,9 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.SqlType;
 import java.time.Duration;
-import java.util.EnumSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -75,8 +70,7 @@ final class ReadWriteTransaction extends AbstractTransaction
 
   private boolean hasDeferredChecks;
 
-  /** A writer validates these at its commit, since a lock would hold up all schema changes. */
-  private final Set<BaseTable> readCatalogTables = EnumSet.noneOf(BaseTable.class);
+  private final CatalogReads catalogReads = new CatalogReads();
 
   /** Whether no statement has used a table or a routine. */
   private boolean hasOnlyReadCatalog = true;
@@ -151,13 +145,16 @@ final class ReadWriteTransaction extends AbstractTransaction
               Futures.await(current.shareSnapshot(List.of())), this::discardUnusedTransaction)) {
         return execute(prepared, context);
       }
-      if (!plan.getCatalogTables().isEmpty()) {
-        if (policy == ReadPolicy.SNAPSHOT) {
-          statement = confirmSystemCatalog(statement);
-          plan = statement.getPlan(true, context.getEvaluationContext());
-        }
-        readCatalogTables.addAll(plan.getCatalogTables());
+      boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
+      if (policy == ReadPolicy.SNAPSHOT
+          && (hasUnfencedViews || !plan.getCatalogTables().isEmpty())) {
+        statement = confirmSystemCatalog(statement);
+        plan = statement.getPlan(true, context.getEvaluationContext());
+      } else if (hasUnfencedViews && schemaChanges == null) {
+        // A transaction with schema changes has locked the catalog, and may have views of its own.
+        confirmViews(statement);
       }
+      catalogReads.addStatement(statement, plan);
       hasOnlyReadCatalog &=
           !isLocking && !plan.callsRoutines() && statement.getRelationNames().isEmpty();
       // An open locking cursor goes on reading after this statement.
@@ -168,11 +165,6 @@ final class ReadWriteTransaction extends AbstractTransaction
               && !replacedRows.isActive());
       if (deferChecks && schemaChanges == null) {
         current.allowSpeculativeReads();
-      }
-      // A transaction with schema changes has locked the catalog, and may have views of its own.
-      if (schemaChanges == null && statement.hasUnfencedViews(plan)) {
-        services.catalogStore().readVersion(current);
-        confirmViews(statement);
       }
       if (plan.callsRoutines()) {
         // A routine's notices can reach the client while it runs, and then no replay is possible.
@@ -288,7 +280,9 @@ final class ReadWriteTransaction extends AbstractTransaction
       changes = services.schemaChanger().beginChanges(current);
       long lockedVersion = changes.getSchema().catalog().version();
       if (lockedVersion != statement.getSchema().catalog().version()
-          && !(hasOnlyReadCatalog && matchesCatalogReads(changes.getSchema().catalog()))) {
+          && !(hasOnlyReadCatalog
+              && catalogReads.areUnchanged(
+                  statement.getSchema().catalog(), changes.getSchema().catalog()))) {
         services.catalogStore().refreshCache();
         throw new RetryTransactionException("the schema changed during the transaction");
       }
@@ -532,18 +526,10 @@ final class ReadWriteTransaction extends AbstractTransaction
   }
 
   private void validateCatalogReads(KvTransaction current) {
-    if (!isLocking || readCatalogTables.isEmpty()) {
-      return;
-    }
-    CatalogStore store = services.catalogStore();
     try {
-      current.setReadPolicy(ReadPolicy.LOCK);
-      current.setLeasedReads(false);
-      store.readVersion(current);
-      store.refreshCache();
-      if (!matchesCatalogReads(store.getCache().getCatalog())) {
-        throw new RetryTransactionException(
-            "the system catalog changed after the transaction read it");
+      if (isLocking) {
+        catalogReads.validateReads(
+            current, Objects.requireNonNull(schema).catalog(), services.catalogStore());
       }
     } catch (MuroException e) {
       rollback();
@@ -551,11 +537,9 @@ final class ReadWriteTransaction extends AbstractTransaction
     }
   }
 
-  private boolean matchesCatalogReads(Catalog newest) {
-    Catalog used = Objects.requireNonNull(schema).catalog();
-    return readCatalogTables.isEmpty()
-        || used.version() == newest.version()
-        || PostgresCatalog.hasEqualRows(used, newest, readCatalogTables);
+  @Override
+  public void recordCaughtError(MuroException error) {
+    catalogReads.addError(error);
   }
 
   @Override
@@ -573,6 +557,7 @@ final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   MuroException translateError(MuroException error) {
+    catalogReads.addError(error);
     if (error instanceof ConditionFailedException failed) {
       return copyWriter == null
           ? new RetryTransactionException("a deferred check failed")

@@ -216,9 +216,13 @@ public final class CatalogStore {
     return committed.value();
   }
 
-  /** Adds the catalog's version to the reads of {@code transaction}, to order it before changes. */
-  public void readVersion(KvTransaction transaction) {
-    Futures.await(transaction.read(List.of(new ReadRequest.Get(SystemKeys.CATALOG_VERSION))));
+  /** Reads the catalog's version in {@code transaction}, which orders that before changes. */
+  public long readVersion(KvTransaction transaction) {
+    Bytes version =
+        Futures.await(transaction.read(List.of(new ReadRequest.Get(SystemKeys.CATALOG_VERSION))))
+            .getFirst()
+            .getValue();
+    return version == null ? Catalog.EMPTY.version() : new BytesReader(version).readLong();
   }
 
   /** Returns the newest catalog, which {@code transaction} then holds exclusively. */

@@ -32,6 +32,7 @@ final class RoutineUsage {
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
+  private final Set<String> viewNames = new LinkedHashSet<>();
   private boolean callsRoutines;
   private boolean readsCatalog;
   private boolean hasSideEffects;
@@ -128,6 +129,7 @@ final class RoutineUsage {
             callsRoutines,
             readsCatalog || callsRoutines,
             Set.copyOf(catalogTables),
+            List.copyOf(viewNames),
             hasSideEffects,
             writesRows,
             sharesLocks,
@@ -144,6 +146,7 @@ final class RoutineUsage {
       pending.addAll(catalog.listRoutines(name));
       ViewDescriptor view = catalog.views().get(name);
       if (view != null) {
+        viewNames.add(name);
         for (String dependency : view.dependencies()) {
           addName(
               catalog.findRoutine(dependency).map(RoutineDescriptor::name).orElse(dependency),

@@ -1,0 +1,102 @@
+package dev.muro.server.engine;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.catalog.postgres.PostgresCatalog;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.planner.StatementPlan;
+import dev.muro.server.schema.CatalogStore;
+import dev.muro.sql.RaisedException;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadPolicy;
+import java.util.EnumSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * The definitions that a transaction has used, perhaps without meeting their fences. A writer
+ * validates them at its commit, since an earlier lock would hold up all schema changes.
+ */
+final class CatalogReads {
+  private final Set<BaseTable> tables = EnumSet.noneOf(BaseTable.class);
+  private final Set<ViewDescriptor> views = new HashSet<>();
+
+  /** The tables whose constraints have rejected a row. */
+  private final Set<String> violatedTableNames = new HashSet<>();
+
+  void addStatement(CompiledStatement statement, StatementPlan plan) {
+    tables.addAll(plan.getCatalogTables());
+    views.addAll(statement.getViews());
+  }
+
+  /** Adds the definitions that may have caused {@code error}, which the transaction may outlast. */
+  void addError(MuroException error) {
+    SqlState state = error.getSqlState();
+    if (error instanceof ConstraintViolationException violation) {
+      // The check of a unique key has met the fence of its table.
+      if (state != SqlState.UNIQUE_VIOLATION) {
+        violatedTableNames.add(violation.getTableName());
+      }
+    } else if (!(error instanceof RaisedException)
+        && Stream.of("22", "42").anyMatch(state.getCode()::startsWith)) {
+      tables.addAll(
+          List.of(
+              BaseTable.RELATIONS,
+              BaseTable.COLUMNS,
+              BaseTable.CONSTRAINTS,
+              BaseTable.TYPES,
+              BaseTable.ENUM_LABELS,
+              BaseTable.ROUTINES));
+    }
+  }
+
+  /** Returns whether {@code newest} has the definitions that were read from {@code used}. */
+  boolean areUnchanged(Catalog used, Catalog newest) {
+    return used.version() == newest.version()
+        || (newest.views().values().containsAll(views)
+            && violatedTableNames.stream()
+                .allMatch(name -> findConstraints(used, name).equals(findConstraints(newest, name)))
+            && (tables.isEmpty() || PostgresCatalog.hasEqualRows(used, newest, tables)));
+  }
+
+  private static Optional<List<?>> findConstraints(Catalog catalog, String tableName) {
+    return catalog
+        .findTable(tableName)
+        .map(
+            table ->
+                List.of(
+                    table.columns(),
+                    table.checks(),
+                    table.foreignKeys().stream().map(ForeignKey::name).toList()));
+  }
+
+  /**
+   * Orders {@code transaction} before later schema changes, or fails with 40001 after one that
+   * matters. Blocks.
+   */
+  void validateReads(KvTransaction transaction, Catalog used, CatalogStore store) {
+    if (tables.isEmpty() && views.isEmpty() && violatedTableNames.isEmpty()) {
+      return;
+    }
+    transaction.setReadPolicy(ReadPolicy.LOCK);
+    transaction.setLeasedReads(false);
+    if (store.readVersion(transaction) != used.version()) {
+      // The version may be that of a commit which is not replicated yet.
+      Futures.await(transaction.confirmReads());
+      store.refreshCache();
+      if (!areUnchanged(used, store.getCache().getCatalog())) {
+        throw new RetryTransactionException(
+            "the system catalog changed after the transaction read it");
+      }
+    }
+  }
+}

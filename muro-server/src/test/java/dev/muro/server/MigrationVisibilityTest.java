@@ -1,0 +1,82 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** An open transaction uses a definition that a migration has replaced, without meeting a fence. */
+class MigrationVisibilityTest extends ClusterTestBase {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+      CREATE VIEW rates AS SELECT 1 AS rate; CREATE FUNCTION get_rate() RETURNS int LANGUAGE sql AS 'SELECT rate FROM rates' \
+        | CREATE OR REPLACE VIEW rates AS SELECT 2 AS rate | SELECT get_rate()
+      CREATE TABLE periods (id int PRIMARY KEY); CREATE VIEW closed AS SELECT id FROM periods WHERE id < 5 \
+        | CREATE OR REPLACE VIEW closed AS SELECT id FROM periods WHERE id < 6 | SELECT id FROM closed WHERE id >= 5
+      CREATE TABLE fees (amount int CONSTRAINT small CHECK (amount < 5)) | ALTER TABLE fees DROP CONSTRAINT small; SELECT 1 \
+        | DO 'BEGIN INSERT INTO fees VALUES (7); EXCEPTION WHEN check_violation THEN NULL; END'
+      SELECT 1 | CREATE TABLE added (id int) | DO 'BEGIN PERFORM 1 FROM added; EXCEPTION WHEN undefined_table THEN NULL; END'
+      CREATE TYPE size AS ENUM ('s') | ALTER TYPE size ADD VALUE 'm' | DO $$BEGIN PERFORM 'm'::size; EXCEPTION WHEN others THEN NULL; END$$
+      """)
+  void writerThatUsedAReplacedDefinitionDoesNotCommit(
+      String setup, String migration, String statement) throws SQLException {
+    beginWriter(setup);
+    runMigration(migration);
+
+    assertThatThrownBy(() -> executeSql(statement, "COMMIT"))
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+  }
+
+  @Test
+  void survivedViolationDependsOnlyOnEarlierConstraints() throws SQLException {
+    surviveViolation(
+        "CREATE TABLE loans (amount int CONSTRAINT small CHECK (amount < 5))",
+        "CREATE TABLE unrelated (id int PRIMARY KEY)");
+    executeSql("COMMIT");
+    surviveViolation("SELECT 1", "ALTER TABLE loans DROP CONSTRAINT small; SELECT 1");
+
+    assertSqlState("40001", "COMMIT");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5min, READ ONLY", "0, READ ONLY", "0, READ WRITE"})
+  void readerKeepsAViewWithoutTables(String maxStaleness, String mode) throws SQLException {
+    executeSql(
+        "CREATE OR REPLACE VIEW limits AS SELECT 1 AS amount",
+        "SET muro.max_staleness = '" + maxStaleness + "'",
+        "BEGIN " + mode,
+        "TABLE limits");
+    runMigration("CREATE OR REPLACE VIEW limits AS SELECT 2 AS amount");
+
+    assertThat(executeSql("TABLE limits")).containsExactly("1");
+  }
+
+  private void surviveViolation(String setup, String migration) throws SQLException {
+    beginWriter(setup);
+    runMigration(migration);
+    assertSqlState("23514", "SAVEPOINT attempt; INSERT INTO loans VALUES (7)");
+    executeSql("ROLLBACK TO attempt");
+  }
+
+  private void beginWriter(String setup) throws SQLException {
+    executeSql(
+        "CREATE TABLE IF NOT EXISTS requests (id int)",
+        setup,
+        "BEGIN",
+        "INSERT INTO requests VALUES (1)");
+  }
+
+  private static void runMigration(String sql) throws SQLException {
+    try (Connection other = cluster.connect(0)) {
+      TestCluster.executeSql(other, sql);
+    }
+  }
+}
