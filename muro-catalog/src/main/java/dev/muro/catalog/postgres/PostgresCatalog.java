@@ -1,7 +1,5 @@
 package dev.muro.catalog.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.LongNames;
@@ -20,6 +18,7 @@ import java.util.Arrays;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
@@ -92,8 +91,12 @@ public final class PostgresCatalog implements CatalogAccess {
         .filter(kind -> kind.getOid() == typeOid)
         .findFirst()
         .map(kind -> SqlType.of(kind).withTypeModifier(typeModifier).toString())
-        .orElseGet(
-            () -> requireNonNull(findObject(TypeKind.REGTYPE, Long.toString(typeOid))).name());
+        .or(
+            () ->
+                Optional.ofNullable(findObject(TypeKind.REGTYPE, Long.toString(typeOid)))
+                    .map(NamedOid::name))
+        .filter(name -> !name.equals(Long.toString(typeOid)))
+        .orElse("???");
   }
 
   /**
