@@ -5,5 +5,6 @@
 - **Cause:** The lexer counted characters, and names were compared as `text`.
 - **Fix:** Identifiers, names in strings and such literals are cut by bytes. Released versions stored longer names, and renaming those could make two equal.
   So `LongNames` leaves an identifier intact if the catalog has it, and a statement with a truncation is parsed again for its catalog.
-- **Cost:** Two aliases or variables in a stored view or routine that differ only after 63 bytes are now one name, as in PostgreSQL.
+- **First attempt:** It also cut the variables and aliases of stored routines and views, and the tester of SQL made two of them one. Each now records
+  by which rule it was written.
 - **Test:** `teller-long-names.sql`, `StoredLongNameTest`.

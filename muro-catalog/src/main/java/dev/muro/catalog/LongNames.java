@@ -17,8 +17,19 @@ public final class LongNames {
   private final Catalog catalog;
   private @Nullable Set<String> storedNames;
 
+  private final boolean truncatesByBytes;
+
   public LongNames(Catalog catalog) {
+    this(catalog, true);
+  }
+
+  /**
+   * Without {@code truncatesByBytes}, for text from those releases, aliases and variables stay long
+   * too.
+   */
+  public LongNames(Catalog catalog, boolean truncatesByBytes) {
     this.catalog = catalog;
+    this.truncatesByBytes = truncatesByBytes;
   }
 
   /** Returns the name that {@code identifier} denotes. */
@@ -32,10 +43,11 @@ public final class LongNames {
     }
     int end = Math.min(identifier.length(), MAX_STORED_LENGTH);
     end -= Character.isHighSurrogate(identifier.charAt(end - 1)) ? 1 : 0;
-    return Stream.of(identifier.substring(0, end), identifier)
+    String longName = identifier.substring(0, end);
+    return Stream.of(longName, identifier, truncated)
         .filter(storedNames::contains)
         .findFirst()
-        .orElse(truncated);
+        .orElse(truncatesByBytes ? truncated : longName);
   }
 
   private Set<String> collectNames() {

@@ -6,6 +6,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Assigns the OIDs of one catalog. Those of tables and views depend on no other object. */
@@ -21,6 +23,25 @@ public final class ObjectIdentifiers {
         .forEach(stored -> relationOids.put(stored.relationName(), stored.oid()));
     usedOids.addAll(relationOids.values());
     streamNames(catalog).forEach(name -> relationOids.computeIfAbsent(name, this::assignOid));
+  }
+
+  /**
+   * Gives random OIDs to the tables and views that {@code before} lacks. Drivers cache column names
+   * by OID, so a new table must not have that of an earlier one, even if that was never committed.
+   */
+  public static Catalog assignNewOids(Catalog before, Catalog after) {
+    Set<String> oldNames = streamNames(before).collect(Collectors.toSet());
+    ObjectIdentifiers oids = new ObjectIdentifiers(before);
+    return SchemaObjects.replaceObjects(
+        after,
+        _ -> false,
+        streamNames(after)
+            .filter(name -> !oldNames.contains(name))
+            .map(
+                name ->
+                    new RelationOid(
+                        name, oids.assignOid(name + ThreadLocalRandom.current().nextLong())))
+            .toList());
   }
 
   /** Returns the OIDs that {@code catalog} must store, so that no later change alters them. */

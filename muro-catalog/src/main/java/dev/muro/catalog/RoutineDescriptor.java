@@ -20,6 +20,8 @@ import org.jspecify.annotations.Nullable;
  * @param strict whether a NULL argument gives NULL without a call
  * @param resultTableName the table whose row type the result has; see {@link RowTypes}
  * @param searchPath the value of its SET clause
+ * @param truncatesByBytes false if a release up to 0.3.0 has stored {@code body}; see {@link
+ *     LongNames}
  */
 public record RoutineDescriptor(
     String name,
@@ -33,7 +35,8 @@ public record RoutineDescriptor(
     String body,
     @AddedField @Nullable String resultTableName,
     @AddedField @Nullable String searchPath,
-    @AddedField boolean isSecurityDefiner)
+    @AddedField boolean isSecurityDefiner,
+    @AddedField boolean truncatesByBytes)
     implements SchemaObject {
   /** The result of a routine that returns nothing. */
   public static final List<Column> VOID_RESULT = List.of(new Column("", SqlType.of(TypeKind.VOID)));
@@ -72,7 +75,8 @@ public record RoutineDescriptor(
         body,
         null,
         null,
-        false);
+        false,
+        true);
   }
 
   /**
@@ -143,7 +147,8 @@ public record RoutineDescriptor(
         body,
         resultTableName,
         searchPath,
-        isSecurityDefiner);
+        isSecurityDefiner,
+        truncatesByBytes);
   }
 
   RoutineDescriptor withResultTable(TableDescriptor table) {
@@ -159,6 +164,7 @@ public record RoutineDescriptor(
         body,
         table.name(),
         searchPath,
-        isSecurityDefiner);
+        isSecurityDefiner,
+        truncatesByBytes);
   }
 }

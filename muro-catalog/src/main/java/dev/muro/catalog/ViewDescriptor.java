@@ -10,6 +10,8 @@ import java.util.List;
  * @param dependencies the names of the tables, views and sequences, and the signatures of the
  *     functions, that {@code sql} names
  * @param alteredTables the tables whose names or columns have changed since {@code sql} was written
+ * @param truncatesByBytes false if a release up to 0.3.0 has stored {@code sql}; see {@link
+ *     LongNames}
  */
 public record ViewDescriptor(
     String name,
@@ -17,7 +19,18 @@ public record ViewDescriptor(
     List<String> columnNames,
     List<SqlType> columnTypes,
     List<String> dependencies,
-    @AddedField List<AlteredTable> alteredTables) {
+    @AddedField List<AlteredTable> alteredTables,
+    @AddedField boolean truncatesByBytes) {
+  public ViewDescriptor(
+      String name,
+      String sql,
+      List<String> columnNames,
+      List<SqlType> columnTypes,
+      List<String> dependencies,
+      List<AlteredTable> alteredTables) {
+    this(name, sql, columnNames, columnTypes, dependencies, alteredTables, true);
+  }
+
   /**
    * The table {@code name} as the text of a view knows it, with {@link
    * TableDescriptor#listColumnNames}.

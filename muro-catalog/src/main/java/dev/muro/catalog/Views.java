@@ -93,7 +93,8 @@ public final class Views {
         view.dependencies().stream()
             .map(name -> name.equals(table.name()) ? newName : name)
             .toList(),
-        List.copyOf(alteredTables));
+        List.copyOf(alteredTables),
+        view.truncatesByBytes());
   }
 
   /** Returns the keys of all tables that {@code view} reads, through other views too. */
@@ -122,7 +123,8 @@ public final class Views {
                 view.columnNames(),
                 view.columnTypes().stream().map(mapper).toList(),
                 view.dependencies(),
-                view.alteredTables()));
+                view.alteredTables(),
+                view.truncatesByBytes()));
     return replaceViews(catalog, views);
   }
 

@@ -56,6 +56,18 @@ class ResultSourceTest extends ClusterTestBase {
     assertThat(executeSql("SELECT amount FROM limits")).containsExactly("7");
   }
 
+  @Test
+  void jdbcDoesNotTakeANewTableForItsPredecessor() throws SQLException {
+    executeSql("CREATE TABLE replaced (balance int)");
+    describeColumns(connection, "TABLE replaced");
+    executeSql(
+        "CREATE TABLE successor (credit int); DROP TABLE replaced",
+        "ALTER TABLE successor RENAME TO replaced");
+    assertThat(describeColumns(connection, "TABLE replaced").getFirst()).contains("credit");
+    executeSql("DROP TABLE replaced; CREATE TABLE replaced (debit int)");
+    assertThat(describeColumns(connection, "TABLE replaced").getFirst()).contains("debit");
+  }
+
   private static List<List<Object>> describeColumns(Connection client, String sql)
       throws SQLException {
     List<List<Object>> columns = new ArrayList<>();

@@ -2,6 +2,7 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.SchemaObjects;
@@ -136,7 +137,9 @@ public final class SchemaTransaction {
     } else {
       Rewrites.checkNoConflict(current.catalog(), target.catalog());
       sequences.applyAlterations(original.catalog(), current.catalog(), target.catalog());
-      setCatalog(SchemaObjects.removeOrphans(target.catalog()));
+      setCatalog(
+          SchemaObjects.removeOrphans(
+              ObjectIdentifiers.assignNewOids(current.catalog(), target.catalog())));
     }
   }
 

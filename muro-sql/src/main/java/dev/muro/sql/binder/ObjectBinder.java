@@ -139,7 +139,8 @@ record ObjectBinder(BindContext context) {
                 ? named.name().name()
                 : null,
             specification.searchPath(),
-            specification.isSecurityDefiner());
+            specification.isSecurityDefiner(),
+            true);
     RoutineParser.parseBody(routine, context.getRelations().catalog());
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",

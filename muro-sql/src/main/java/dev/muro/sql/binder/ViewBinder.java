@@ -1,5 +1,6 @@
 package dev.muro.sql.binder;
 
+import dev.muro.catalog.LongNames;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -24,7 +25,7 @@ final class ViewBinder {
 
   BoundStatement.CreateView bindCreation(Statement.CreateView create) {
     QueryBlock block =
-        new QueryBinder(context).bindQuery(parseUserQuery(create.sql()), Scope.EMPTY);
+        new QueryBinder(context).bindQuery(parseUserQuery(create.sql(), true), Scope.EMPTY);
     Relation relation = new BlockPlanner(context).planBlock(block);
     if (!context.getParameterTypes().isEmpty()) {
       throw SqlErrors.createUnsupported("parameter in a view");
@@ -57,7 +58,7 @@ final class ViewBinder {
 
   /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */
   Relation bindReference(ViewDescriptor view) {
-    return bindReference(view, parseUserQuery(view.sql()));
+    return bindReference(view, parseUserQuery(view.sql(), view.truncatesByBytes()));
   }
 
   Relation bindReference(ViewDescriptor view, Query query) {
@@ -95,8 +96,10 @@ final class ViewBinder {
     }
   }
 
-  private Query parseUserQuery(String sql) {
-    return ((Statement.Select) SqlParser.parseForCatalog(sql, context.getRelations().catalog()))
+  private Query parseUserQuery(String sql, boolean truncatesByBytes) {
+    return ((Statement.Select)
+            SqlParser.parseForCatalog(
+                sql, new LongNames(context.getRelations().catalog(), truncatesByBytes)))
         .query();
   }
 

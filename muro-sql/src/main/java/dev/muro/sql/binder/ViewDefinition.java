@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -81,7 +82,11 @@ public final class ViewDefinition {
     new ViewBinder(context)
         .bindReference(
             view,
-            ((Statement.Select) SqlParser.parseWithRanges(view.sql(), catalog, definition.ranges))
+            ((Statement.Select)
+                    SqlParser.parseWithRanges(
+                        view.sql(),
+                        new LongNames(catalog, view.truncatesByBytes()),
+                        definition.ranges))
                 .query());
     definition.insertions.forEach(
         (offset, inserted) ->

@@ -1,6 +1,5 @@
 package dev.muro.sql.parser;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -27,14 +26,14 @@ final class Lexer {
   private final LongNames longNames;
   private int offset;
 
-  private Lexer(String sql, Catalog catalog) {
-    this.longNames = new LongNames(catalog);
+  private Lexer(String sql, LongNames longNames) {
+    this.longNames = longNames;
     this.sql = sql;
   }
 
   /** Returns the tokens of {@code sql}; the last has the kind END. */
-  static List<Token> tokenize(String sql, Catalog catalog) {
-    Lexer lexer = new Lexer(sql, catalog);
+  static List<Token> tokenize(String sql, LongNames longNames) {
+    Lexer lexer = new Lexer(sql, longNames);
     List<Token> tokens = new ArrayList<>();
     Token token;
     do {

@@ -1,6 +1,7 @@
 package dev.muro.sql.parser;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -43,7 +44,8 @@ public final class RoutineParser {
 
   private RoutineParser(RoutineDescriptor routine, Catalog catalog) {
     this.routine = routine;
-    this.tokens = new TokenStream(routine.body(), catalog);
+    this.tokens =
+        new TokenStream(routine.body(), new LongNames(catalog, routine.truncatesByBytes()));
     NameConflict nameConflict =
         routine.language() == RoutineDescriptor.Language.SQL
             ? NameConflict.USE_COLUMN
@@ -63,7 +65,8 @@ public final class RoutineParser {
 
   /** Returns the keywords and identifiers in the body of {@code routine}. */
   public static Set<String> collectWords(RoutineDescriptor routine, Catalog catalog) {
-    return Lexer.tokenize(routine.body(), catalog).stream()
+    return Lexer.tokenize(routine.body(), new LongNames(catalog, routine.truncatesByBytes()))
+        .stream()
         .filter(token -> token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_IDENTIFIER)
         .map(Token::text)
         .collect(Collectors.toSet());

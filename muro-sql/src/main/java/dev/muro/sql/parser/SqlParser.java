@@ -1,6 +1,7 @@
 package dev.muro.sql.parser;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
@@ -36,21 +37,21 @@ public final class SqlParser {
     return parseWithText(sql).stream().map(SourceStatement::syntax).toList();
   }
 
-  /** Parses one statement, without truncating the long names that {@code catalog} has. */
-  public static Statement parseForCatalog(String sql, Catalog catalog) {
-    return new SqlParser(new TokenStream(sql, catalog)).parseStatement();
+  /** Parses one statement, without truncating a catalog's {@code longNames}. */
+  public static Statement parseForCatalog(String sql, LongNames longNames) {
+    return new SqlParser(new TokenStream(sql, longNames)).parseStatement();
   }
 
   /** Parses as {@link #parseForCatalog} does, and fills {@code ranges}. */
-  public static Statement parseWithRanges(String sql, Catalog catalog, SourceRanges ranges) {
-    TokenStream tokens = new TokenStream(sql, catalog);
+  public static Statement parseWithRanges(String sql, LongNames longNames, SourceRanges ranges) {
+    TokenStream tokens = new TokenStream(sql, longNames);
     tokens.setRanges(ranges);
     return new SqlParser(tokens).parseStatement();
   }
 
   /** Parses as {@link #parse} does, and keeps the text of each statement. */
   public static List<SourceStatement> parseWithText(String sql) {
-    return new SqlParser(new TokenStream(sql, Catalog.EMPTY)).parseStatements();
+    return new SqlParser(new TokenStream(sql, new LongNames(Catalog.EMPTY))).parseStatements();
   }
 
   private List<SourceStatement> parseStatements() {

@@ -1,6 +1,6 @@
 package dev.muro.sql.parser;
 
-import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlSyntaxException;
@@ -22,8 +22,8 @@ final class TokenStream {
   private int depth;
   private @Nullable SourceRanges ranges;
 
-  TokenStream(String sql, Catalog catalog) {
-    this(sql, Lexer.tokenize(sql, catalog));
+  TokenStream(String sql, LongNames longNames) {
+    this(sql, Lexer.tokenize(sql, longNames));
   }
 
   private TokenStream(String sql, List<Token> tokens) {

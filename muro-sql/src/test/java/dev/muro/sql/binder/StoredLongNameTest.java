@@ -16,6 +16,26 @@ class StoredLongNameTest {
   private static final String PREFIX = "é".repeat(62);
 
   @Test
+  void keepsTheAliasesOfAReleasedViewApart() {
+    ViewDescriptor view =
+        new ViewDescriptor(
+            "v",
+            "SELECT (SELECT #a FROM (SELECT true #b) u) FROM (SELECT 1 #a) t".replace("#", PREFIX),
+            List.of("n"),
+            List.of(SqlType.INT4),
+            List.of(),
+            List.of(),
+            false);
+    Catalog catalog = new Catalog(1, 256, Map.of(), Map.of("v", view), List.of());
+
+    assertThat(
+            Binder.bind(SqlParser.parse("TABLE v").getFirst(), catalog, List.of(), List.of())
+                .resultColumns())
+        .extracting(ResultColumn::type)
+        .containsExactly(SqlType.INT4);
+  }
+
+  @Test
   void truncatesOnlyTheNamesThatAreNotStored() {
     ViewDescriptor view =
         new ViewDescriptor(
