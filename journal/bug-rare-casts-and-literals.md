@@ -1,9 +1,8 @@
 # Rare casts and literals differed from PostgreSQL
 
 - **Found by:** a comparison with PostgreSQL on the queries of other databases' test suites.
-- **Symptom:** `"char"` and `integer` were cast through text, not by character code. `(indkey::int2[])[0]` was NULL, and
-  `format_type` printed an unknown type's number. `'-NaN'`, hexadecimal input with tabs or CRLF, `mod(7, $1)` and `varchar(2)
-  'text'` failed.
+- **Symptom:** `"char"` and `integer` were cast through text, not by character code, and `format_type` printed an unknown type's
+  number. `'-NaN'`, hexadecimal input with tabs or CRLF, `mod(7, $1)` and `varchar(2) 'text'` failed.
 - **Cause:** each was a missing case; for `mod`, the last rule for choosing an overload.
-- **Fix:** the cases are added. Outside a subscript, a vector that is cast to an array still starts at 1.
+- **Fix:** the cases are added.
 - **Test:** `rare-forms.script` in `RecordedAnswersTest`.

@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.testing.ExpectedFailure;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -44,8 +45,16 @@ class MissingFeatureTest extends ClusterTestBase {
     assertSqlState("42883", "SELECT 1 LIKE 'a%'");
   }
 
+  @Test
+  @ExpectedFailure(bug = "vector-cast-starts-at-one", message = "first subscript")
+  void castOfVectorKeepsLowerBound() throws Exception {
+    assertThat(executeSql("SELECT array_lower('4 5'::int2vector::int2[], 1)"))
+        .as("first subscript")
+        .containsExactly("0");
+  }
+
   @ParameterizedTest
-  @ValueSource(strings = {"pg_advisory_xact_lock(1)", "float8(1)", "('NaN' || '')::numeric"})
+  @ValueSource(strings = {"pg_advisory_xact_lock(1)", "float8(1)", "ARRAY[ARRAY[1]]"})
   void othersHandlerDoesNotHideMissingFeature(String value) throws Exception {
     executeSql("CREATE TABLE IF NOT EXISTS fees (id int PRIMARY KEY)", "DELETE FROM fees");
     String block =

@@ -22,7 +22,7 @@ import dev.muro.types.PendingRowAccess;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
-import dev.muro.types.UnsupportedUnitException;
+import dev.muro.types.UnsupportedValueException;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.CastContext;
@@ -165,7 +165,7 @@ final class Interpreter {
     // PostgreSQL would complete the block, so OTHERS would turn the error into a wrong result.
     boolean isMissingFeature =
         error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
-            && !(error instanceof UnsupportedUnitException);
+            && !(error instanceof UnsupportedValueException);
     String code = RaisedException.getCode(error);
     return block.handlers().stream()
         .filter(

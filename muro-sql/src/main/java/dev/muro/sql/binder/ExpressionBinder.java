@@ -266,18 +266,8 @@ final class ExpressionBinder {
               + " because it does not support subscripting");
     }
     Expression first = builder.coerceForAssignment(index, SqlType.INT4, "array subscript");
-    // The cast of a vector to an array keeps its lower bound of 0.
-    boolean startsAtZero =
-        container instanceof Expression.Cast cast && cast.operand().type().kind().isVector();
     return subscript.lastIndex() == null
-        ? builder.buildFunction(
-            "array_subscript",
-            List.of(
-                container,
-                startsAtZero
-                    ? builder.buildOperator(
-                        "+", List.of(first, Expression.Constant.of(1L, SqlType.INT4)))
-                    : first))
+        ? builder.buildFunction("array_subscript", List.of(container, first))
         : builder.buildFunction(
             "array_slice",
             List.of(

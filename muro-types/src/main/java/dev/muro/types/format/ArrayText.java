@@ -7,6 +7,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.UnsupportedValueException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -67,11 +68,11 @@ final class ArrayText {
 
   private void readFields(List<@Nullable String> fields) {
     if (accept('[')) {
-      throw SqlArray.createMultidimensionalError();
+      throw new UnsupportedValueException(SqlArray.createMultidimensionalError().getMessage());
     }
     require(accept('{'));
     if (accept('{')) {
-      throw SqlArray.createMultidimensionalError();
+      throw new UnsupportedValueException(SqlArray.createMultidimensionalError().getMessage());
     }
     if (!accept('}')) {
       do {
