@@ -11,6 +11,8 @@
 | Concurrent `INSERT ... SELECT`s and keyless joins | Only a query's start could wait. | [Running statements wait](bug-running-queries-cannot-wait.md). |
 | A query over about 60 tables | All its stages run at once. | Beyond one stage per 3 MiB of query memory, or 128 stages, it runs at the gateway. |
 
+- **Regression:** the first version spilled one large maximum once for each row, so a table of 1 MB filled the disk for the tester of limits.
+  `ValueList` stores it once.
 - **Still open:** a write to a self-referencing table is one group of rows, since a row may depend on a later one. Smaller groups would keep the
   rows of forward references in memory instead, and report 23503 for valid rows once that is full.
 - **Cost:** These statements use the disk from a third of the budget on, as others do.

@@ -67,6 +67,22 @@ class StatementSpillTest {
   }
 
   @Test
+  void largeMaximumOrArgumentIsStoredOnce() {
+    assertThat(
+            cluster.query(
+                """
+        SELECT sum(length(maximum)), min(total) FROM (
+          SELECT max(repeat('x', CASE g WHEN 900 THEN 100000 ELSE 1 END)) OVER w maximum, count($1::text) OVER w total
+          FROM generate_series(1, 1000) g
+          WINDOW w AS (ORDER BY g ROWS BETWEEN CURRENT ROW AND UNBOUNDED FOLLOWING)) w
+        """,
+                "y".repeat(100_000)))
+        .containsExactly("90000100|1");
+    assertThat(cluster.getGateway().getTaskService().getMemoryPool().getTotalSpilledBytes())
+        .isZero();
+  }
+
+  @Test
   void spilledWindowsGiveTheSameRows() {
     List<String> queries = new ArrayList<>();
     for (String unit : List.of("ROWS", "RANGE", "GROUPS")) {
@@ -75,7 +91,7 @@ class StatementSpillTest {
           queries.add(
               """
               SELECT g, rank() OVER w, cume_dist() OVER w, lag(g / 3, 5) OVER w, last_value(g / 3) OVER w,
-                sum(nullif(g %% 5, 0)) OVER w, avg(g * 0.5) OVER w, max(g::text) OVER w, var_pop(g) OVER w,
+                sum(nullif(g %% 5, 0)) OVER w, avg(g * 0.5) OVER w, max(repeat((g * 7 %% 11)::text, 300)) OVER w, var_pop(g) OVER w,
                 array_agg(g / 3) OVER w
               FROM generate_series(1, 60) g WINDOW w AS (ORDER BY g / 3 %s BETWEEN %s AND %s) ORDER BY g
               """

@@ -27,6 +27,7 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
   /** The heap of a page's rows, from which it is written. */
   private static final long PAGE_BYTES = 32 * 1024;
 
+  private static final int CACHE_SHARE_DIVISOR = 4;
   private static final long EXTENT_BYTES = 80;
   private static final int MAX_ROW_COUNT = Integer.MAX_VALUE - 1;
 
@@ -151,7 +152,8 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
       }
     }
     // A position at the end of a page also needs the next one.
-    while (cachedBytes > 2L * positionCount * PAGE_BYTES) {
+    while (cachedPages.size() >= 2 * positionCount
+        || cachedBytes > context.memory().getPool().getTaskShareBytes() / CACHE_SHARE_DIVISOR) {
       cachedBytes -= cachedPages.removeFirst().heapBytes;
     }
     Page page = readPage(requireNonNull(extents.floorEntry(index)));

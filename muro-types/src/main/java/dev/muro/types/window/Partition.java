@@ -34,8 +34,8 @@ public final class Partition {
     return rows.get(index);
   }
 
-  List<@Nullable Object[]> createList() {
-    return listFactory.get();
+  ValueList createList() {
+    return new ValueList(listFactory.get());
   }
 
   /** Returns the index after the group of {@code rowIndex}. */

@@ -3,7 +3,6 @@ package dev.muro.types.window;
 import dev.muro.types.aggregate.Accumulator;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.aggregate.AggregateFunction;
-import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,10 +15,10 @@ final class SlidingAggregate {
   private static final int MAX_RECOMPUTED_ROW_COUNT = 16;
 
   private final AggregateCall call;
-  private final List<@Nullable Object[]> inputs;
+  private final ValueList inputs;
 
   /** The shortest suffix is first. */
-  private final List<@Nullable Object[]> suffixStates;
+  private final ValueList suffixStates;
 
   private Accumulator tail;
   private int pivot;
@@ -28,11 +27,10 @@ final class SlidingAggregate {
   private @Nullable Object result;
 
   /**
-   * Creates an empty frame over the one-column {@code inputs}, in which NULL is a row to ignore.
-   * {@code suffixStates} is an empty list for its own use.
+   * Creates an empty frame over {@code inputs}, in which NULL is a row to ignore. {@code
+   * suffixStates} is an empty list for its own use.
    */
-  SlidingAggregate(
-      AggregateCall call, List<@Nullable Object[]> inputs, List<@Nullable Object[]> suffixStates) {
+  SlidingAggregate(AggregateCall call, ValueList inputs, ValueList suffixStates) {
     this.call = call;
     this.inputs = inputs;
     this.suffixStates = suffixStates;
@@ -53,11 +51,11 @@ final class SlidingAggregate {
               || call.function() == AggregateFunction.COLLECT;
       pivot = recomputes ? newStart : newEnd;
       end = pivot;
-      suffixStates.clear();
+      suffixStates.clearValues();
       Accumulator suffix = call.createAccumulator();
       for (int index = pivot - 1; index >= newStart; index--) {
         addInput(suffix, index);
-        suffixStates.add(new @Nullable Object[] {suffix.getPartialState()});
+        suffixStates.addValue(suffix.getPartialState());
       }
     }
     for (start = newStart; end < newEnd; end++) {
@@ -66,7 +64,7 @@ final class SlidingAggregate {
     Accumulator total = tail;
     if (start < pivot) {
       total = call.createAccumulator();
-      total.mergePartialState(suffixStates.get(pivot - 1 - start)[0]);
+      total.mergePartialState(suffixStates.getValue(pivot - 1 - start));
       total.mergePartialState(tail.getPartialState());
     }
     result = total.getResult();
@@ -74,7 +72,7 @@ final class SlidingAggregate {
   }
 
   private void addInput(Accumulator accumulator, int index) {
-    Object input = inputs.get(index)[0];
+    Object input = inputs.getValue(index);
     if (input != null) {
       accumulator.add(input);
     }

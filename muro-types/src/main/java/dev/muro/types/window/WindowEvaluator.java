@@ -136,10 +136,10 @@ public final class WindowEvaluator {
 
     private SlidingAggregate getAggregate() {
       if (aggregate == null) {
-        List<@Nullable Object[]> inputs = partition.createList();
+        ValueList inputs = partition.createList();
         for (int index = 0; index < partition.size(); index++) {
           boolean isIncluded = arguments[1].isTrue(partition.getRow(index), context);
-          inputs.add(new @Nullable Object[] {isIncluded ? evaluateArgument(0, index) : null});
+          inputs.addValue(isIncluded ? evaluateArgument(0, index) : null);
         }
         aggregate =
             new SlidingAggregate(
