@@ -21,7 +21,7 @@ import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineAccess;
-import dev.muro.types.SearchPath;
+import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SessionAccess;
 import java.util.ArrayList;
 import java.util.List;
@@ -64,7 +64,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   private int callDepth;
 
   /** That of the innermost running routine that has one. */
-  private @Nullable String searchPath;
+  private @Nullable RoutineSearchPath searchPath;
 
   /** Null until the statement first uses a sequence. */
   private @Nullable Catalog sequenceCatalog;
@@ -122,7 +122,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   @Override
   public @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments) {
     boolean wasVolatile = isVolatile;
-    String callerPath = searchPath;
+    RoutineSearchPath callerPath = searchPath;
     RoutineCache callerCache = cache;
     try {
       if (++callDepth > MAX_CALL_DEPTH) {
@@ -140,7 +140,10 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
         routine = replacement;
       }
       isVolatile = routine.isVolatile();
-      searchPath = routine.getSearchPath() == null ? callerPath : routine.getSearchPath();
+      searchPath =
+          routine.getSearchPath() == null
+              ? callerPath
+              : new RoutineSearchPath(routine.getSearchPath());
       return routine.call(arguments, this);
     } catch (StackOverflowError _) {
       // The limits on calls and on the nesting within each of them multiply.
@@ -156,8 +159,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   @Override
   public EvaluationContext createEvaluation(@Nullable Object[] values) {
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
-    EvaluationContext context =
-        searchPath == null ? evaluation : evaluation.attach(new SearchPath(searchPath));
+    EvaluationContext context = searchPath == null ? evaluation : evaluation.attach(searchPath);
     return (session == null ? context : session.refreshSettings(context))
         .withParameters(values)
         .withCancellation(cancellationCheck::run);

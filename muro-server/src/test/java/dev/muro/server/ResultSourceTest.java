@@ -68,6 +68,17 @@ class ResultSourceTest extends ClusterTestBase {
     assertThat(describeColumns(connection, "TABLE replaced").getFirst()).contains("debit");
   }
 
+  @Test
+  void readingMetadataConflictsWithNoUnrelatedChange() throws SQLException {
+    executeSql("CREATE TABLE fees (id int)", "BEGIN");
+    describeColumns(connection, "TABLE fees");
+    executeSql("INSERT INTO fees VALUES (1)");
+    try (Connection other = cluster.connect(0)) {
+      TestCluster.executeSql(other, "CREATE TABLE unrelated (id int)");
+    }
+    assertThat(executeSql("COMMIT", "TABLE fees")).containsExactly("1");
+  }
+
   private static List<List<Object>> describeColumns(Connection client, String sql)
       throws SQLException {
     List<List<Object>> columns = new ArrayList<>();

@@ -25,4 +25,11 @@ SET TimeZone = '<abc>-3'; SELECT to_char(now(), 'TZ')
 SET TimeZone = '+03:30'; SELECT to_char(now(), 'TZ')
 SET TimeZone = 3.5; SELECT to_char(now(), 'TZ')
 SET TimeZone = 0; SELECT to_char(now(), 'TZ')
+SET TimeZone = 'Etc/UTC'; SELECT to_char(now(), 'TZ')
+SET TimeZone = 'etc/gmt+3'; SELECT to_char(now(), 'TZ')
 RESET TimeZone
+CREATE FUNCTION timezone(text, date) RETURNS text RETURN 'own'; CREATE FUNCTION "substring"(varchar, int) RETURNS text RETURN 'own'
+SELECT date '2027-01-15' AT TIME ZONE 'UTC', substring('ab'::varchar FROM 2), substring('ab'::varchar, 2)
+CREATE FUNCTION change_path() RETURNS text LANGUAGE plpgsql SET search_path = '' AS $$ BEGIN PERFORM set_config('search_path', 'public', true); RETURN current_schema; END $$
+SELECT change_path(), current_setting('search_path')
+DROP FUNCTION change_path, public.timezone, public."substring"

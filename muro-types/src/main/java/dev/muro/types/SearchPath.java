@@ -6,7 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
-/** A value of {@code search_path}. As an attachment, it is that of the running routine. */
+/** A value of {@code search_path}. */
 public record SearchPath(String text) {
   public static final String SETTING_NAME = "search_path";
 

@@ -10,11 +10,15 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.planner.QueryEngine;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.CatalogStore;
+import dev.muro.server.schema.StoredCatalog;
 import dev.muro.sql.RaisedException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
+import dev.muro.types.EvaluationContext;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -27,14 +31,26 @@ import java.util.stream.Stream;
  * validates them at its commit, since an earlier lock would hold up all schema changes.
  */
 final class CatalogReads {
+  /** Further queries count as reads of their whole relations. */
+  private static final int MAX_QUERY_COUNT = 32;
+
+  private final List<CatalogQuery> catalogQueries = new ArrayList<>(0);
   private final Set<BaseTable> tables = EnumSet.noneOf(BaseTable.class);
   private final Set<ViewDescriptor> views = new HashSet<>();
 
   /** The tables whose constraints have rejected a row. */
   private final Set<String> violatedTableNames = new HashSet<>();
 
-  void addStatement(CompiledStatement statement, StatementPlan plan) {
-    tables.addAll(plan.getCatalogTables());
+  void addStatement(
+      CompiledStatement statement,
+      StatementPlan plan,
+      QueryEngine queries,
+      EvaluationContext evaluation) {
+    if (statement.readsOnlyCatalog() && catalogQueries.size() < MAX_QUERY_COUNT) {
+      catalogQueries.add(new CatalogQuery(queries, statement, plan, evaluation.withoutBindings()));
+    } else {
+      tables.addAll(plan.getCatalogTables());
+    }
     views.addAll(statement.getViews());
   }
 
@@ -59,13 +75,15 @@ final class CatalogReads {
     }
   }
 
-  /** Returns whether {@code newest} has the definitions that were read from {@code used}. */
-  boolean areUnchanged(Catalog used, Catalog newest) {
+  /** Returns whether {@code stored} has the definitions that were read from {@code used}. */
+  boolean areUnchanged(Catalog used, StoredCatalog stored) {
+    Catalog newest = stored.catalog();
     return used.version() == newest.version()
         || (newest.views().values().containsAll(views)
             && violatedTableNames.stream()
                 .allMatch(name -> findConstraints(used, name).equals(findConstraints(newest, name)))
-            && (tables.isEmpty() || PostgresCatalog.hasEqualRows(used, newest, tables)));
+            && (tables.isEmpty() || PostgresCatalog.hasEqualRows(used, newest, tables))
+            && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(stored)));
   }
 
   private static Optional<List<?>> findConstraints(Catalog catalog, String tableName) {
@@ -84,7 +102,10 @@ final class CatalogReads {
    * matters. Blocks.
    */
   void validateReads(KvTransaction transaction, Catalog used, CatalogStore store) {
-    if (tables.isEmpty() && views.isEmpty() && violatedTableNames.isEmpty()) {
+    if (catalogQueries.isEmpty()
+        && tables.isEmpty()
+        && views.isEmpty()
+        && violatedTableNames.isEmpty()) {
       return;
     }
     transaction.setReadPolicy(ReadPolicy.LOCK);
@@ -93,7 +114,7 @@ final class CatalogReads {
       // The version may be that of a commit which is not replicated yet.
       Futures.await(transaction.confirmReads());
       store.refreshCache();
-      if (!areUnchanged(used, store.getCache().getCatalog())) {
+      if (!areUnchanged(used, store.getCache().getCurrent())) {
         throw new RetryTransactionException(
             "the system catalog changed after the transaction read it");
       }

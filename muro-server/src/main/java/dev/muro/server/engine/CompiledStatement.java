@@ -210,6 +210,15 @@ final class CompiledStatement implements PreparedStatement {
     return source.syntax();
   }
 
+  /** Returns whether it is a query of the system catalog alone, without side effects. */
+  boolean readsOnlyCatalog() {
+    return !bound.effects().catalogTables().isEmpty()
+        && isQuery()
+        && bound.relationNames().isEmpty()
+        && !bound.effects().callsRoutines()
+        && !bound.effects().hasSideEffects();
+  }
+
   /** Returns whether it reads {@code pg_type}, and no other relation that changes or routine. */
   boolean readsOnlyTypes() {
     Set<BaseTable> tables = bound.effects().catalogTables();

@@ -154,7 +154,8 @@ final class ReadWriteTransaction extends AbstractTransaction
         // A transaction with schema changes has locked the catalog, and may have views of its own.
         confirmViews(statement);
       }
-      catalogReads.addStatement(statement, plan);
+      catalogReads.addStatement(
+          statement, plan, services.queries(), context.getEvaluationContext());
       hasOnlyReadCatalog &=
           !isLocking && !plan.callsRoutines() && statement.getRelationNames().isEmpty();
       // An open locking cursor goes on reading after this statement.
@@ -281,8 +282,7 @@ final class ReadWriteTransaction extends AbstractTransaction
       long lockedVersion = changes.getSchema().catalog().version();
       if (lockedVersion != statement.getSchema().catalog().version()
           && !(hasOnlyReadCatalog
-              && catalogReads.areUnchanged(
-                  statement.getSchema().catalog(), changes.getSchema().catalog()))) {
+              && catalogReads.areUnchanged(statement.getSchema().catalog(), changes.getSchema()))) {
         services.catalogStore().refreshCache();
         throw new RetryTransactionException("the schema changed during the transaction");
       }

@@ -133,9 +133,9 @@ public sealed interface Expr {
       return distinct || filter != null || !orderBy.isEmpty();
     }
 
-    /** Returns a plain function call. */
+    /** Returns a plain call of a built-in function. */
     public static Call of(String name, Expr... arguments) {
-      return new Call(name, List.of(arguments), false, false, null, List.of(), false, null, false);
+      return new Call(name, List.of(arguments), false, false, null, List.of(), false, null, true);
     }
   }
 }

@@ -86,7 +86,7 @@ final class BindContext {
   private boolean locksRows;
   private boolean isCursor;
   private final ColumnSources columnSources = new ColumnSources();
-  private final LockedRows lockedRows = new LockedRows();
+  private final LockedRows lockedRows;
   private final RoutineUsage routineUsage;
   private @Nullable VariableScope variables;
 
@@ -99,6 +99,7 @@ final class BindContext {
     List<SqlType> types = new ArrayList<>(declaredTypes);
     this.relations = relations;
     this.routineUsage = new RoutineUsage(relations);
+    this.lockedRows = new LockedRows(routineUsage);
     this.parameterTypes = types;
     this.builder =
         new ExpressionBuilder(

@@ -158,7 +158,7 @@ final class BlockPlanner {
     Relation extended = addDeferredValues(rows, results);
     if (!extended.columns().equals(rows.columns())) {
       // The joins of subqueries keep no order.
-      rows = sortRows(extended, keys);
+      rows = sortRows(extended, keys).filter(rechecks);
     }
     rows = project(rows, results);
     return supplyDeferredValues(

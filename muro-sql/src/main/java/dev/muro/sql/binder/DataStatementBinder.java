@@ -99,7 +99,7 @@ final class DataStatementBinder {
         (items.isEmpty() && (context.isCursor() || context.getRoutineUsage().writesRows()))
             ? context.getLockedRows().buildRechecks(block.from())
             : List.of();
-    rechecks.forEach(context.getRoutineUsage()::recordGatewayCall);
+
     Relation relation = new BlockPlanner(context).planBlock(block, rechecks);
     List<ResultColumn> columns =
         IntStream.range(0, block.outputs().size())

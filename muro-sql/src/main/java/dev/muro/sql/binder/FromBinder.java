@@ -182,7 +182,7 @@ final class FromBinder {
     return createSource(
         lock == null
             ? planner.planBlock(block)
-            : context.getLockedRows().planWithKeys(block, planner),
+            : context.getLockedRows().planWithKeys(block, planner, context.isCursor()),
         alias,
         block.getOutputNames());
   }

@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Identifiers;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.format.TextFormat;
 import java.util.Arrays;
@@ -98,7 +99,8 @@ record LayoutBinder(TableDescriptor table, Map<String, String> parameters) {
   }
 
   private int resolveColumn(String name) {
-    return table.getColumnIndex(name);
+    return table.getColumnIndex(
+        table.listColumnNames().contains(name) ? name : Identifiers.truncateName(name));
   }
 
   private static List<String> splitList(String text, String separator) {

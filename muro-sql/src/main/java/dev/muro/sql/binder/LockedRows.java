@@ -12,6 +12,12 @@ final class LockedRows {
 
   private final List<Key> keys = new ArrayList<>(0);
 
+  private final RoutineUsage usage;
+
+  LockedRows(RoutineUsage usage) {
+    this.usage = usage;
+  }
+
   void addKey(int tableId, List<ColumnReference> columns) {
     keys.add(new Key(tableId, columns));
   }
@@ -20,13 +26,20 @@ final class LockedRows {
    * Returns the conditions that the transaction has not replaced the locked rows in {@code rows}.
    */
   List<Expression> buildRechecks(Relation rows) {
-    return findKeys(rows).stream()
-        .map(key -> GatewayFunctions.buildRowRecheck(key.tableId(), key.columns()))
-        .toList();
+    List<Expression> rechecks =
+        findKeys(rows).stream()
+            .map(key -> GatewayFunctions.buildRowRecheck(key.tableId(), key.columns()))
+            .toList();
+    rechecks.forEach(usage::recordGatewayCall);
+    return rechecks;
   }
 
   /** Plans the locking {@code block}, with the keys of its tables after its outputs. */
-  Relation planWithKeys(QueryBlock block, BlockPlanner planner) {
+  Relation planWithKeys(QueryBlock block, BlockPlanner planner, boolean isCursor) {
+    if (isCursor && block.ordering().limitsRows()) {
+      // Further rows take the places of the omitted ones.
+      return planner.planBlock(block, buildRechecks(block.from()));
+    }
     List<Key> inputKeys = findKeys(block.from());
     List<NamedValue> outputs = new ArrayList<>(block.outputs());
     inputKeys.forEach(

@@ -183,7 +183,16 @@ record RoutineCallBinder(BindContext context) {
   BoundStatement bindCallStatement(Statement.Call statement) {
     BoundCall call =
         bindCall(
-            Expr.Call.of(statement.name().toString(), statement.arguments().toArray(Expr[]::new)),
+            new Expr.Call(
+                statement.name().toString(),
+                statement.arguments(),
+                false,
+                false,
+                null,
+                List.of(),
+                false,
+                null,
+                false),
             new ExpressionBinder(context, Scope.EMPTY, "CALL arguments"),
             true);
     if (call == null) {

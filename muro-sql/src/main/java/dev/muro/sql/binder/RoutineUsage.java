@@ -49,7 +49,8 @@ final class RoutineUsage {
     hasSideEffects |= GatewayFunctions.hasSideEffects(call);
     readsCatalog |=
         call instanceof Expression.Call function
-            && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(function.getName());
+            && (GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(function.getName())
+                || function.getName().equals("lastval"));
     recordGatewayCall();
   }
 

@@ -7,6 +7,7 @@ import dev.muro.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 
 /** Parses function calls, including those with a syntax of their own such as EXTRACT. */
 final class CallParser {
@@ -53,6 +54,7 @@ final class CallParser {
     if (!tokens.accept("(")) {
       return Expr.Call.of(name);
     }
+    int start = tokens.getPosition();
     Expr.Call call =
         switch (name) {
           case "extract" -> parseExtract();
@@ -62,6 +64,12 @@ final class CallParser {
           case "overlay" -> parseOverlay();
           default -> parseArguments(name);
         };
+    // With commas in place of keywords, these are ordinary calls.
+    boolean isPlainList =
+        (name.equals("substring") || name.equals("overlay"))
+            && IntStream.range(start - tokens.getPosition(), 0)
+                .mapToObj(tokens::peek)
+                .noneMatch(token -> token.is("from") || token.is("for") || token.is("similar"));
     tokens.expect(")");
     List<Query.OrderItem> orderBy = call.orderBy();
     boolean withinGroup = orderBy.isEmpty() && tokens.accept("within", "group", "(");
@@ -86,7 +94,7 @@ final class CallParser {
         orderBy,
         withinGroup,
         window,
-        isBuiltIn);
+        isBuiltIn || (call.isBuiltIn() && !isPlainList));
   }
 
   private Expr.Call parseArguments(String name) {

@@ -28,7 +28,15 @@ public final class NullFolding {
         Expressions.foldConstants(
             Expressions.rewrite(
                 Expressions.foldConstants(expression),
-                node -> hasStrictNullOperand(node) ? Constant.of(null, node.type()) : node)));
+                node ->
+                    (hasStrictNullOperand(node) && !isSubscript(node))
+                        ? Constant.of(null, node.type())
+                        : node)));
+  }
+
+  /** In PostgreSQL, a subscript is no strict function. */
+  private static boolean isSubscript(Expression node) {
+    return node instanceof Call call && call.getName().matches("array_(subscript|slice)");
   }
 
   private static Expression foldNode(Expression node) {

@@ -8,7 +8,7 @@ import java.util.Locale;
 import java.util.ResourceBundle;
 
 /** The abbreviations of the IANA time zone database, which the JDK does not include. */
-final class ZoneNames {
+public final class ZoneNames {
   private static final ResourceBundle NAMES =
       ResourceBundle.getBundle("dev.muro.types.zone-names", Locale.ROOT);
   private static final DateTimeFormatter NUMERIC_NAME =
@@ -16,7 +16,7 @@ final class ZoneNames {
 
   private ZoneNames() {}
 
-  static String getAbbreviation(ZonedDateTime time) {
+  public static String getAbbreviation(ZonedDateTime time) {
     String zoneId = ZoneHistories.getName(time.getZone());
     if (zoneId.equals("Z")) {
       return "UTC";

@@ -14,6 +14,8 @@ import dev.muro.types.Identifiers;
 import dev.muro.types.PendingRowAccess;
 import dev.muro.types.ReplacedRowAccess;
 import dev.muro.types.RoutineAccess;
+import dev.muro.types.RoutineSearchPath;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceAccess;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
@@ -286,6 +288,16 @@ public final class GatewayFunctions {
   private static Object setConfig(@Nullable Object[] values, EvaluationContext context) {
     if (!(values[0] instanceof String name)) {
       throw new MuroException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
+    if (routinePath != null
+        && name.equalsIgnoreCase(SearchPath.SETTING_NAME)
+        && values[1] instanceof String path) {
+      routinePath.setText(path);
+      // A local change ends with the routine.
+      if (Objects.equals(values[2], true)) {
+        return path;
+      }
     }
     return context
         .getAttachment(SessionAccess.class)

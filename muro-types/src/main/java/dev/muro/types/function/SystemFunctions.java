@@ -8,6 +8,7 @@ import static dev.muro.types.TypeKind.TEXT;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SessionValues;
@@ -99,9 +100,9 @@ final class SystemFunctions {
   }
 
   private static @Nullable String findSetting(String name, EvaluationContext context) {
-    SearchPath routinePath = context.findAttachment(SearchPath.class);
+    RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
     if (routinePath != null && name.equalsIgnoreCase(SearchPath.SETTING_NAME)) {
-      return routinePath.text();
+      return routinePath.getText();
     }
     // A call of set_config may have followed the start of the statement.
     SessionAccess session = context.findAttachment(SessionAccess.class);

@@ -15,12 +15,18 @@ import dev.muro.types.TypeKind;
 import dev.muro.types.format.DateTimeScanner;
 import dev.muro.types.format.DateTimeTemplate;
 import dev.muro.types.format.NumberTemplate;
+import dev.muro.types.format.ZoneNames;
+import java.time.Instant;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that format and parse values by a template, in the C locale. */
 final class TemplateFunctions {
+  private static final Set<String> ZONE_IDS = ZoneId.getAvailableZoneIds();
+
   private TemplateFunctions() {}
 
   /** Returns the abbreviation in a setting such as EST, UTC+3 or {@code <+03>-03}. */
@@ -29,10 +35,13 @@ final class TemplateFunctions {
     boolean isDefault =
         context.getTimeZone().equals(ZoneOffset.UTC)
             && !context.getSettings().containsKey("timezone");
-    return context.getTimeZone() instanceof ZoneOffset && !isDefault
-        ? SystemFunctions.getSetting("timezone", context)
-            .replaceFirst("^(?:<([^>]*)>|([A-Z]*)).*", "$1$2")
-        : null;
+    if (!(context.getTimeZone() instanceof ZoneOffset) || isDefault) {
+      return null;
+    }
+    String setting = SystemFunctions.getSetting("timezone", context);
+    return ZONE_IDS.contains(setting)
+        ? ZoneNames.getAbbreviation(Instant.EPOCH.atZone(ZoneId.of(setting)))
+        : setting.replaceFirst("^(?:<([^>]*)>|([A-Z]*)).*", "$1$2");
   }
 
   static void register(FunctionList functions) {
