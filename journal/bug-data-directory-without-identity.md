@@ -20,10 +20,18 @@ earlier release or another authority is accepted only until every node has caugh
 Afterwards it is refused, and its node quarantines it once most peers have refused it. A mere start would not do for that: nodes without
 their volumes would lock out the real data. Above 128 nodes, each node reports for its neighbors.
 
+A clone can also run with the original's credentials. So the first node appends a random identifier to a shared history whenever all nodes have
+restarted together. Every old disk has a prefix of that history. A clone's differs from it, or is longer than a running cluster's can be.
+
 **Cost.** A larger first frame, now in both directions, and one flush at a directory's first start. A node that has lost `log/` is copied
 again, where it used to continue from its store. So is one that is restored from a backup from before an upgrade or new credentials.
 
 **Tests.** `DirectoryIdentityTest`, `PeerAdmissionTest`.
 
-**Still open:** a clone that runs with the original's credentials. Its directories and certificates are those that the original would have had
-after the same writes, so only a comparison of whole histories could tell them apart. `ClusterIdentityTest` has the expected failure.
+**Still open,** with expected failures in `ClusterIdentityTest`:
+
+| Accepted data | Why |
+|---|---|
+| Another cluster's from an earlier release, or a clone's, until all nodes have caught up after an upgrade or new credentials | The node's own old disk looks the same, and P6 requires accepting that. |
+| A clone's with the same credentials, if the clone never ran with all nodes or has more than 128 | A start that some nodes missed would lock them out. |
+| The same, if it is mixed in before the original's first restart since the backup | The other disks then look like old ones. |

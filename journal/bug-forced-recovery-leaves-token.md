@@ -15,6 +15,11 @@ carries that identifier, and a process redeems only those with its own.
 bit on A and B then equals that after a clean restart during C's outage, which must serve however long B was stopped. Only C knows the difference.
 docs/repair.md says not to restore the forced machine until the others are back.
 
+| Rejected | Why |
+|---|---|
+| A stop's token expires, and `--force` waits until then | It closes the gap, but a node that was stopped for longer no longer restarts during an outage, as promised. Its operator would force it, with the same loss. |
+| Only the same boot redeems a stop's token | The same, for every reboot. |
+
 **Cost.** If a voter is lost while another is stopped for maintenance, the stopped one now always waits for it, or for `--force`. Before, it waited only if the lost voter held
 its token. A stop waits for the farthest voter's answer, for at most 1 s.
 

@@ -4,6 +4,7 @@ import dev.muro.common.CorruptDataException;
 import dev.muro.net.netty.ClusterIdentity;
 import dev.muro.net.netty.DirectoryConfirmation;
 import dev.muro.net.netty.DirectoryConfirmation.State;
+import dev.muro.net.netty.StartHistory;
 import dev.muro.storage.Store;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
@@ -31,7 +32,11 @@ final class IdentityStore {
 
   synchronized ClusterIdentity createClusterIdentity() {
     return new ClusterIdentity(
-        identity.clusterId(), id -> updateIdentity(stored -> stored.withClusterId(id), () -> {}));
+        identity.clusterId(),
+        id -> updateIdentity(stored -> stored.withClusterId(id), () -> {}),
+        new StartHistory(
+            identity.starts(),
+            starts -> updateIdentity(stored -> stored.withStarts(starts), () -> {})));
   }
 
   DirectoryConfirmation createConfirmation(Consumer<Throwable> onForeignData) {

@@ -8,6 +8,7 @@ import dev.muro.common.Disk;
 import dev.muro.common.Span;
 import dev.muro.net.netty.ClusterIdentity;
 import dev.muro.net.netty.DirectoryConfirmation.State;
+import dev.muro.net.netty.StartHistory;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
@@ -33,7 +34,8 @@ record StoredIdentity(
     String logId,
     long clusterId,
     @AddedField List<String> authorityKeys,
-    @AddedField State state) {
+    @AddedField State state,
+    @AddedField List<StartHistory.Start> starts) {
   private static final Codec<StoredIdentity> CODEC = Codec.ofStored(StoredIdentity.class);
   private static final Bytes KEY = StoreKeys.encodeNodeKey(Bytes.ofUtf8("identity"));
   private static final String LOG_ID_PREFIX = "identity-";
@@ -58,7 +60,8 @@ record StoredIdentity(
               UUID.randomUUID().toString(),
               upgraded ? ClusterIdentity.NONE_AFTER_UPGRADE : ClusterIdentity.NONE,
               authorityKeys,
-              upgraded ? State.UNCONFIRMED : State.NEW);
+              upgraded ? State.UNCONFIRMED : State.NEW,
+              List.of());
       logDisk.open(LOG_ID_PREFIX + created.logId).close();
       created.write(store);
       store.flush();
@@ -92,11 +95,15 @@ record StoredIdentity(
   }
 
   StoredIdentity withClusterId(long newClusterId) {
-    return new StoredIdentity(nodeName, nodes, logId, newClusterId, authorityKeys, state);
+    return new StoredIdentity(nodeName, nodes, logId, newClusterId, authorityKeys, state, starts);
   }
 
   StoredIdentity withState(List<String> currentKeys, State newState) {
-    return new StoredIdentity(nodeName, nodes, logId, clusterId, currentKeys, newState);
+    return new StoredIdentity(nodeName, nodes, logId, clusterId, currentKeys, newState, starts);
+  }
+
+  StoredIdentity withStarts(List<StartHistory.Start> newStarts) {
+    return new StoredIdentity(nodeName, nodes, logId, clusterId, authorityKeys, state, newStarts);
   }
 
   State getStateUnder(List<String> currentKeys) {

@@ -5,6 +5,7 @@ import dev.muro.net.PeerGrid;
 import java.security.SecureRandom;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongConsumer;
 
@@ -27,14 +28,25 @@ public final class ClusterIdentity {
   public static final long NONE_AFTER_UPGRADE = -1;
 
   private final LongConsumer writer;
+  private final StartHistory history;
   private final Map<NodeId, Long> peersWithoutId = new HashMap<>();
   private long clusterId;
   private boolean clusterStarted;
 
+  /** Creates an identity whose history is not stored. */
+  ClusterIdentity(long storedClusterId, LongConsumer writer) {
+    this(storedClusterId, writer, new StartHistory(List.of(), _ -> {}));
+  }
+
   /** {@code writer} must store a new identifier so that no later write is durable without it. */
-  public ClusterIdentity(long storedClusterId, LongConsumer writer) {
+  public ClusterIdentity(long storedClusterId, LongConsumer writer, StartHistory history) {
+    this.history = history;
     this.clusterId = storedClusterId;
     this.writer = writer;
+  }
+
+  StartHistory getHistory() {
+    return history;
   }
 
   long getClusterId() {

@@ -9,7 +9,9 @@ import dev.muro.net.netty.PeerConnection.Hello;
 import dev.muro.net.netty.ProcessRegistry.Observation;
 import java.nio.charset.StandardCharsets;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
@@ -22,7 +24,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class PeerAdmission {
   /** The payload of {@link Frame#CLUSTER_ID}. */
-  record ClusterIdUpdate(long clusterId, DirectoryConfirmation.Report directoryState) {}
+  record ClusterIdUpdate(
+      long clusterId, DirectoryConfirmation.Report directoryState, StartHistory.Report history) {}
 
   private final NettyEventLoop loop;
   private final PeerGrid grid;
@@ -70,6 +73,7 @@ final class PeerAdmission {
                 topologyDigest,
                 identity.getClusterId(),
                 confirmation.getReport(),
+                identity.getHistory().getReport(),
                 processes.getLocalProcessId(),
                 processes.getUptimeNanos(),
                 processes.listFencedProcesses(destination)));
@@ -83,7 +87,8 @@ final class PeerAdmission {
    */
   @Nullable String admitPeer(Hello hello, long openedNanos) {
     NodeId peer = hello.source();
-    ClusterIdUpdate data = new ClusterIdUpdate(hello.clusterId(), hello.directoryState());
+    ClusterIdUpdate data =
+        new ClusterIdUpdate(hello.clusterId(), hello.directoryState(), hello.history());
     if (hello.topologyDigest() != topologyDigest) {
       return "node " + getName(peer) + " is configured with another list of nodes";
     }
@@ -118,6 +123,8 @@ final class PeerAdmission {
     String conflict = findClusterConflict(peer, data);
     if (conflict == null) {
       identity.recordPeer(grid, peer, data.clusterId());
+      identity.getHistory().recordPeer(grid, peer, data.history());
+      tryAppendStart(peer);
     }
     announceClusterId();
     return conflict;
@@ -125,7 +132,27 @@ final class PeerAdmission {
 
   void recordClusterStart() {
     identity.recordClusterStart(grid);
+    identity.getHistory().recordClusterStart();
+    tryAppendStart(grid.getSelf());
     announceClusterId();
+  }
+
+  /**
+   * The report of a peer counts only while it is connected, or is being admitted as {@code
+   * newPeer}.
+   */
+  private void tryAppendStart(NodeId newPeer) {
+    if (!identity.getHistory().mayAppendStart(grid)) {
+      return;
+    }
+    Set<NodeId> connectedPeers = new HashSet<>(Set.of(newPeer));
+    connections.stream()
+        .map(PeerConnection::getPeerHello)
+        .filter(Objects::nonNull)
+        .forEach(hello -> connectedPeers.add(hello.source()));
+    if (connectedPeers.containsAll(grid.getNeighbors())) {
+      identity.getHistory().appendStart();
+    }
   }
 
   void confirmDirectory() {
@@ -134,7 +161,8 @@ final class PeerAdmission {
   }
 
   private ClusterIdUpdate describeLocalData() {
-    return new ClusterIdUpdate(identity.getClusterId(), confirmation.getReport());
+    return new ClusterIdUpdate(
+        identity.getClusterId(), confirmation.getReport(), identity.getHistory().getReport());
   }
 
   /** Does nothing without a change since the last call. */
@@ -152,14 +180,16 @@ final class PeerAdmission {
           .formatted(
               getName(grid.getSelf()), getName(peer), identity.getClusterId(), data.clusterId());
     }
-    return confirmation.admitPeer(peer, data.directoryState(), grid)
-        ? null
-        : "the data directory of %s last served under other credentials or an earlier release"
-            .formatted(
-                getName(
-                    data.directoryState().state() == DirectoryConfirmation.State.UNCONFIRMED
-                        ? peer
-                        : grid.getSelf()));
+    if (!confirmation.admitPeer(peer, data.directoryState(), grid)) {
+      boolean peerUnconfirmed =
+          data.directoryState().state() == DirectoryConfirmation.State.UNCONFIRMED;
+      return "the data directory of %s last served under other credentials or an earlier release"
+          .formatted(getName(peerUnconfirmed ? peer : grid.getSelf()));
+    }
+    return identity.getHistory().conflictsWith(data.history())
+        ? "the data directories of %s and %s belong to different clusters, of which one was restored from the other's backup"
+            .formatted(getName(grid.getSelf()), getName(peer))
+        : null;
   }
 
   /** Records the processes that a peer has reported at or after {@code requestNanos}. */

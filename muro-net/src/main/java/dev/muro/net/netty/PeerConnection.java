@@ -53,6 +53,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       long topologyDigest,
       long clusterId,
       DirectoryConfirmation.Report directoryState,
+      StartHistory.Report history,
       long processId,
       long uptimeNanos,
       List<Long> fencedProcessIds) {}

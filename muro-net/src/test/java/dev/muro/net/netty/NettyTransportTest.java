@@ -258,6 +258,7 @@ class NettyTransportTest {
                       0,
                       0,
                       new DirectoryConfirmation.Report(DirectoryConfirmation.State.NEW, 0, false),
+                      new StartHistory.Report(List.of(), false),
                       0,
                       0,
                       List.of()));
