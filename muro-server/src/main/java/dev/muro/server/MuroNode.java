@@ -235,14 +235,6 @@ public final class MuroNode implements AutoCloseable {
     }
     HostIdentity host = new HostState(config).readIdentity(this::executeUnlessClosed);
     loop.execute(() -> data.replicas().setHostIdentity(host));
-    WatermarkFile watermark = new WatermarkFile(host.getHostId(), environment.clock().getBootId());
-    watermark
-        .mapMemory()
-        .ifPresent(
-            memory -> {
-              resources.push(watermark::deleteFile);
-              loop.execute(() -> data.replicas().attachWatermark(memory));
-            });
     sockets.start(listPeers(nodeId));
     loop.detach(joined.thenRun(sockets::recordClusterStart));
     loop.detach(

@@ -5,7 +5,6 @@ import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.log.Entry;
 import dev.muro.raft.log.LogPosition;
-import dev.muro.raft.log.SyncWatermark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -105,7 +104,6 @@ public sealed interface Message {
    *     in it or before; otherwise {@code Long.MAX_VALUE}
    * @param origin if not null, a split has created the sender's replica in its present process, and
    *     no other replica on the receiver's node has probed it since
-   * @param predecessorId see {@link ProcessWitness#recordProbe}
    */
   record RecoveryReply(
       long recoveryId,
@@ -117,8 +115,7 @@ public sealed interface Message {
       boolean leaseholder,
       @Nullable TokenGrant grant,
       long commitBound,
-      @Nullable SplitOrigin origin,
-      long predecessorId)
+      @Nullable SplitOrigin origin)
       implements Message {
     /** The reply of a node that has not led {@code term}. */
     public RecoveryReply(
@@ -140,16 +137,9 @@ public sealed interface Message {
           leaseholder,
           grant,
           Long.MAX_VALUE,
-          null,
-          SyncWatermark.NONE);
+          null);
     }
   }
-
-  /** Asks an intact voter for its process; see {@link ProcessWitness}. */
-  record ProcessQuery(long nonce) implements Message {}
-
-  /** Names the sender's process as its {@link SyncWatermark} does. */
-  record ProcessAnswer(long nonce, long processId) implements Message {}
 
   /**
    * A token that its holder passes on.

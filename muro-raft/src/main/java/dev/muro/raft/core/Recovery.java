@@ -7,7 +7,6 @@ import dev.muro.raft.core.Message.RecoveryReply;
 import dev.muro.raft.log.Fork;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogPosition;
-import dev.muro.raft.log.SyncWatermark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,9 +26,9 @@ import org.jspecify.annotations.Nullable;
  *       intact voters, or else all voters, since fewer than half of the disks are bad. That holds
  *       only for the current voters, so in that case the nodes outside the group are asked whether
  *       it has moved, and any voters that they name must answer too. A bare majority suffices if
- *       the previous process left a {@link RecoveryToken} or a {@link SyncWatermark}, and a
- *       leaseholder makes up for voters that are not intact. If most of the disks are known to be
- *       lost, all voters do not suffice, and an operator must decide.
+ *       the previous process left a {@link RecoveryToken}, and a leaseholder makes up for voters
+ *       that are not intact. If most of the disks are known to be lost, all voters do not suffice,
+ *       and an operator must decide.
  *   <li>Adopt their highest term, and take their highest log position as the <em>floor</em>. The
  *       replica now counts in quorums, and votes only for logs at or above the floor.
  *   <li>Once its own log reaches the floor, the replica is intact and may campaign.
@@ -200,11 +199,7 @@ final class Recovery {
     boolean covered =
         isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters());
     RecoveryToken token = covered || forced ? null : findToken(configuration);
-    if (!covered
-        && !forced
-        && token == null
-        && !isCoveredByParentToken(configuration)
-        && !isCoveredByWatermark(configuration)) {
+    if (!covered && !forced && token == null && !isCoveredByParentToken(configuration)) {
       return;
     }
     long term = log.getTerm();
@@ -302,32 +297,6 @@ final class Recovery {
         && parent.getRecovery().tokenHolders.stream()
             .map(replies::get)
             .allMatch(reply -> reply != null && origin.equals(reply.origin()));
-  }
-
-  /**
-   * Returns whether this log has all that the last process of this node synced. That process was
-   * intact, so this is an ordinary restart of Raft. It is the last resort, once voters are silent.
-   */
-  private boolean isCoveredByWatermark(Configuration configuration) {
-    SyncWatermark watermark = replica.getContext().getWatermark();
-    long predecessorId = watermark == null ? SyncWatermark.NONE : watermark.getPredecessorId();
-    if (predecessorId == SyncWatermark.NONE
-        || !log.isReplayed()
-        || configuration.isJoint()
-        || !configuration.isVoter(replica.getSelf())
-        || replica.getNowNanos() - probingSinceNanos < SILENCE_TIMEOUT_NANOS) {
-      return false;
-    }
-    long witnessCount =
-        configuration.voters().stream()
-            .map(replies::get)
-            .filter(
-                reply ->
-                    reply != null
-                        && reply.predecessorId() == predecessorId
-                        && reply.configuration().equals(configuration))
-            .count();
-    return witnessCount >= RecoveryToken.computeHolderCount(configuration.voters());
   }
 
   /** Returns the configuration of the most up-to-date log, since the local one may be obsolete. */

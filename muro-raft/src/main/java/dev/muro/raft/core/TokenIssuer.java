@@ -183,7 +183,6 @@ final class TokenIssuer {
       return null;
     }
     LogPosition position = floor.isAtLeast(log.getLastPosition()) ? floor : log.getLastPosition();
-    context.invalidateWatermark();
     if (token == null) {
       boundAppliedIndex = replica.getAppliedIndex();
     }
@@ -212,10 +211,6 @@ final class TokenIssuer {
       token = token == null || isValid(token) ? createToken() : null;
       nextSendNanos = replica.getNowNanos();
     }
-  }
-
-  boolean isBound() {
-    return token != null || stopped;
   }
 
   boolean isStopped() {

@@ -15,7 +15,7 @@ public record TokenTiming(long outageNanos, long lifetimeNanos) {
       new TokenTiming(SECONDS.toNanos(20), SECONDS.toNanos(120));
 
   /** Exceeds the lifetime even if the issuer's clock is 5% fast and the holder's 5% slow. */
-  public long getBindingNanos() {
+  long getBindingNanos() {
     return lifetimeNanos + lifetimeNanos / 8;
   }
 }

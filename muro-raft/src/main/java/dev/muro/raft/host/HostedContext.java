@@ -11,7 +11,6 @@ import dev.muro.raft.core.RecoveryToken;
 import dev.muro.raft.core.ReplicaContext;
 import dev.muro.raft.core.SendWindow;
 import dev.muro.raft.core.TokenTiming;
-import dev.muro.raft.log.SyncWatermark;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -62,16 +61,6 @@ final class HostedContext implements ReplicaContext {
   @Override
   public @Nullable RaftReplica findReplica(GroupId groupId) {
     return host.findGroup(groupId) instanceof HostedGroup other ? other.getReplica() : null;
-  }
-
-  @Override
-  public @Nullable SyncWatermark getWatermark() {
-    return host.getWatermark();
-  }
-
-  @Override
-  public void invalidateWatermark() {
-    host.invalidateWatermark();
   }
 
   @Override

@@ -40,8 +40,6 @@ public final class GroupLog {
   private @Nullable Fork fork;
   private long durableIndex;
   private long commitIndex;
-  private boolean replayed;
-  private int configurationVersion;
 
   GroupLog(GroupId groupId, LogStorage storage) {
     this.groupId = groupId;
@@ -207,7 +205,6 @@ public final class GroupLog {
     entries.append(entry, sequenceNumber);
     if (entry.payload() instanceof Payload.ConfigurationChange change) {
       configurations.put(entry.index(), change.configuration());
-      configurationVersion++;
     }
   }
 
@@ -243,8 +240,6 @@ public final class GroupLog {
   private void replaceLog(SnapshotMetadata newBase, boolean nowRemoved) {
     base = newBase;
     removed = nowRemoved;
-    replayed &= !nowRemoved;
-    configurationVersion++;
     clearEntries(base.index() + 1);
     storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, true, removed, fork), 0);
   }
@@ -254,16 +249,6 @@ public final class GroupLog {
     configurations.clear();
     durableIndex = nextIndex - 1;
     commitIndex = 0;
-  }
-
-  /** Returns whether this log has existed since before the start of this process. */
-  public boolean isReplayed() {
-    return replayed;
-  }
-
-  /** Returns a number that rises whenever this process adds a configuration to the log. */
-  public int getConfigurationVersion() {
-    return configurationVersion;
   }
 
   public boolean isRemoved() {
@@ -377,7 +362,6 @@ public final class GroupLog {
 
   /** Fails if damage has cut off the checkpoint that allowed the deletion of earlier segments. */
   void finishReplay() throws CorruptDataException {
-    replayed = !removed;
     if (entries.getFirstIndex() != base.index() + 1) {
       throw new CorruptDataException(
           "the Raft log of %s lacks the entries between %s and %s"

@@ -54,9 +54,6 @@ final class SegmentStore {
   /** The names of files that are allocated already and wait to be reused. */
   private final Queue<String> spareNames = new ConcurrentLinkedQueue<>();
 
-  /** The end of each segment at the start; see {@link #getSyncedPosition}. */
-  private final List<Long> replayedPositions = new ArrayList<>();
-
   private final ByteBuffer writeBuffer;
 
   /** The length of the last segment, including what {@link #writeBuffer} holds. */
@@ -126,7 +123,6 @@ final class SegmentStore {
         throw new CorruptDataException(
             "the Raft log is damaged at offset " + lengthBytes + " of segment " + number);
       }
-      replayedPositions.add(encodePosition(segment, lengthBytes));
       nextNumber = number + 1;
     }
     int recordedLastNumber = lastBound.readNumber();
@@ -332,26 +328,6 @@ final class SegmentStore {
       return false;
     }
     return spareNames.add(NEW_SPARE_NAME);
-  }
-
-  /**
-   * Returns the end of the durable records. It names the segment by its salt, so that no other
-   * history has it.
-   */
-  long getSyncedPosition() {
-    return encodePosition(getLastSegment(), syncedLengthBytes);
-  }
-
-  /**
-   * Returns whether {@link #open} has replayed all records before {@code position}. Non-blocking.
-   */
-  boolean hasReplayed(long position) {
-    return replayedPositions.stream()
-        .anyMatch(end -> end >> Integer.SIZE == position >> Integer.SIZE && end >= position);
-  }
-
-  private static long encodePosition(Segment segment, int offset) {
-    return (segment.salt() << Integer.SIZE) + offset;
   }
 
   int getFirstSegmentNumber() {

@@ -15,7 +15,6 @@ import dev.muro.raft.log.LogRecord.EntryRecord;
 import dev.muro.raft.log.LogRecord.StateRecord;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.nio.LongBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -72,8 +71,6 @@ public final class SharedLog implements AutoCloseable {
   private final ArrayDeque<LogRecord> queue = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final List<PendingRead> pendingReads = new ArrayList<>();
-  private @Nullable SyncWatermark watermark;
-  private long syncedPosition;
   private long queuedSequenceNumber;
   private long durableSequenceNumber;
   private int currentSegmentNumber;
@@ -124,7 +121,6 @@ public final class SharedLog implements AutoCloseable {
       throw new UncheckedIOException("cannot open the Raft log", e);
     }
 
-    syncedPosition = segments.getSyncedPosition();
     currentSegmentNumber = segments.getLastSegmentNumber();
     firstLiveSegmentNumber = segments.getFirstSegmentNumber();
     firstRequiredSegmentNumber = firstLiveSegmentNumber;
@@ -166,18 +162,6 @@ public final class SharedLog implements AutoCloseable {
 
   public Collection<GroupLog> getLogs() {
     return Collections.unmodifiableCollection(logs.values());
-  }
-
-  /**
-   * Reads the watermark of the previous process from {@code memory}, and maintains its own there.
-   */
-  public void attachWatermark(LongBuffer memory) {
-    watermark =
-        new SyncWatermark(memory, environment.random().nextLong(), segments, syncedPosition);
-  }
-
-  public @Nullable SyncWatermark getWatermark() {
-    return watermark;
   }
 
   public DiskMonitor getDiskMonitor() {
@@ -267,10 +251,6 @@ public final class SharedLog implements AutoCloseable {
 
   private void completeWrite(
       List<LogRecord> batch, List<RecordLocation> locations, int firstRemainingSegmentNumber) {
-    syncedPosition = segments.getSyncedPosition();
-    if (watermark != null) {
-      watermark.recordPosition(syncedPosition);
-    }
     List<LogRecord> unwritten = batch.subList(locations.size(), batch.size());
     unwritten.reversed().forEach(queue::addFirst);
     diskMonitor.recordWriteEnd(/* diskFull= */ !unwritten.isEmpty());

@@ -37,28 +37,16 @@ final class FaultRun {
 
   private long nextGroupId = 2;
   private boolean changesGroupsDuringOutages;
-  private boolean changesHosts;
-
-  /** The disk in the first host of each node that runs on its second. */
-  private final Map<NodeId, DiskImage> firstHostDisks = new TreeMap<>();
 
   FaultRun(long seed) {
-    this(seed, TestCluster.SMALL_LOG, FaultRun::injectFault, /* hasWatermarks= */ false);
+    this(seed, TestCluster.SMALL_LOG, FaultRun::injectFault);
   }
 
   /** Creates a run of restarts during partitions, in which recovery tokens come and go quickly. */
   static FaultRun createWithOutages(long seed) {
-    return createWithOutages(seed, Duration.ofMillis(200), /* hasWatermarks= */ false);
-  }
-
-  private static FaultRun createWithOutages(long seed, Duration tokenDelay, boolean hasWatermarks) {
-    TokenTiming timing =
-        new TokenTiming(tokenDelay.toNanos(), Duration.ofSeconds(2 + seed % 5).toNanos());
+    TokenTiming timing = new TokenTiming(200_000_000, Duration.ofSeconds(2 + seed % 5).toNanos());
     return new FaultRun(
-        seed,
-        new RaftOptions(4 << 10, 2, 12, 400, 8 << 10, timing),
-        FaultRun::injectOutageFaults,
-        hasWatermarks);
+        seed, new RaftOptions(4 << 10, 2, 12, 400, 8 << 10, timing), FaultRun::injectOutageFaults);
   }
 
   /** As above, with splits and replacements of voters just before each restart. */
@@ -68,21 +56,9 @@ final class FaultRun {
     return run;
   }
 
-  /** As above, with watermarks, and with nodes that alternate between two hosts and their disks. */
-  static FaultRun createWithWatermarks(long seed) {
-    FaultRun run = createWithOutages(seed, Duration.ofSeconds(seed % 7), /* hasWatermarks= */ true);
-    run.changesGroupsDuringOutages = seed % 2 == 0;
-    run.changesHosts = true;
-    return run;
-  }
-
-  private FaultRun(
-      long seed,
-      RaftOptions options,
-      BiConsumer<FaultRun, NodeId> faultInjector,
-      boolean hasWatermarks) {
+  private FaultRun(long seed, RaftOptions options, BiConsumer<FaultRun, NodeId> faultInjector) {
     this.faultInjector = faultInjector;
-    cluster = new TestCluster(seed, NODE_COUNT, seed % 3 == 0 ? 5 : 3, options, hasWatermarks);
+    cluster = new TestCluster(seed, NODE_COUNT, seed % 3 == 0 ? 5 : 3, options);
     random = cluster.getSimulation().getRandom();
     for (int site = 0; site < NODE_COUNT; site++) {
       for (int other = 0; other < site; other++) {
@@ -216,9 +192,7 @@ final class FaultRun {
           cluster.stopNode(restarted);
         }
         cluster.crashNode(restarted);
-        if (changesHosts && random.nextInt(3) == 0) {
-          changeHost(restarted);
-        } else if (random.nextBoolean()) {
+        if (random.nextBoolean()) {
           damageDisk(restarted);
         }
         cluster.startNode(restarted);
@@ -273,17 +247,6 @@ final class FaultRun {
       DiskImage oldDisk = oldDisks.getOrDefault(node, DiskImage.EMPTY);
       cluster.replaceDisk(node, random.nextInt(3) == 0 ? DiskImage.EMPTY : oldDisk);
       restartLater(node);
-    }
-  }
-
-  private void changeHost(NodeId node) {
-    if (!firstHostDisks.containsKey(node)) {
-      cluster.moveToHost(node, 1);
-      firstHostDisks.put(node, cluster.copyDisk(node));
-    } else if (damagedNode == null || damagedNode.equals(node)) {
-      damagedNode = node;
-      cluster.moveToHost(node, 0);
-      cluster.replaceDisk(node, firstHostDisks.remove(node));
     }
   }
 

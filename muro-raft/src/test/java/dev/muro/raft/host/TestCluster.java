@@ -10,13 +10,10 @@ import dev.muro.raft.Proposal;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Role;
-import dev.muro.raft.log.SyncWatermark;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.SimulatedNetwork;
 import dev.muro.simenv.Simulation;
-import java.nio.LongBuffer;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -43,20 +40,11 @@ final class TestCluster {
   private final Map<GroupId, History> histories = new TreeMap<>();
   private final Map<NodeId, Long> hostIds = new TreeMap<>();
   private final Map<NodeId, Long> forcedRecoveryIds = new TreeMap<>();
-  private final Map<Map.Entry<NodeId, Long>, LongBuffer> sharedMemories = new HashMap<>();
-  private final boolean hasWatermarks;
   private long nextValue;
   private int snapshotCount;
 
   /** Starts one node per site and bootstraps {@link #ROOT}, whose first voter campaigns. */
   TestCluster(long seed, int nodeCount, int voterCount, RaftOptions options) {
-    this(seed, nodeCount, voterCount, options, /* hasWatermarks= */ false);
-  }
-
-  /** With {@code hasWatermarks}, a host keeps its shared memory through every crash. */
-  TestCluster(
-      long seed, int nodeCount, int voterCount, RaftOptions options, boolean hasWatermarks) {
-    this.hasWatermarks = hasWatermarks;
     this.simulation = new Simulation(seed, ClusterTopology.createUniform(nodeCount, 1));
     this.options = options;
     List<NodeId> voters = getNodeIds().subList(0, voterCount);
@@ -98,21 +86,6 @@ final class TestCluster {
   void replaceHost(NodeId node) {
     hostIds.merge(node, 1L, Long::sum);
     forcedRecoveryIds.remove(node);
-  }
-
-  /** Crashes the node, whose next process starts on the host {@code hostId}. */
-  void moveToHost(NodeId node, long hostId) {
-    crashNode(node);
-    hostIds.put(node, hostId);
-  }
-
-  void attachWatermark(NodeId node, MultiRaft raft) {
-    if (hasWatermarks) {
-      raft.attachWatermark(
-          sharedMemories.computeIfAbsent(
-              Map.entry(node, hostIds.getOrDefault(node, 0L)),
-              _ -> LongBuffer.allocate(SyncWatermark.SLOT_COUNT)));
-    }
   }
 
   HostIdentity createHostIdentity(NodeId node) {

@@ -44,7 +44,6 @@ final class TestProcess {
     this.raft = new MultiRaft(environment, transport, options);
     this.store = store;
     raft.setHostIdentity(cluster.createHostIdentity(environment.nodeId()));
-    cluster.attachWatermark(environment.nodeId(), raft);
     store.forEach(this::openGroup);
     raft.getUnopenedGroupIds().forEach(raft::removeGroup);
   }
