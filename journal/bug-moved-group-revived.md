@@ -17,14 +17,14 @@ Fewer than half of the current voters are rolled back, so one that has the entry
 nodes that it names has that. With fewer than three sites, each node counts as a site.
 
 The group of a [new key space](bug-absent-voter-never-counts.md) must move while a voter is down. Its split marks it as *provisional*, which
-exempts its first move from rule 1 and allows no silent node in rule 2.
+exempts its first move from rule 1 and allows no silent node in rule 2. The mark ends after 60 s without a move.
 
 | Rejected | Why |
 |---|---|
 | Ask half of five witnesses, and allow two silent sites | The one current voter that answers can be rolled back too. |
 | Record each move in the system group first | It misses that group's own moves, and no group could restart without it. |
 
-**Cost.** If most voters of a group restart at once while nodes in two other sites are down, the group [waits](bug-restart-waits-for-witness.md).
+**Cost.** If most voters of a group restart at once while nodes in two other sites or the destination of a running move are down, the group [waits](bug-restart-waits-for-witness.md).
 A group cannot move to three voters of which one is down. Replacing that voter works, and so does adding a fourth.
 
 **Tests.** `FormerVoterTest`.

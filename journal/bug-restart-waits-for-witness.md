@@ -8,5 +8,6 @@
   and then A and the former voter C are rolled back. That is one old disk among the fragment's three, which P6 allows. A, B and C
   have the same disks and messages as after a mere restart, so serving would lose the commit. The move cannot wait for B, since its
   first step is also the repair of B's loss.
+- **The same** holds if D is down and a log names it as the destination of a move, since A and D may have completed that.
 - **Tests:** `FormerVoterTest.votersRestartWithoutTheOnlyOtherNodeUnlessTheirGroupIsProvisional` and, expected to fail,
   `BlockedMajorityTest.twoVotersRestartWhileTheNodesWithoutCopiesAreDown`.

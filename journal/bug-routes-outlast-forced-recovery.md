@@ -14,11 +14,13 @@
   | Of a group without a replica | The forced group keeps them, or takes them over empty. A returning replica quarantines its node's data. |
   | That another leaseholder serves | The forced group deletes its older copy. |
 
-  A forced recovery also probes the voters that only the directory names, which can have a newer copy.
+  Until then the group accepts no other change. A forced recovery also probes the voters that only the directory names, which can have a newer copy.
 - **Rejected:** Repeating the split or merge. An absent node may have the new group with other entries at the same positions, and
   the copies of an unfrozen source differ.
 - **Still open:** The only copy of some keys can be in a replica from before a split that has survived. It is kept, but not served if
   the new group has no replica left, or if its replicas on the other voters refuse the overlapping snapshot. Cutting that copy locally
   would give a state that no log has produced, and two nodes could cut different ones.
+- **Cannot be fixed:** If every node that knows of a surviving split is cut off, the forced group serves its keys too. Both groups can then
+  accept updates, and only those of the split are kept. The running nodes see the same as if the others were destroyed, which is what the command is for.
 - **Cost:** A snapshot that skips a split is accepted at its second offer.
-- **Tests:** `LostDiskTest` and `RandomOutageTest`, whose `olderCopyIsServedIfTheSplitOfALostGroupHasSurvived` is an expected failure.
+- **Tests:** `LostDiskTest` and `RandomOutageTest`, with one expected failure each.

@@ -129,7 +129,17 @@ final class AdminServer {
       Request request, Function<HostedReplica, GroupOperation> createOperation) {
     return runOnLeader(
         request.groupId(),
-        replica -> operations.poll(replica, request, () -> createOperation.apply(replica)));
+        replica ->
+            hasAbandonedRoute(replica)
+                ? CompletableFuture.completedFuture(new AdminProtocol.Busy())
+                : operations.poll(replica, request, () -> createOperation.apply(replica)));
+  }
+
+  /**
+   * Other changes must not overtake such a route before {@link AbandonedRoutes} has resolved it.
+   */
+  private static boolean hasAbandonedRoute(HostedReplica leader) {
+    return leader.getRaftGroup().getFork() != null && !leader.describeState().listed();
   }
 
   private CompletableFuture<Outcome> readStatistics(Request request, Callable<Outcome> read) {

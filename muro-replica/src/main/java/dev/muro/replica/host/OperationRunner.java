@@ -6,6 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupAdminException.Reason;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.host.AdminProtocol.Busy;
 import dev.muro.replica.host.AdminProtocol.Failed;
 import dev.muro.replica.host.AdminProtocol.NotLeader;
@@ -37,6 +38,9 @@ final class OperationRunner {
    */
   private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
 
+  /** Longer than the pauses between the attempts to place new key spaces. */
+  private static final long PROVISIONAL_GRACE_NANOS = SECONDS.toNanos(60);
+
   private final NodeContext context;
   private final Map<GroupId, Execution> executions = new LinkedHashMap<>();
 
@@ -46,6 +50,8 @@ final class OperationRunner {
   private final Map<Request, Failed> undeliveredFailures = new LinkedHashMap<>();
 
   private Map<GroupId, Long> unusedLearnerSinceNanos = new LinkedHashMap<>();
+
+  private Map<GroupId, Long> idleProvisionalSinceNanos = new LinkedHashMap<>();
 
   OperationRunner(NodeContext context) {
     this.context = context;
@@ -103,6 +109,24 @@ final class OperationRunner {
       }
     }
     unusedLearnerSinceNanos = sinceNanos;
+  }
+
+  /** Makes a provisional group an ordinary one once nobody tries to move it. */
+  void clearProvisionalFlags(List<HostedReplica> leaders) {
+    Map<GroupId, Long> sinceNanos = new LinkedHashMap<>();
+    long nowNanos = context.getNowNanos();
+    for (HostedReplica replica : leaders) {
+      GroupDescriptor group = replica.getDescriptor();
+      if (group.provisional() && !executions.containsKey(group.groupId())) {
+        long idleNanos = idleProvisionalSinceNanos.getOrDefault(group.groupId(), nowNanos);
+        sinceNanos.put(group.groupId(), idleNanos);
+        if (nowNanos - idleNanos > PROVISIONAL_GRACE_NANOS) {
+          replica.proposeCommand(
+              new Command.SetReadLeaseHolders(group.generation(), group.readLeaseHolders()));
+        }
+      }
+    }
+    idleProvisionalSinceNanos = sinceNanos;
   }
 
   private final class Execution {

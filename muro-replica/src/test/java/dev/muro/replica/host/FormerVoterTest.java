@@ -94,7 +94,9 @@ final class FormerVoterTest {
   void votersRestartWithoutTheOnlyOtherNodeUnlessTheirGroupIsProvisional(boolean provisional) {
     SimulatedCluster cluster = new SimulatedCluster(1, 4);
     Span region = SimulatedCluster.getRegion(0);
-    cluster.await(cluster.getAdmin(1).split(INITIAL_USER_GROUP, 0, List.of(region), provisional));
+    cluster.await(
+        cluster.getAdmin(1).split(INITIAL_USER_GROUP, 0, List.of(region), /* provisional= */ true));
+    cluster.runForSeconds(provisional ? 0 : 62);
     cluster.crashNode(4);
     cluster.runForSeconds(3);
     for (int node = 1; node <= 2; node++) {

@@ -12,6 +12,7 @@ import dev.muro.common.Span;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.simenv.SimulatedDisk;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -177,6 +178,59 @@ final class LostDiskTest {
     assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start()))
         .as("service of the merged keys")
         .isTrue();
+  }
+
+  @Test
+  void groupDoesNotChangeUntilItHasReleasedTheKeysOfASurvivingSplit() {
+    abandonMovedSplit(toNodeIds(5, 6));
+    GroupAdmin admin = cluster.getAdmin(2);
+    assertThatThrownBy(
+            () ->
+                cluster.await(
+                    admin.setReadLeaseHolders(
+                        INITIAL_USER_GROUP, GroupAdmin.ANY_GENERATION, toNodeIds(2))))
+        .hasStackTraceContaining("accepted the request");
+
+    reconnectOtherNodes();
+    // The client ignores the routes, and so has written to the released copy.
+    cluster.acceptDataLoss();
+    cluster.checkConvergence();
+    assertThat(
+            cluster
+                .getManager(2)
+                .findReplica(INITIAL_USER_GROUP)
+                .getDescriptor()
+                .containsSpan(SimulatedCluster.getRegion(0)))
+        .isFalse();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "counter 0000010000")
+  void updatesAfterAForcedRecoveryOutlastTheReturnOfAnUnknownSplit() {
+    abandonMovedSplit(toNodeIds(4, 5, 6));
+    reconnectOtherNodes();
+
+    cluster.checkConvergence();
+  }
+
+  private void abandonMovedSplit(List<NodeId> isolatedNodes) {
+    abandonUpdatesOfFirstNode(
+        () -> {
+          cluster.await(
+              cluster
+                  .getAdmin(2)
+                  .changeReplicas(splitRegion(0), GroupAdmin.ANY_GENERATION, toNodeIds(4, 5, 6)));
+          isolatedNodes.forEach(
+              node -> cluster.getSimulation().getNetwork().partition(List.of(node)));
+        });
+  }
+
+  private void reconnectOtherNodes() {
+    cluster.setClientPaused(true);
+    cluster.wipeNode(1);
+    cluster.startStoppedNodes();
+    cluster.getSimulation().getNetwork().heal();
+    cluster.runForSeconds(15);
   }
 
   private GroupId splitRegion(int region) {

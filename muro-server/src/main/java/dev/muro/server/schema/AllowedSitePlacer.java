@@ -75,7 +75,7 @@ final class AllowedSitePlacer {
       if (!Futures.await(
           KeySpacePlacer.moveSpans(
               context.admin(),
-              owner.getGroupId(),
+              owner,
               owned,
               target.get(),
               listAbsentVoters(target.get(), table)))) {

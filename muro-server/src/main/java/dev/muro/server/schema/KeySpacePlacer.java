@@ -82,7 +82,7 @@ final class KeySpacePlacer {
                       moves.add(
                           moveSpans(
                               context.admin(),
-                              owner,
+                              requireNonNull(layout.findGroup(owner)),
                               spans,
                               requireNonNull(layout.findGroup(target)),
                               List.of()))));
@@ -150,12 +150,16 @@ final class KeySpacePlacer {
    */
   static CompletableFuture<Boolean> moveSpans(
       GroupAdmin admin,
-      GroupId owner,
+      GroupRoute owner,
       List<Span> spans,
       GroupRoute target,
       List<NodeId> absentVoters) {
     CompletableFuture<GroupAdmin.SplitResult> split =
-        admin.split(owner, GroupAdmin.ANY_GENERATION, spans, /* provisional= */ true);
+        admin.split(
+            owner.getGroupId(),
+            GroupAdmin.ANY_GENERATION,
+            spans,
+            /* provisional= */ !owner.descriptor().hasVoters(target.descriptor().voters()));
     Futures.await(split.handle((_, _) -> true));
     return split
         .thenCompose(
@@ -172,7 +176,7 @@ final class KeySpacePlacer {
               if (failure != null) {
                 LOG.info(
                     "cannot move new key spaces from {} to {}: {}",
-                    owner,
+                    owner.getGroupId(),
                     target.getGroupId(),
                     Futures.unwrap(failure).getMessage());
               }
