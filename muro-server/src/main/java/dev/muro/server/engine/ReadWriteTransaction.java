@@ -152,6 +152,7 @@ final class ReadWriteTransaction extends AbstractTransaction
         plan = statement.getPlan(true, context.getEvaluationContext());
       } else if (hasUnfencedViews && schemaChanges == null) {
         // A transaction with schema changes has locked the catalog, and may have views of its own.
+        var _ = services.catalogStore().readVersion(current);
         confirmViews(statement);
       }
       catalogReads.addStatement(
