@@ -8,6 +8,15 @@ import org.junit.jupiter.api.Test;
 /** What asyncpg and SQLAlchemy use to look up types and to reflect tables. */
 class DriverIntrospectionTest extends ClusterTestBase {
   @Test
+  void toRegtypeFindsBuiltInTypesAndEnums() throws SQLException {
+    assertThat(
+            executeSql(
+                "CREATE TYPE mood AS ENUM ('ok')",
+                "SELECT to_regtype('int'), to_regtype('varchar(3)'), to_regtype('public.mood'), to_regtype('absent') IS NULL"))
+        .containsExactly("integer|character varying|mood|t");
+  }
+
+  @Test
   void catalogHasTheRelationsAndSettingsOfIntrospection() throws SQLException {
     assertThat(
             executeSql(

@@ -86,8 +86,9 @@ public final class CatalogFunctions {
   }
 
   private static @Nullable NamedOid findType(String name, EvaluationContext context) {
+    CatalogAccess catalog = getCatalog(context);
     try {
-      return getCatalog(context).findObject(TypeKind.REGTYPE, name);
+      return catalog.findObject(TypeKind.REGTYPE, name);
     } catch (MuroException e) {
       // A type of PostgreSQL that Muro lacks has no row in pg_type either.
       if (e.getSqlState() != SqlState.UNDEFINED_OBJECT

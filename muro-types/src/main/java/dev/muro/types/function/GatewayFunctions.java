@@ -47,6 +47,7 @@ public final class GatewayFunctions {
           "pg_cancel_backend",
           "pg_terminate_backend",
           "to_regclass",
+          "to_regtype",
           "format_type");
   private static final String STABLE_CALL = "routine_stable";
   private static final String VOLATILE_CALL = "routine_volatile";
