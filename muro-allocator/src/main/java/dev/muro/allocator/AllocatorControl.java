@@ -122,7 +122,7 @@ public final class AllocatorControl {
               Optional.ofNullable(layout.findGroup(decision.groupId()))
                   .filter(
                       group ->
-                          MoveStep.findNext(decision.action(), group, layout, topology)
+                          MoveStep.findNext(decision.action(), group, layout, topology, _ -> true)
                               instanceof MoveStep.Done));
         };
     // An election may have undone the move already.

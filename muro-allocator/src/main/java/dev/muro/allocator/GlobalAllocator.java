@@ -132,6 +132,7 @@ final class GlobalAllocator {
     this.executor =
         new MoveExecutor(
             environment,
+            isReachable,
             topology,
             dependencies.directory(),
             dependencies.admin(),

@@ -10,6 +10,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -62,6 +64,7 @@ public final class MoveExecutor {
   private final ClusterTopology topology;
   private final GroupDirectory directory;
   private final GroupAdmin admin;
+  private final Predicate<NodeId> isReachable;
   private final AllocatorStore store;
   private final LayoutRewriter rewriter;
   private final Map<GroupId, Action> pendingActions = new LinkedHashMap<>();
@@ -85,12 +88,14 @@ public final class MoveExecutor {
   /** Creates an executor, which accepts moves once {@link #start} has made it ready. */
   public MoveExecutor(
       Environment environment,
+      Predicate<NodeId> isReachable,
       ClusterTopology topology,
       GroupDirectory directory,
       GroupAdmin admin,
       AllocatorStore store,
       LayoutRewriter rewriter) {
     this.rewriter = rewriter;
+    this.isReachable = isReachable;
     this.environment = environment;
     this.topology = topology;
     this.directory = directory;
@@ -275,7 +280,7 @@ public final class MoveExecutor {
       handleStepFailure(move, stepCount, failedStepCount, "the group is not in the directory");
       return;
     }
-    MoveStep step = MoveStep.findNext(action, group, layout, topology);
+    MoveStep step = MoveStep.findNext(action, group, layout, topology, isReachable);
     int partCount = action instanceof Action.Split split ? split.parts().size() : 0;
     if (step instanceof MoveStep.Done) {
       finishMove(move, MoveRecord.State.DONE, "");

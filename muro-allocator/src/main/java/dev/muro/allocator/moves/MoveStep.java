@@ -17,6 +17,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One call of {@code GroupAdmin} on the way to an action's result. The next step depends only on
@@ -38,14 +40,19 @@ public sealed interface MoveStep {
 
   /** Returns the step that brings {@code group} closer to the result of {@code action}. */
   static MoveStep findNext(
-      Action action, GroupRoute group, Layout layout, ClusterTopology topology) {
+      Action action,
+      GroupRoute group,
+      Layout layout,
+      ClusterTopology topology,
+      Predicate<NodeId> isReachable) {
     return switch (action) {
       case Action.Merge(GroupId sourceId) ->
           layout.findGroup(sourceId) == null ? new Done() : new MergeFrom(sourceId);
       case Action.Rewrite _ ->
           throw new IllegalArgumentException("action " + action + " has no group steps");
       case Action.Split(List<List<Span>> parts) -> findSplitStep(parts, layout);
-      case Action.Reassign(Assignment target) -> findReassignStep(target, group, topology);
+      case Action.Reassign(Assignment target) ->
+          findReassignStep(target, group, topology, isReachable);
     };
   }
 
@@ -80,12 +87,20 @@ public sealed interface MoveStep {
    * copies then come from the new leader, which is near them.
    */
   private static MoveStep findReassignStep(
-      Assignment target, GroupRoute group, ClusterTopology topology) {
+      Assignment target,
+      GroupRoute group,
+      ClusterTopology topology,
+      Predicate<NodeId> isReachable) {
     List<NodeId> voters = group.descriptor().voters();
     List<NodeId> holders = group.descriptor().readLeaseHolders();
     if (!target.readLeaseHolders().containsAll(holders)) {
       return new SetReadLeases(
           holders.stream().filter(target.readLeaseHolders()::contains).toList());
+    }
+    if (!voters.contains(target.leader()) && !voters.stream().allMatch(isReachable)) {
+      // An interim set could keep the unreachable voter, and would wait for it.
+      return new ChangeReplicas(
+          Stream.concat(Stream.of(target.leader()), target.voters().stream()).distinct().toList());
     }
     if (!voters.contains(target.leader())) {
       SiteId site = topology.getSiteOf(target.leader());
