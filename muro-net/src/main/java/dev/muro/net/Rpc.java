@@ -40,6 +40,12 @@ public final class Rpc<Q, R> {
   /** A sweep visits all pending calls. So a timeout that follows another may be this late. */
   private static final long MIN_SWEEP_INTERVAL_NANOS = 4_000_000;
 
+  /** A response of this size can delay those behind it on a slow link. */
+  private static final int LARGE_RESPONSE_BYTES = 32 << 10;
+
+  /** The largest row crosses a link of 100 Mbit/s in a third of this time. */
+  private static final long MAX_EXTENSION_NANOS = 1_000_000_000;
+
   /** Answers requests. The future can complete on any thread. */
   @FunctionalInterface
   public interface Handler<Q, R> {
@@ -47,7 +53,22 @@ public final class Rpc<Q, R> {
   }
 
   private record PendingCall<R>(
-      CompletableFuture<R> future, NodeId destination, long timeoutNanos, long deadlineNanos) {}
+      CompletableFuture<R> future,
+      NodeId destination,
+      TrafficClass trafficClass,
+      long sentNanos,
+      long timeoutNanos,
+      long deadlineNanos) {
+    PendingCall<R> extendTo(long nanos) {
+      return new PendingCall<>(
+          future,
+          destination,
+          trafficClass,
+          sentNanos,
+          timeoutNanos,
+          Math.max(deadlineNanos, nanos));
+    }
+  }
 
   private final Environment environment;
   private final Transport transport;
@@ -97,13 +118,15 @@ public final class Rpc<Q, R> {
     CompletableFuture<R> future = new CompletableFuture<>();
     long callId = nextCallId.getAndIncrement();
     if (destination.equals(environment.nodeId())) {
-      environment.loop().execute(() -> callLocally(callId, request, future, timeoutNanos));
+      environment
+          .loop()
+          .execute(() -> callLocally(callId, request, trafficClass, future, timeoutNanos));
       return future;
     }
     Bytes message = encodeMessage(REQUEST, callId, requestCodec, request);
     runInLoop(
         () -> {
-          addPendingCall(callId, destination, future, timeoutNanos);
+          addPendingCall(callId, destination, trafficClass, future, timeoutNanos);
           transport.send(destination, service, trafficClass, message);
         });
     return future;
@@ -119,13 +142,18 @@ public final class Rpc<Q, R> {
     }
   }
 
-  private void callLocally(long callId, Q request, CompletableFuture<R> future, long timeoutNanos) {
+  private void callLocally(
+      long callId,
+      Q request,
+      TrafficClass trafficClass,
+      CompletableFuture<R> future,
+      long timeoutNanos) {
     CompletableFuture<R> result = invokeHandler(environment.nodeId(), request);
     if (result.isDone() && !result.isCompletedExceptionally()) {
       future.complete(result.join());
       return;
     }
-    addPendingCall(callId, environment.nodeId(), future, timeoutNanos);
+    addPendingCall(callId, environment.nodeId(), trafficClass, future, timeoutNanos);
     environment
         .loop()
         .onComplete(
@@ -145,10 +173,17 @@ public final class Rpc<Q, R> {
   }
 
   private void addPendingCall(
-      long callId, NodeId destination, CompletableFuture<R> future, long timeoutNanos) {
+      long callId,
+      NodeId destination,
+      TrafficClass trafficClass,
+      CompletableFuture<R> future,
+      long timeoutNanos) {
     long nowNanos = environment.clock().getMonotonicNanos();
     long deadlineNanos = nowNanos + Math.min(timeoutNanos, Long.MAX_VALUE - nowNanos);
-    pendingCalls.put(callId, new PendingCall<>(future, destination, timeoutNanos, deadlineNanos));
+    pendingCalls.put(
+        callId,
+        new PendingCall<>(
+            future, destination, trafficClass, nowNanos, timeoutNanos, deadlineNanos));
     sweepTimer.requestRunBy(deadlineNanos);
   }
 
@@ -173,6 +208,27 @@ public final class Rpc<Q, R> {
           .completeExceptionally(
               new RpcTimeoutException(call.destination(), service, call.timeoutNanos()));
     }
+  }
+
+  /**
+   * Extends the timeouts of the calls whose responses may be queued behind the large, late one of
+   * {@code callId}. Their callers would otherwise fill the link with repeated responses.
+   */
+  private void extendCallsBehind(long callId) {
+    PendingCall<R> answered = pendingCalls.get(callId);
+    long nowNanos = environment.clock().getMonotonicNanos();
+    if (answered == null
+        || nowNanos - answered.sentNanos()
+            < Math.min(answered.timeoutNanos(), MAX_EXTENSION_NANOS) / 4) {
+      return;
+    }
+    pendingCalls.replaceAll(
+        (_, call) ->
+            call.destination().equals(answered.destination())
+                    && call.trafficClass() == answered.trafficClass()
+                    && answered.sentNanos() - call.sentNanos() < call.timeoutNanos()
+                ? call.extendTo(nowNanos + Math.min(call.timeoutNanos(), MAX_EXTENSION_NANOS))
+                : call);
   }
 
   private @Nullable CompletableFuture<R> removePendingCall(long callId) {
@@ -210,6 +266,9 @@ public final class Rpc<Q, R> {
                               ? encodeResponse(callId, response)
                               : encodeFailure(callId, Futures.unwrap(failure))));
       case RESPONSE, FAILURE -> {
+        if (message.length() >= LARGE_RESPONSE_BYTES) {
+          extendCallsBehind(callId);
+        }
         CompletableFuture<R> future = removePendingCall(callId);
         if (future != null && kind == RESPONSE) {
           future.complete(responseCodec.read(reader));
