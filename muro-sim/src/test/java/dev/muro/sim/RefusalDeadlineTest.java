@@ -252,8 +252,13 @@ class RefusalDeadlineTest {
     assertThat(cluster.awaitSqlState(read).getCode()).isEqualTo("57P03");
   }
 
-  @Test
-  void prepareThatWaitsForPlannedLeaderChangesCausesNoRefusal() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void prepareThatWaitsForPlannedLeaderChangesCausesNoRefusal(boolean isOtherVoterDown) {
+    if (isOtherVoterDown) {
+      cluster.crashNode(getNode(4, 1));
+      cluster.runFor(Duration.ofSeconds(3));
+    }
     Bytes quietKey = BankKeys.encodeLedgerKey(BankFixture.QUIET_ACCOUNT, 1);
     GroupId quietGroup = cluster.getLayout(HOME_LEADER).locateKey(quietKey).getGroupId();
     GroupAdmin admin = cluster.getAdmin(HOME_LEADER);

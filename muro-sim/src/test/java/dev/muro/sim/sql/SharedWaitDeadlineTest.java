@@ -7,25 +7,14 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
-import dev.muro.pgwire.engine.Cancellation;
-import dev.muro.pgwire.engine.Engine;
-import dev.muro.pgwire.engine.EngineTransaction;
-import dev.muro.pgwire.engine.StatementContext;
-import dev.muro.pgwire.engine.StatementResult;
-import dev.muro.pgwire.engine.TransactionOptions;
-import dev.muro.sql.parser.SqlParser;
-import dev.muro.types.EvaluationContext;
 import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A statement's deadline also ends its wait for a request that all sessions of its node share. */
-class SharedWaitDeadlineTest implements StatementContext {
+class SharedWaitDeadlineTest {
   private final SqlCluster cluster = new SqlCluster(1);
-  private final Cancellation cancellation = new Cancellation();
 
   @ParameterizedTest
   @ValueSource(
@@ -47,7 +36,11 @@ class SharedWaitDeadlineTest implements StatementContext {
     // Stands for an earlier wait of the statement, such as that for another group's recovery.
     CompletableFuture<Boolean> earlierWait = new CompletableFuture<>();
 
-    var result = cluster.getFirstNode().submitTask(node -> runStatement(node, earlierWait, sql));
+    var result =
+        cluster
+            .getFirstNode()
+            .submitTask(
+                node -> SqlSession.runAfterWait(node, () -> Futures.await(earlierWait), sql));
     cluster.getSimulation().runFor(Duration.ofMillis(2800));
     var _ = cluster.getFirstNode().submitTask(_ -> earlierWait.complete(true));
     cluster.getSimulation().runFor(Duration.ofMillis(2000));
@@ -58,35 +51,4 @@ class SharedWaitDeadlineTest implements StatementContext {
             MuroException.class,
             e -> assertThat(e.getSqlState()).isEqualTo(SqlState.CANNOT_CONNECT_NOW));
   }
-
-  private boolean runStatement(SqlNode node, CompletableFuture<Boolean> earlierWait, String sql) {
-    Engine engine = node.createEngine();
-    engine.startBatch(cancellation);
-    Futures.await(earlierWait);
-    EngineTransaction transaction =
-        engine.begin(new TransactionOptions(false, false, true, true, Duration.ZERO, null));
-    try (StatementResult result =
-        transaction.execute(
-            engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of()), this)) {
-      return result.fetchRow() != null;
-    } finally {
-      transaction.rollback();
-    }
-  }
-
-  @Override
-  public EvaluationContext getEvaluationContext() {
-    return EvaluationContext.EMPTY;
-  }
-
-  @Override
-  public Cancellation getCancellation() {
-    return cancellation;
-  }
-
-  @Override
-  public void reportNotice(String sqlStateCode, String message) {}
-
-  @Override
-  public void reportStaleRead(Instant readTimestamp) {}
 }

@@ -38,6 +38,7 @@ final class SqlSession implements StatementContext {
   private final SqlNode node;
   private final Engine engine;
   private boolean allowsStaleReads;
+  private Runnable earlierWait = () -> {};
   private final Cancellation cancellation = new Cancellation();
 
   private SqlSession(SqlNode node) {
@@ -50,7 +51,16 @@ final class SqlSession implements StatementContext {
     return new SqlSession(node).runWithReplays(readOnly, true, List.of(statements));
   }
 
-  /** As above. An interactive transaction defers nothing, since each statement is answered. */
+  /** Executes {@code sql} after {@code earlierWait}, which counts towards its deadline. */
+  static Result runAfterWait(SqlNode node, Runnable earlierWait, String sql) {
+    SqlSession session = new SqlSession(node);
+    session.earlierWait = earlierWait;
+    return session.runWithReplays(false, true, List.of(sql));
+  }
+
+  /**
+   * Executes writes. An interactive transaction defers nothing, since each statement is answered.
+   */
   static Result runWrites(SqlNode node, boolean isInteractive, List<String> statements) {
     return new SqlSession(node).runWithReplays(false, !isInteractive, statements);
   }
@@ -102,6 +112,7 @@ final class SqlSession implements StatementContext {
 
   private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {
     engine.startBatch(cancellation);
+    earlierWait.run();
     EngineTransaction transaction = null;
     boolean defersChecks = mayDefer;
     for (int attempt = 1; ; attempt++) {

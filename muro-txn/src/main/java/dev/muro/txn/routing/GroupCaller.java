@@ -63,6 +63,9 @@ public final class GroupCaller {
   /** A resumed process reconnects and learns the new leaders in this time. */
   private static final long RESUMPTION_NANOS = 1600 * Timeouts.MILLISECOND;
 
+  /** After this wait, a prepare is taken to depend on an outage that no probe has found. */
+  private static final long MAX_SLOW_PREPARE_NANOS = 15_000 * Timeouts.MILLISECOND;
+
   private final NodeServices node;
   private final Set<GroupCall> callsInFlight = new LinkedHashSet<>();
 
@@ -526,10 +529,16 @@ public final class GroupCaller {
 
     private RetryPolicy.ClusterState describeCluster() {
       GroupId group = request.group();
+      // A lost minority leaves a prepare undecided only if a group has no leader, which probes
+      // show.
+      boolean mayBeSlowPrepare =
+          lastWait != null
+              && lastWait.stuck()
+              && node.getMonotonicNanos() - progressNanos < MAX_SLOW_PREPARE_NANOS;
       return new RetryPolicy.ClusterState(
           failureCount > 0 && lacksReachableMajority(group),
           outages.wasJustRefused(group),
-          !node.reachesAllVoters(),
+          !(mayBeSlowPrepare ? node.reachesAllMajorities() : node.reachesAllVoters()),
           outages.getOutageNanos(group),
           outages.findLongestOutageNanos());
     }
