@@ -8,6 +8,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -18,6 +19,14 @@ import picocli.CommandLine;
 class FaultRoundTest {
   /** The reports that the expected failure does not cover. */
   private static final String SAFETY_VIOLATION = "(?m)^(P\\d, |Availability, NODE_EXITED)|XX000";
+
+  /** A reported call with an SQLSTATE that no missed time limit or open bug explains. */
+  private static final String UNEXPLAINED_FAILURE =
+      "(?m)^  call \\d+ of \\S+ \\(\\S+ s, \\w+, (?!08|40001|40003|53|55P03|57014|57P03)";
+
+  /** A reported loss of a connection, with the call's start and end in seconds. */
+  private static final Pattern CONNECTION_LOSS =
+      Pattern.compile("\\(([\\d.]+)-([\\d.]+) s, \\w+, 08006 ");
 
   private record CheckResult(int exitCode, String report) {}
 
@@ -36,7 +45,16 @@ class FaultRoundTest {
   void checkPassesOneRoundOfAllFaults() throws IOException {
     CheckResult result = runCheck("--workers=2", "--tellers=1");
 
-    assertThat(result.report()).doesNotContainPattern(SAFETY_VIOLATION);
+    assertThat(result.report())
+        .doesNotContainPattern(SAFETY_VIOLATION)
+        .doesNotContainPattern(UNEXPLAINED_FAILURE);
+    assertThat(
+            CONNECTION_LOSS
+                .matcher(result.report())
+                .results()
+                .map(call -> Double.parseDouble(call.group(2)) - Double.parseDouble(call.group(1))))
+        .as("durations of calls whose connection was lost before the client's timeout")
+        .noneMatch(seconds -> seconds < 19);
     assertThat(result.exitCode()).as("exit code of muro check").isZero();
   }
 
