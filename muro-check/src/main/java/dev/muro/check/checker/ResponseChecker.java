@@ -170,10 +170,9 @@ final class ResponseChecker {
     }
     if (call.hasFailedWith(UNAVAILABLE)) {
       long startMicros = failure.statementStartMicros();
-      long fromMicros =
-          history
-              .findLastFaultStart(startMicros + LATE_FAULT_MICROS, call.endMicros())
-              .orElse(startMicros);
+      long faultMicros =
+          history.findFirstFaultStart(startMicros, call.endMicros()).orElse(startMicros);
+      long fromMicros = faultMicros - startMicros > LATE_FAULT_MICROS ? faultMicros : startMicros;
       if (computeRunningMicros(history, call, fromMicros) > REFUSAL_DEADLINE_MICROS) {
         findings.add(Anomaly.LATE_REFUSAL, "%s", call);
       }

@@ -2,7 +2,6 @@ package dev.muro.check.history;
 
 import java.util.List;
 import java.util.OptionalLong;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,16 +35,12 @@ public record History(
                         && fault.endMicros() + RECOVERY_MICROS >= fromMicros);
   }
 
-  /** Returns the time of the last kill, pause or partition that began in a time range. */
-  public OptionalLong findLastFaultStart(long fromMicros, long toMicros) {
+  /** Returns the start of the first fault that overlaps a time range. */
+  public OptionalLong findFirstFaultStart(long fromMicros, long toMicros) {
     return faults.stream()
-        .flatMapToLong(
-            fault ->
-                LongStream.concat(
-                    LongStream.of(fault.startMicros()),
-                    fault.stops().stream().mapToLong(FaultEvent.NodeStop::startMicros)))
-        .filter(micros -> micros >= fromMicros && micros <= toMicros)
-        .max();
+        .filter(fault -> fault.startMicros() <= toMicros && fault.endMicros() >= fromMicros)
+        .mapToLong(FaultEvent::startMicros)
+        .min();
   }
 
   /** Returns the kills and pauses of {@code node}. */

@@ -84,6 +84,7 @@ class ResponseCheckerTest {
   @Test
   void rejectsLateRefusalOfAStatementThatBeganDuringAFault() {
     addPartition();
+    addStop(new NodeStop("hq-2", 6_000_000, 6_001_000L, 9_000_000));
     history.addTransaction(history.createFailure(2000, 7100, "57P03"));
     assertThat(history.findAnomalies()).containsExactly(Anomaly.LATE_REFUSAL);
   }
