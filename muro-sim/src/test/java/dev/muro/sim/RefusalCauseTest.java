@@ -163,6 +163,10 @@ class RefusalCauseTest {
     var snapshot = client.beginFixedSnapshot(1, spans);
     cluster.runFor(Duration.ofMillis(300));
     dropRequestsTo(Set.of());
+    cluster.runFor(Duration.ofMillis(400));
+    client.startStatement(() -> false);
+    cluster.await(readAccount(FAR_ACCOUNT));
+    assertThat(snapshot).isNotDone();
 
     assertThatCode(() -> cluster.await(snapshot).requireConfirmed(spans))
         .doesNotThrowAnyException();

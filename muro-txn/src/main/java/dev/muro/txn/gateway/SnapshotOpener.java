@@ -89,7 +89,10 @@ final class SnapshotOpener {
         .thenCompose(
             _ -> {
               // These groups may have recovered during the wait for a slower one.
-              if (isRefusalLate() && earlyRefusals.stream().anyMatch(this::reachesMajority)) {
+              if (isRefusalLate()
+                  && earlyRefusals.stream()
+                      .anyMatch(
+                          group -> gateway.caller().shouldRepeatCall(group, gateway.deadline()))) {
                 List<Span> remainingSpans =
                     unconfirmed.stream()
                         .flatMap(part -> part.ranges().stream())
@@ -104,11 +107,6 @@ final class SnapshotOpener {
 
   private boolean isRefusalLate() {
     return gateway.deadline().isRefusalLate(node.getMonotonicNanos());
-  }
-
-  private boolean reachesMajority(GroupId group) {
-    GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
-    return route != null && node.reachesMajority(route);
   }
 
   private FixedSnapshot createSnapshot(

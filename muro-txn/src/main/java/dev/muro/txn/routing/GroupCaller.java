@@ -141,6 +141,17 @@ public final class GroupCaller {
         });
   }
 
+  /**
+   * Returns whether {@code group} has answered since its refusal, or may have and the refusal is
+   * already late.
+   */
+  public boolean shouldRepeatCall(GroupId group, StatementDeadline deadline) {
+    return !lacksReachableMajority(group)
+        && (outages.getOutageNanos(group) == 0
+            || deadline.getState(node.getMonotonicNanos()).ageNanos()
+                >= RetryPolicy.PROMISED_NANOS);
+  }
+
   /** Sends {@code request} once to the last known leader and ignores the answer. */
   public void notifyLeader(Request.ToGroup request) {
     GroupRoute route = node.getLayout().findGroupOrSuccessor(request.group());
