@@ -57,12 +57,6 @@ public final class GroupCaller {
   /** After a lost attempt, a call asks the other voters and returns to the leader in this time. */
   private static final long VOTER_ROUND_NANOS = 400 * Timeouts.MILLISECOND;
 
-  /** A longer gap between two ticks means that this process was paused. */
-  private static final long PAUSE_NANOS = 1500 * Timeouts.MILLISECOND;
-
-  /** A resumed process reconnects and learns the new leaders in this time. */
-  private static final long RESUMPTION_NANOS = 1600 * Timeouts.MILLISECOND;
-
   /** After this wait, a prepare is taken to depend on an outage that no probe has found. */
   private static final long MAX_SLOW_PREPARE_NANOS = 15_000 * Timeouts.MILLISECOND;
 
@@ -73,14 +67,11 @@ public final class GroupCaller {
   private final Map<NodeId, Long> silentSinceNanos = new HashMap<>();
 
   private final GroupOutages outages = new GroupOutages();
+  private final PauseDetector pauses = new PauseDetector();
   private final CommitWindows commitWindows = new CommitWindows();
   private final Set<GroupId> probedGroups = new HashSet<>();
 
   private boolean sweepScheduled;
-  private long lastActiveNanos;
-
-  /** When the last pause of this process ended. */
-  private long resumedNanos = Long.MIN_VALUE;
 
   /** Creates a caller. {@link #start} must follow once the node has its directory. */
   public GroupCaller(NodeServices node) {
@@ -93,7 +84,7 @@ public final class GroupCaller {
 
   /** Starts to watch for leader changes. */
   public void start() {
-    lastActiveNanos = node.getMonotonicNanos();
+    pauses.start(node.getMonotonicNanos());
     node.getDirectory().addListener(layout -> scheduleSweep());
   }
 
@@ -131,7 +122,7 @@ public final class GroupCaller {
             deadline.recordFailedAttempt(startNanos, nowNanos);
           }
           StatementAge age = deadline.getState(nowNanos);
-          if (!wasJustPaused(age.ageNanos(), nowNanos)
+          if (!pauses.wasJustPaused(age.ageNanos(), nowNanos)
               && RetryPolicy.isSharedWaitOverdue(age, isUnreachable, outageNanos)) {
             deadline.recordRefusedCall(nowNanos);
             onOverdue.run();
@@ -173,24 +164,11 @@ public final class GroupCaller {
   /** Gives up the attempts whose target is unreachable or no longer leads. */
   public void abandonDeadAttempts() {
     long nowNanos = node.getMonotonicNanos();
-    detectPause(nowNanos);
+    pauses.recordActivity(nowNanos);
     outages.expireRecords(nowNanos);
     for (GroupCall call : List.copyOf(callsInFlight)) {
       call.abandonIfDead(nowNanos);
     }
-  }
-
-  private void detectPause(long nowNanos) {
-    if (nowNanos - lastActiveNanos > PAUSE_NANOS) {
-      resumedNanos = nowNanos;
-    }
-    lastActiveNanos = nowNanos;
-  }
-
-  /** Returns whether a recent pause lies within the last {@code ageNanos}. */
-  private boolean wasJustPaused(long ageNanos, long nowNanos) {
-    detectPause(nowNanos);
-    return resumedNanos > nowNanos - Math.min(ageNanos, RESUMPTION_NANOS);
   }
 
   private boolean lacksReachableMajority(GroupId group) {
@@ -557,7 +535,7 @@ public final class GroupCaller {
     private boolean shouldRetry() {
       long nowNanos = node.getMonotonicNanos();
       long ageNanos = Math.max(nowNanos - progressNanos, deadline.getState(nowNanos).ageNanos());
-      if (wasJustPaused(ageNanos, nowNanos)) {
+      if (pauses.wasJustPaused(ageNanos, nowNanos)) {
         // The pause has used up the timeout, and says nothing about the group.
         return true;
       }
