@@ -33,7 +33,8 @@ class LockingCursorTest extends ClusterTestBase {
           "SELECT t.id FROM tasks t LEFT JOIN notes USING (id) ORDER BY 1 FOR UPDATE OF t",
           "SELECT * FROM (SELECT id FROM notes) n ORDER BY 1 FOR UPDATE",
           "SELECT * FROM (SELECT id FROM tasks ORDER BY id LIMIT 4) t FOR UPDATE",
-          "SELECT id, (SELECT size FROM teams WHERE teams.id = team) FROM tasks ORDER BY id LIMIT 20 FOR UPDATE",
+          "SELECT id, (SELECT size FROM teams WHERE teams.id = team) FROM tasks ORDER BY id LIMIT 4 FOR UPDATE",
+          "SELECT id * 10 + (id IN (TABLE notes))::int + EXISTS (SELECT FROM notes n WHERE n.id = tasks.id)::int FROM tasks ORDER BY id LIMIT 4 FOR UPDATE",
           "SELECT charge_next(id) FROM tasks ORDER BY id FOR UPDATE");
 
   private static final List<String> CHANGES =

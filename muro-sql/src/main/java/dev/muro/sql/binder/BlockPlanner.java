@@ -155,10 +155,16 @@ final class BlockPlanner {
     if (ordering.limitsRows()) {
       rows = limitRows(rows, skipsLast ? includeSkippedRows(ordering) : ordering);
     }
+    if (!rechecks.isEmpty()) {
+      SubqueryPlanner subqueries = new SubqueryPlanner(context, rows);
+      subqueries.requireRunPerRow();
+      subqueries.addDeferredValues(results);
+      rows = subqueries.getRelation();
+    }
     Relation extended = addDeferredValues(rows, results);
     if (!extended.columns().equals(rows.columns())) {
       // The joins of subqueries keep no order.
-      rows = sortRows(extended, keys).filter(rechecks);
+      rows = sortRows(extended, keys);
     }
     rows = project(rows, results);
     return supplyDeferredValues(

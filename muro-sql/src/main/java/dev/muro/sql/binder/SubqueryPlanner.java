@@ -44,6 +44,8 @@ final class SubqueryPlanner {
   /** A subquery of a condition stays a join, so that its value can be the key of a seek. */
   private boolean isCondition;
 
+  private boolean runsPerRow;
+
   /** A planned subquery: the columns of {@code rows} are {@code outputs}, then {@code keys}. */
   private record Subplan(
       Relation rows,
@@ -92,14 +94,20 @@ final class SubqueryPlanner {
     relation = relation.filter(List.of(condition));
   }
 
+  /** Makes each subquery run once per row, which keeps the rows in order and reads none ahead. */
+  void requireRunPerRow() {
+    runsPerRow = true;
+  }
+
   private boolean needsRunPerRow(DeferredValue deferred) {
-    return switch (deferred) {
-      case DeferredValue.Scalar(QueryBlock query) -> Decorrelation.isImpossible(context, query);
-      case DeferredValue.Exists(QueryBlock query) ->
-          Decorrelation.isImpossible(context, simplifyExists(query));
-      case DeferredValue.In in -> Decorrelation.isImpossible(context, in.query());
-      default -> false;
-    };
+    return runsPerRow
+        || switch (deferred) {
+          case DeferredValue.Scalar(QueryBlock query) -> Decorrelation.isImpossible(context, query);
+          case DeferredValue.Exists(QueryBlock query) ->
+              Decorrelation.isImpossible(context, simplifyExists(query));
+          case DeferredValue.In in -> Decorrelation.isImpossible(context, in.query());
+          default -> false;
+        };
   }
 
   /** Returns whether {@code query} must not run before a row needs its result. */
