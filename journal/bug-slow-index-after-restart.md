@@ -6,6 +6,7 @@
 - **Cause:** A table has one rewrite at a time, and an operator's rewrite outlasts its session.
 - **Fix:** No result depends on a layout, so a resumed layout change is undone for an index build, and starts again afterwards
   (`PostponedRewrites`). A complete new layout replaces it once that has switched. Other changes of the table still wait, since
-  their order matters. Running both jobs would need several shadows per table.
+  their order matters. Running both jobs would need several shadows per table. Undoing a new path phase by phase took 3 to 4 s, so its shadows are
+  dropped in one step.
 - **Cost:** The postponed job copies its rows again, once.
 - **Test:** `QueuedIndexBuildTest`.

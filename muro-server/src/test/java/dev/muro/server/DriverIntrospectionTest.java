@@ -12,7 +12,7 @@ class DriverIntrospectionTest extends ClusterTestBase {
     assertThat(
             executeSql(
                 "CREATE TYPE mood AS ENUM ('ok')",
-                "SELECT to_regtype('int'), to_regtype('varchar(3)'), to_regtype('public.mood'), to_regtype('absent') IS NULL"))
+                "SELECT to_regtype('int'), to_regtype('varchar(3)'), to_regtype(' public.mood '), to_regtype('absent') IS NULL"))
         .containsExactly("integer|character varying|mood|t");
   }
 

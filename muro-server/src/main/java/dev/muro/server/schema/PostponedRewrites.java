@@ -14,6 +14,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.SchemaChange;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -66,11 +67,31 @@ final class PostponedRewrites {
   }
 
   static StoredCatalog postponeJob(
-      StoredCatalog stored, long rewriteId, @Nullable SchemaChange statement) {
-    return shouldPostpone(stored, rewriteId, statement)
-        ? RewriteSteps.cancelJob(
-            stored, requireNonNull(stored.findRewrite(rewriteId)), RewriteJob.POSTPONEMENT)
-        : stored;
+      StoredCatalog stored,
+      KvTransaction transaction,
+      long rewriteId,
+      @Nullable SchemaChange statement) {
+    if (!shouldPostpone(stored, rewriteId, statement)) {
+      return stored;
+    }
+    RewriteJob job = requireNonNull(stored.findRewrite(rewriteId));
+    Catalog catalog = stored.catalog();
+    if (!Rewrites.listTables(catalog, rewriteId).stream()
+        .allMatch(table -> requireNonNull(table.shadow()).changesPath())) {
+      return RewriteSteps.cancelJob(stored, job, RewriteJob.POSTPONEMENT);
+    }
+    // These shadows share no key space with their tables, so they can be dropped in one step.
+    Catalog result = Rewrites.finish(catalog, rewriteId).withVersion(catalog.version() + 1);
+    DroppedSpanCollector.recordSpans(
+        transaction,
+        new DroppedSpanCollector.DroppedSpans(
+            result.version(), Rewrites.listShadowSpans(catalog, rewriteId)));
+    transaction.delete(SystemKeys.createSessionKey(rewriteId));
+    transaction.delete(SystemKeys.createCheckpointKey(rewriteId));
+    return stored
+        .withCatalog(result)
+        .withRewrite(
+            job.withFailure(RewriteJob.POSTPONEMENT).withPhase(Phase.POSTPONED, result.version()));
   }
 
   /**

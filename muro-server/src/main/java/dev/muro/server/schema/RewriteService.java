@@ -379,7 +379,9 @@ public final class RewriteService implements LayoutRewriter {
 
   private void postponeJob(long rewriteId, @Nullable SchemaChange statement) {
     try {
-      store.changeCatalog(stored -> PostponedRewrites.postponeJob(stored, rewriteId, statement));
+      store.changeCatalogAndKeys(
+          (stored, transaction) ->
+              PostponedRewrites.postponeJob(stored, transaction, rewriteId, statement));
     } catch (MuroException e) {
       throw CatalogStore.toNotApplied(e, "the catalog to postpone rewrite " + rewriteId);
     }

@@ -4,9 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.txn.api.KeyValue;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -14,11 +17,10 @@ import org.junit.jupiter.params.provider.CsvSource;
 class QueuedIndexBuildTest {
   private final SqlCluster cluster = new SqlCluster(1);
 
-  @BeforeEach
-  void restartDuringARewrite() {
+  private void restartDuringARewrite(String layout) {
     cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, branch int, region int)");
     cluster.runStatement(0, "INSERT INTO accounts SELECT n, n % 40 FROM generate_series(1, 500) n");
-    var _ = submitSql("ALTER TABLE accounts SET (clustering_path = 'branch')");
+    var _ = submitSql("ALTER TABLE accounts SET (" + layout + ")");
     awaitJob("ALTER TABLE");
     cluster.getSimulation().getTopology().getNodeIds().forEach(cluster::crashNode);
     cluster.startStoppedNodes();
@@ -26,6 +28,7 @@ class QueuedIndexBuildTest {
 
   @Test
   void indexBuildDoesNotWaitForAResumedRewrite() {
+    restartDuringARewrite("clustering_path = 'branch'");
     CompletableFuture<?> build = submitSql("CREATE INDEX ON accounts (branch)");
     awaitJob("CREATE INDEX");
     List<String> runningJobs = listRunningJobs();
@@ -35,6 +38,15 @@ class QueuedIndexBuildTest {
     TableDescriptor table = awaitIdleTable("accounts");
     assertThat(table.getClusteredIndex().columns()).containsExactly(1, 0);
     assertThat(table.indexes()).anyMatch(index -> index.name().equals("accounts_branch_idx"));
+  }
+
+  @Test
+  void postponedSlicingStartsAgain() {
+    restartDuringARewrite("slice_column = branch, slice_bounds = '20'");
+    cluster.await(submitSql("CREATE INDEX ON accounts (branch)"));
+
+    assertThat(listRunningJobs()).contains("ALTER TABLE");
+    assertThat(awaitIdleTable("accounts").layout().slices()).hasSize(2);
   }
 
   @ParameterizedTest
@@ -48,6 +60,7 @@ class QueuedIndexBuildTest {
       })
   void laterChangeKeepsItsOrderWhileTheRewriteIsPostponed(
       String action, String tableName, int leadingColumn) {
+    restartDuringARewrite("clustering_path = 'branch'");
     CompletableFuture<?> build = submitSql("CREATE INDEX ON accounts (branch)");
     cluster
         .getSimulation()
@@ -66,7 +79,14 @@ class QueuedIndexBuildTest {
     cluster.getSimulation().runUntil(() -> listRunningJobs().isEmpty(), SqlCluster.AWAIT_TIMEOUT);
     assertThat(cluster.runStatement(0, "SELECT id FROM " + name + " WHERE branch >= 0").rows())
         .hasSize(500);
-    return cluster.getFirstNode().getCatalog().getTable(name);
+    TableDescriptor table = cluster.getFirstNode().getCatalog().getTable(name);
+    List<Span> unusedSpans = SpanSets.subtract(List.of(Span.USER), table.listSpans());
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+    List<KeyValue> leftovers =
+        cluster.await(
+            cluster.submitTask(0, node -> RewriteWorkload.readEntries(node, unusedSpans)));
+    assertThat(leftovers).isEmpty();
+    return table;
   }
 
   private void awaitJob(String reason) {

@@ -229,7 +229,8 @@ public final class GatewayFunctions {
   /**
    * Returns the name that {@code text} denotes as an identifier, which {@code public} may qualify.
    */
-  public static String parseRelationName(String text) {
+  public static String parseRelationName(String paddedText) {
+    String text = paddedText.strip();
     for (String schema : List.of("public.", "\"public\".")) {
       if (text.regionMatches(true, 0, schema, 0, schema.length())) {
         return parseIdentifier(text.substring(schema.length()));
