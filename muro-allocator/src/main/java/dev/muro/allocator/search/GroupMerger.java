@@ -59,7 +59,9 @@ final class GroupMerger {
         rejoinAnchor(group, anchor.get());
       } else if (keySpaceIds.isEmpty()) {
         removeEmptyGroup(state);
-      } else if (group.traffic().isSignificant() && isQuiet(state, MERGE_QUIET_SECONDS)) {
+      } else if (group.traffic().isSignificant()
+          && isQuiet(state, MERGE_QUIET_SECONDS)
+          && !awaitsReturningClients(state)) {
         // Without traffic, as at night, the reason for a split is unknown rather than gone.
         Assignment assignment = state.assignment();
         MergeKey key =
@@ -129,6 +131,13 @@ final class GroupMerger {
         && !round.cluster.hasSuspectVoter(group.assignment())
         && !round.cluster.getResources(group.assignment().leader()).isSaturated()
         && round.histories.getHistory(group).getQuietSeconds() >= seconds;
+  }
+
+  /** Returns whether the site that led {@code group} until a recent outage is available again. */
+  private boolean awaitsReturningClients(GroupState group) {
+    return round.topology.getSites().stream()
+        .filter(round.cluster::isAvailable)
+        .anyMatch(round.histories.getHistory(group)::wasUnavailable);
   }
 
   private SiteId getLeaderSite(GroupState group) {

@@ -61,6 +61,27 @@ class SteadyLoadTest extends SyntheticClusterTestBase {
     assertThat(cluster.run(30, createEvenLoad(OPERATIONS_PER_SECOND))).isEmpty();
   }
 
+  @Test
+  void restartOfASiteDoesNotMergeItsRegionWithTheSubstitutes() {
+    cluster = new SyntheticCluster(3, 1, 10_000_000);
+    bank = new SyntheticBank(1, 3, true);
+    List<Source> evenLoad = createEvenLoad(300);
+    cluster.run(300, evenLoad);
+
+    cluster.loseSite(new SiteId(1));
+    cluster.run(3, List.of(evenLoad.get(0), evenLoad.get(2)));
+    int substitute = getRegionPlacement(1).leader().value();
+    List<Source> displacedLoad =
+        List.of(evenLoad.get(0), createTellers(substitute, 1, 100), evenLoad.get(2));
+    cluster.run(8, displacedLoad);
+    cluster.restoreSites();
+
+    // The clients return later than their site.
+    assertThat(cluster.run(30, displacedLoad)).isEmpty();
+    assertThat(cluster.run(60, evenLoad)).hasSize(1);
+    assertThat(getRegionPlacement(1).leader()).isEqualTo(new SiteId(1));
+  }
+
   private static String describeMoves(List<Move> moves) {
     return "%d moves, %d MB"
         .formatted(moves.size(), moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000);
