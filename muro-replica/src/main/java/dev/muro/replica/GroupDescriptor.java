@@ -115,6 +115,20 @@ public record GroupDescriptor(
         false);
   }
 
+  /** Returns this generation without spans, for a replica that has discarded its rows. */
+  public GroupDescriptor withoutSpans() {
+    return new GroupDescriptor(
+        groupId,
+        generation,
+        List.of(),
+        voters,
+        readLeaseHolders,
+        mergedGroups,
+        freeze,
+        mergedForks,
+        provisional);
+  }
+
   /** Returns the next generation with {@code newVoters}. Removed voters lose their read leases. */
   public GroupDescriptor withVoters(List<NodeId> newVoters) {
     List<NodeId> holders = readLeaseHolders.stream().filter(newVoters::contains).toList();

@@ -238,14 +238,14 @@ final class HostedReplica implements Replica, StateMachine {
     } else if (!hasOnlyVoters()) {
       // The new generation tells the source that its merge has failed.
       finishEntry(index, term, batch, descriptor.withFreeze(null));
-    } else if (host.holdsReplica(source)) {
+    } else if (hasRows() && host.holdsReplica(source)) {
       host.closeMergedReplica(source.groupId());
       batch.deleteRange(StoreKeys.getReplicaRange(source.groupId()));
       long handoffTimestamp = Objects.requireNonNull(source.freeze()).handoffTimestamp();
       getStateMachine().applyMerge(source.groupId(), handoffTimestamp, batch);
       finishEntry(index, term, batch, descriptor.withMergedGroup(source));
     } else {
-      // This disk was wiped or rolled back, or this node was no voter at the time.
+      // This disk was wiped or rolled back, or this node was away or no voter at the time.
       missingSource = source;
       getRaftGroup().postponeEntry();
     }
@@ -256,9 +256,25 @@ final class HostedReplica implements Replica, StateMachine {
     return missingSource;
   }
 
+  /**
+   * Deletes the rows of a suspended replica that is stopped at a merge. It then needs a snapshot.
+   */
+  void discardRows() {
+    WriteBatch batch = context.store().createBatch();
+    StoredReplica.getStoreRanges(List.of(), descriptor.spans()).forEach(batch::deleteRange);
+    descriptor = descriptor.withoutSpans();
+    StoredReplica.writeDefinition(batch, descriptor, appliedConfiguration);
+    context.store().write(batch);
+  }
+
+  /** Returns false from {@link #discardRows} until the next snapshot, also after a restart. */
+  boolean hasRows() {
+    return !descriptor.spans().isEmpty();
+  }
+
   /** Applies the postponed merge if the local replica of its source has caught up meanwhile. */
   void retryPostponedMerge() {
-    if (missingSource != null && host.holdsReplica(missingSource)) {
+    if (missingSource != null && hasRows() && host.holdsReplica(missingSource)) {
       missingSource = null;
       getRaftGroup().resumeApply();
     }
@@ -331,6 +347,9 @@ final class HostedReplica implements Replica, StateMachine {
 
   /** Tells the local directory about this group and {@code children}; a leader tells all nodes. */
   void publishRoutes(GroupDescriptor... children) {
+    if (!hasRows()) {
+      return;
+    }
     NodeId hint = getLeaderHint();
     NodeId leader = hint == null ? descriptor.voters().getFirst() : hint;
     List<GroupRoute> routes = new ArrayList<>();

@@ -72,12 +72,12 @@ final class ReplicaReconciler {
       GroupRoute owner = context.directory().findNewestOrSuccessor(groupId);
       if (owner == null) {
         // A forced recovery has abandoned the merge of this group.
-        context
-            .directory()
-            .announceRoutes(
-                List.of(
-                    new GroupRoute(
-                        replica.getDescriptor(), context.self(), SnapshotMetadata.INITIAL_TERM)));
+        if (replica.hasRows()) {
+          GroupRoute route =
+              new GroupRoute(
+                  replica.getDescriptor(), context.self(), SnapshotMetadata.INITIAL_TERM);
+          context.directory().announceRoutes(List.of(route));
+        }
         continue;
       }
       replica.getRaftGroup().checkFork(owner.descriptor().findMergedFork(groupId));
@@ -154,7 +154,9 @@ final class ReplicaReconciler {
             voter,
             new SnapshotProtocol.Solicit(route.getGroupId(), replica.getAppliedIndex() + 1),
             TrafficClass.BULK);
-        if (replica.getLeaderHint() == null && !receiver.isReceiving(source.groupId())) {
+        if (replica.getLeaderHint() == null
+            && replica.hasRows()
+            && !receiver.isReceiving(source.groupId())) {
           snapshotRpc.send(
               voter,
               new SnapshotProtocol.Solicit(source.groupId(), SnapshotMetadata.INITIAL_INDEX),

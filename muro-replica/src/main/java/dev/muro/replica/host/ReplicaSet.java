@@ -239,15 +239,30 @@ final class ReplicaSet implements HostedReplica.Host {
 
   /**
    * Two groups that exchanged spans while this node was down can refuse each other's snapshots for
-   * ever. A replica that needs a snapshot holds no entry that a majority depends on, or else its
-   * disk already counts as lost.
+   * ever. A replica that is behind the leader's log holds no entry that a majority depends on. One
+   * that is stopped at a merge does, so it keeps its log and its vote.
    */
   private void removeIfDeadlocked(GroupId groupId) {
     HostedReplica replica = findActiveReplica(groupId);
-    if (replica != null
-        && overlapRefusalIndexes.getOrDefault(groupId, 0L) == replica.getAppliedIndex()) {
-      removeReplica(replica);
+    if (replica == null
+        || reservations.containsKey(groupId)
+        || overlapRefusalIndexes.getOrDefault(groupId, 0L) != replica.getAppliedIndex()) {
+      return;
     }
+    if (replica.getMissingSource() == null) {
+      removeReplica(replica);
+      return;
+    }
+    LOG.info("{} discards its rows of {}", context.self(), groupId);
+    reservations.put(groupId, replica.getDescriptor().spans());
+    replica.suspend();
+    // After a restart, the replica can no longer supply its route.
+    context.directory().writeCache();
+    replica.discardRows();
+    replica.activate(factory);
+    context
+        .background()
+        .continueOrHalt(context.flusher().flush(), () -> reservations.remove(groupId));
   }
 
   /**

@@ -40,6 +40,7 @@ final class SnapshotSender {
     if (transfers.size() >= MAX_TRANSFERS
         || transfers.containsKey(key)
         || !replica.isActive()
+        || !replica.hasRows()
         || !(replica.getAppliedConfiguration().isMember(destination)
             || replica.getRaftGroup().getConfiguration().isVoter(destination))) {
       return CompletableFuture.completedFuture(false);

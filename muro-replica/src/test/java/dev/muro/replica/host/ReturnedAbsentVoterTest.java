@@ -36,7 +36,7 @@ final class ReturnedAbsentVoterTest {
     cluster.await(admin.merge(target, source, toNodeIds(absentNode)));
     cluster.runForSeconds(1);
 
-    assertKeysAreServedWithoutTheLeader();
+    assertKeysAreServedWithoutTheLeader(0);
   }
 
   @Test
@@ -59,7 +59,50 @@ final class ReturnedAbsentVoterTest {
     assertThat(cluster.getManager(4).findReplica(source)).isNull();
     assertThat(cluster.getManager(2).findReplica(target).getLastIndex()).isEqualTo(lastIndex);
 
-    assertKeysAreServedWithoutTheLeader();
+    assertKeysAreServedWithoutTheLeader(0);
+  }
+
+  /**
+   * The returned voter stops at a merge in both groups, and each snapshot overlaps the other
+   * replica.
+   */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void groupsThatExchangedKeysKeepTheReturnedVotersLogs(boolean restartsMeanwhile) {
+    GroupId other = moveRegion(20, List.of());
+    cluster.await(admin.merge(other, moveRegion(21, List.of())));
+    cluster.await(admin.merge(target, moveRegion(22, List.of())));
+    List<NodeId> absent = toNodeIds(4);
+    cluster.await(admin.merge(target, moveRegionWithout(4), absent));
+    cluster.await(admin.merge(other, moveRegion(23, absent), absent));
+    cluster.await(admin.merge(target, splitRegion(other, 21), absent));
+    cluster.await(admin.merge(other, splitRegion(target, 22), absent));
+    cluster.runForSeconds(1);
+
+    if (restartsMeanwhile) {
+      cluster.getSimulation().getNetwork().heal();
+      cluster
+          .getSimulation()
+          .runUntil(
+              () ->
+                  cluster.getManager(4).getReplicas().stream()
+                      .anyMatch(replica -> replica.getDescriptor().spans().isEmpty()),
+              SimulatedCluster.TIMEOUT);
+      cluster.getSimulation().runFor(Duration.ofMillis(100));
+      cluster.crashNode(4);
+      cluster.startStoppedNodes();
+      cluster.checkConvergence();
+    } else {
+      assertKeysAreServedWithoutTheLeader(0, 20);
+    }
+  }
+
+  private GroupId splitRegion(GroupId owner, int region) {
+    return cluster
+        .await(
+            admin.split(owner, ANY_GENERATION, List.of(getRegion(region)), /* provisional= */ true))
+        .newGroup()
+        .groupId();
   }
 
   private GroupId moveRegionWithout(int absentNode) {
@@ -70,29 +113,22 @@ final class ReturnedAbsentVoterTest {
   }
 
   private GroupId moveRegion(int region, List<NodeId> absentVoters) {
-    GroupId groupId =
-        cluster
-            .await(
-                admin.split(
-                    INITIAL_USER_GROUP,
-                    ANY_GENERATION,
-                    List.of(getRegion(region)),
-                    /* provisional= */ true))
-            .newGroup()
-            .groupId();
+    GroupId groupId = splitRegion(INITIAL_USER_GROUP, region);
     cluster.await(admin.changeReplicas(groupId, ANY_GENERATION, VOTERS, absentVoters));
     return groupId;
   }
 
-  private void assertKeysAreServedWithoutTheLeader() {
+  private void assertKeysAreServedWithoutTheLeader(int... regions) {
     cluster.crashNode(1);
     cluster.getSimulation().getNetwork().setMessageFilter((_, _, _, _) -> false);
     cluster.getSimulation().getNetwork().heal();
     cluster.runForSeconds(20);
 
-    assertThat(cluster.isServed(getRegion(0).start()))
-        .as("service with two of three voters")
-        .isTrue();
+    for (int region : regions) {
+      assertThat(cluster.isServed(getRegion(region).start()))
+          .as("service with two of three voters")
+          .isTrue();
+    }
     cluster.startStoppedNodes();
     cluster.checkConvergence();
   }
