@@ -6,7 +6,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -26,10 +25,12 @@ public final class ObjectIdentifiers {
   }
 
   /**
-   * Gives random OIDs to the tables and views that {@code before} lacks. Drivers cache column names
-   * by OID, so a new table must not have that of an earlier one, even if that was never committed.
+   * Gives new OIDs to the tables and views that {@code before} lacks. Drivers cache column names by
+   * OID, so a new table must not have that of an earlier one, even if that was never committed.
+   *
+   * @param salt differs between calls
    */
-  public static Catalog assignNewOids(Catalog before, Catalog after) {
+  public static Catalog assignNewOids(Catalog before, Catalog after, long salt) {
     Set<String> oldNames = streamNames(before).collect(Collectors.toSet());
     ObjectIdentifiers oids = new ObjectIdentifiers(before);
     return SchemaObjects.replaceObjects(
@@ -37,10 +38,7 @@ public final class ObjectIdentifiers {
         _ -> false,
         streamNames(after)
             .filter(name -> !oldNames.contains(name))
-            .map(
-                name ->
-                    new RelationOid(
-                        name, oids.assignOid(name + ThreadLocalRandom.current().nextLong())))
+            .map(name -> new RelationOid(name, oids.assignOid(name + salt)))
             .toList());
   }
 

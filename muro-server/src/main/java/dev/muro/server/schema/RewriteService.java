@@ -204,6 +204,10 @@ public final class RewriteService implements LayoutRewriter {
     return new DroppedColumnEraser(context);
   }
 
+  long getMonotonicNanos() {
+    return context.getNowNanos();
+  }
+
   AllowedSitePlacer createPlacer(Catalog catalog) {
     return new AllowedSitePlacer(context, catalog);
   }

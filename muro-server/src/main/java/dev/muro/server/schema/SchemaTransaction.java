@@ -139,7 +139,8 @@ public final class SchemaTransaction {
       sequences.applyAlterations(original.catalog(), current.catalog(), target.catalog());
       setCatalog(
           SchemaObjects.removeOrphans(
-              ObjectIdentifiers.assignNewOids(current.catalog(), target.catalog())));
+              ObjectIdentifiers.assignNewOids(
+                  current.catalog(), target.catalog(), rewrites.getMonotonicNanos())));
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RelationOid;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import java.util.HashMap;
@@ -33,7 +34,7 @@ record TableTimestamps(Map<Integer, Entry> entries) {
 
   private static List<?> listRoutinesAndTypes(Catalog catalog) {
     return catalog.objects().stream()
-        .filter(object -> !(object instanceof SequenceDescriptor))
+        .filter(object -> !(object instanceof SequenceDescriptor || object instanceof RelationOid))
         .toList();
   }
 
