@@ -87,13 +87,6 @@ final class ChainMachine implements StateMachine {
     history.recordApplied(process.getNodeId(), state);
   }
 
-  /** As in the replica layer, former voters learn of a move from the other nodes. */
-  @Override
-  public List<NodeId> findNewerVoters(List<NodeId> voters) {
-    List<NodeId> latest = history.getLatestState().getConfiguration().voters();
-    return voters.containsAll(latest) ? List.of() : latest;
-  }
-
   @Override
   public void onLeadershipGained(long term) {
     assertThat(leading).isFalse();
