@@ -7,5 +7,6 @@
   `feature_not_supported` still catches it.
 - **Failed attempt:** unsupported values, such as a numeric NaN, at first passed the handler too. The tester of the SQL fixes
   showed that this broke functions that try a cast.
-- **Cost:** a routine that relied on the hidden error now fails.
+- **Cost:** a routine that relied on the hidden error now fails. So does one that catches a statement which PostgreSQL too
+  refuses with 0A000, such as `count(*) ... FOR UPDATE`.
 - **Test:** `MissingFeatureTest`, and `rare-forms.script` in `RecordedAnswersTest`.

@@ -31,6 +31,9 @@ final class WindowBinder {
   private final Map<String, WindowSpecification> namedWindows = new HashMap<>();
   private final Map<DeferredValue.Window, ColumnReference> columns = new HashMap<>();
 
+  /** Lets the calls over one window share a volatile sort key. */
+  private final Map<Expression, Expression> rangeKeys = new HashMap<>();
+
   WindowBinder(BindContext context, Map<String, WindowSpecification> definitions) {
     this.context = context;
     this.builder = context.getBuilder();
@@ -58,7 +61,8 @@ final class WindowBinder {
         new WindowKeys(
                 operands.bindAll(window.partitionBy()), operands.bindOrderItems(window.orderBy()))
             .mapValues(builder::requireComparable)
-            .mapValues(key -> repeatsKey ? operands.computeOnce(key) : key);
+            .mapValues(
+                key -> repeatsKey ? rangeKeys.computeIfAbsent(key, operands::computeOnce) : key);
     WindowFrame frame =
         clause == null
             ? WindowFrame.DEFAULT
