@@ -3,6 +3,7 @@ package dev.muro.exec;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -215,7 +216,18 @@ public final class RowModifier {
       ModifiedRows modified,
       RowChanges changes) {
     // As in PostgreSQL, even a row that conflicts must satisfy NOT NULL and CHECK.
-    rows.forEach(row -> writer.checkRow(table, row));
+    for (int index = 0; index < rows.size(); index++) {
+      try {
+        writer.checkRow(table, rows.get(index));
+      } catch (ConstraintViolationException violation) {
+        if (index > 0 && !writer.defersChecks()) {
+          resolveConflicts(rows.subList(0, index), context, writer, modified, changes);
+        }
+        // An earlier row may violate a unique key that is no arbiter.
+        changes.checkPendingRows(writer, true);
+        throw violation;
+      }
+    }
     Map<Bytes, @Nullable Object[]> storedRows =
         requireNonNull(conflicts)
             .findStoredRows(rows, context.tableReader(), writer.defersChecks());

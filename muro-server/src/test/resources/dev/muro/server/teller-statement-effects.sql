@@ -48,4 +48,7 @@ WITH u AS (UPDATE vaults SET code = 9 WHERE id = 2 RETURNING id), i AS (INSERT I
 WITH d AS (DELETE FROM vaults WHERE id = 1 RETURNING id), i AS (INSERT INTO vaults SELECT id, 1 FROM d RETURNING id) INSERT INTO boxes SELECT 5, 3, 1 FROM i
 WITH u AS (UPDATE vaults SET id = id, code = 8 WHERE id = 3 RETURNING id) INSERT INTO boxes SELECT 6, id, 8 FROM u
 SELECT * FROM boxes ORDER BY id
-DROP TABLE boxes, vaults
+CREATE FUNCTION count_boxes() RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM FROM boxes; RAISE NOTICE 'counted'; RETURN 3; END $$
+INSERT INTO boxes VALUES (1, 77), (8, count_boxes())
+INSERT INTO vaults VALUES (20, 8), (NULL, 21) ON CONFLICT (id) DO NOTHING
+DROP TABLE boxes, vaults; DROP FUNCTION count_boxes

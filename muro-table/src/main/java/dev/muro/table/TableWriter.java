@@ -247,6 +247,11 @@ public final class TableWriter {
       TableDescriptor table,
       List<@Nullable Object[]> rows,
       ConstraintViolationException missingParent) {
+    RowViolation first =
+        defersChecks() ? null : RowViolation.findFirst(table, rows, checker, reader, violations);
+    if (first != null) {
+      throw first.error();
+    }
     try {
       postponed.postponeCheck(missingParent, rows, () -> insertCheckedRows(table, rows));
     } catch (ConstraintViolationException violation) {

@@ -364,7 +364,11 @@ final class ExpressionBinder {
 
   private QueryBlock bindSubquery(Query query) {
     QueryBinder queries = new QueryBinder(context);
-    return queries.resolveUnknownOutputs(queries.bindQuery(query, scope));
+    // The ids of its WITH clause belong to the subquery too.
+    int firstColumnId = context.getNextColumnId();
+    return queries
+        .resolveUnknownOutputs(queries.bindQuery(query, scope))
+        .withFirstColumnId(firstColumnId);
   }
 
   private Expression bindScalarSubquery(Query query) {

@@ -131,6 +131,10 @@ record QueryBlock(
         || !context.collectRowSetValues(getExpressionsAfterWhere()).isEmpty();
   }
 
+  QueryBlock withFirstColumnId(int id) {
+    return new QueryBlock(id, from, where, grouping, outputs, distinct, ordering);
+  }
+
   QueryBlock withOutputs(List<NamedValue> newOutputs) {
     return new QueryBlock(firstColumnId, from, where, grouping, newOutputs, distinct, ordering);
   }
