@@ -28,4 +28,5 @@ SELECT m, m b FROM numbers GROUP BY ROLLUP (b)
 SELECT pg_typeof(unnest(ARRAY[1, 2, 3])), pg_typeof(sum(n)) FROM numbers
 SELECT pg_typeof(1 / (n - 1)) FROM numbers
 SELECT DISTINCT (WITH w AS MATERIALIZED (SELECT m) TABLE w) FROM numbers t ORDER BY (WITH w AS MATERIALIZED (SELECT t.m) TABLE w)
+SELECT n, n FROM numbers GROUP BY GROUPING SETS (1, 2) HAVING sum(m) = 1 ORDER BY n
 DROP TABLE numbers

@@ -66,14 +66,23 @@ record RowViolation(int rowIndex, MuroException error) {
       ConstraintChecker checker,
       TableReader reader,
       ViolationFactory violations) {
-    RowViolation first = findFirst(table, rows, checker, reader, violations);
-    if (first != null) {
-      throw first.error();
-    }
+    checkRows(table, rows, checker, reader, violations);
     table.foreignKeys().stream()
         .takeWhile(key -> !key.equals(table.parentKey()))
         .filter(key -> key.referencedTableId() != table.id())
         .forEach(key -> checker.resolveReferences(table, key, rows));
+  }
+
+  static void checkRows(
+      TableDescriptor table,
+      List<@Nullable Object[]> rows,
+      ConstraintChecker checker,
+      TableReader reader,
+      ViolationFactory violations) {
+    RowViolation first = findFirst(table, rows, checker, reader, violations);
+    if (first != null) {
+      throw first.error();
+    }
   }
 
   static List<List<Bytes>> listUniqueKeys(

@@ -247,10 +247,8 @@ public final class TableWriter {
       TableDescriptor table,
       List<@Nullable Object[]> rows,
       ConstraintViolationException missingParent) {
-    RowViolation first =
-        defersChecks() ? null : RowViolation.findFirst(table, rows, checker, reader, violations);
-    if (first != null) {
-      throw first.error();
+    if (!defersChecks()) {
+      RowViolation.checkRows(table, rows, checker, reader, violations);
     }
     try {
       postponed.postponeCheck(missingParent, rows, () -> insertCheckedRows(table, rows));

@@ -20,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the clauses of one SELECT block. */
@@ -131,16 +132,20 @@ final class SelectBinder {
       separated.add(
           count == 1
               ? output
-              : new NamedValue(
-                  output.name(),
-                  new Expression.Coalesce(
-                      Relation.concatenate(
-                          List.of(value),
-                          Collections.nCopies(
-                              count - 1, Expression.Constant.of(null, value.type()))),
-                      value.type())));
+              : new NamedValue(output.name(), createDistinctCopy(value, count - 1)));
     }
     return separated;
+  }
+
+  /**
+   * Returns an expression with the result of {@code value}, which differs for each {@code number}.
+   */
+  private static Expression createDistinctCopy(Expression value, int number) {
+    return new Expression.Coalesce(
+        Relation.concatenate(
+            List.of(value),
+            Collections.nCopies(number, Expression.Constant.of(null, value.type()))),
+        value.type());
   }
 
   private static boolean isInputColumn(Expr key, Scope scope) {
@@ -303,7 +308,9 @@ final class SelectBinder {
             .map(NamedValue::value)
             .distinct()
             .toList();
-    if (matches.size() > 1) {
+    if (IntStream.range(1, matches.size())
+        .anyMatch(
+            index -> !matches.get(index).equals(createDistinctCopy(matches.getFirst(), index)))) {
       throw new MuroException(
           SqlState.AMBIGUOUS_COLUMN, clauseName + " \"" + column.name() + "\" is ambiguous");
     }
