@@ -7,6 +7,7 @@
 - **Cause:** Only fences told an open transaction of a change, and none of these uses meets one.
 - **Fix:** `CatalogReads` collects the views and the causes of errors, and the commit checks them under a lock on the catalog's version.
   Readers take views without tables from their snapshot's catalog. Fencing all tables instead would fail every open writer.
+  At first any change failed a writer that had outlasted a data error; now only those of the tables that it has used do.
 - **Cost:** A writer that has used a view, or has outlasted an error of class 22, 23 (but for 23505) or 42, needs the system group for its
   commit, which takes up to two more round trips.
 - **Test:** `MigrationVisibilityTest`.

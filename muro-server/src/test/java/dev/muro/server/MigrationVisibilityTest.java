@@ -8,6 +8,7 @@ import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An open transaction uses a definition that a migration has replaced, without meeting a fence. */
 class MigrationVisibilityTest extends ClusterTestBase {
@@ -23,7 +24,9 @@ class MigrationVisibilityTest extends ClusterTestBase {
         | CREATE OR REPLACE VIEW closed AS SELECT id FROM periods WHERE id < 6 | SELECT id FROM closed WHERE id >= 5
       CREATE TABLE fees (amount int CONSTRAINT small CHECK (amount < 5)) | ALTER TABLE fees DROP CONSTRAINT small; SELECT 1 \
         | DO 'BEGIN INSERT INTO fees VALUES (7); EXCEPTION WHEN check_violation THEN NULL; END'
-      SELECT 1 | CREATE TABLE added (id int) | DO 'BEGIN PERFORM 1 FROM added; EXCEPTION WHEN undefined_table THEN NULL; END'
+      CREATE TABLE codes (code int CONSTRAINT nonzero CHECK (1 / code >= 0)) | ALTER TABLE codes DROP CONSTRAINT nonzero; SELECT 1 \
+            | DO 'BEGIN INSERT INTO codes VALUES (0); EXCEPTION WHEN division_by_zero THEN NULL; END'
+          SELECT 1 | CREATE TABLE added (id int) | DO 'BEGIN PERFORM 1 FROM added; EXCEPTION WHEN undefined_table THEN NULL; END'
       CREATE TYPE size AS ENUM ('s') | ALTER TYPE size ADD VALUE 'm' | DO $$BEGIN PERFORM 'm'::size; EXCEPTION WHEN others THEN NULL; END$$
       """)
   void writerThatUsedAReplacedDefinitionDoesNotCommit(
@@ -57,6 +60,19 @@ class MigrationVisibilityTest extends ClusterTestBase {
     runMigration("CREATE OR REPLACE VIEW limits AS SELECT 2 AS amount");
 
     assertThat(executeSql("TABLE limits")).containsExactly("1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"SELECT 1 / (id - 1) FROM requests", "SELECT (id || 'x')::int FROM requests"})
+  void survivedDataErrorIgnoresUnrelatedChanges(String query) throws SQLException {
+    beginWriter("DROP TABLE IF EXISTS notes, drafts; CREATE TABLE notes (id int)");
+    assertThatThrownBy(() -> executeSql("SAVEPOINT attempt", query))
+        .isInstanceOf(SQLException.class);
+    runMigration("CREATE TABLE drafts (id int PRIMARY KEY); ALTER TABLE notes ADD body text");
+
+    assertThat(executeSql("ROLLBACK TO attempt", "COMMIT", "SELECT count(*) FROM drafts"))
+        .containsExactly("0");
   }
 
   private void surviveViolation(String setup, String migration) throws SQLException {

@@ -2,12 +2,15 @@ package dev.muro.server.engine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.planner.QueryEngine;
@@ -19,6 +22,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -38,7 +42,15 @@ final class CatalogReads {
   private final Set<BaseTable> tables = EnumSet.noneOf(BaseTable.class);
   private final Set<ViewDescriptor> views = new HashSet<>();
 
-  /** The tables whose constraints have rejected a row. */
+  private final Set<String> namedRelations = new HashSet<>();
+  private final Set<Span> routineSpans = new HashSet<>();
+
+  /** The {@link #routineSpans} at the last error. */
+  private final Set<Span> failedRoutineSpans = new HashSet<>();
+
+  private boolean mayLackEnumLabel;
+
+  /** The tables whose columns or constraints may have caused an error. */
   private final Set<String> violatedTableNames = new HashSet<>();
 
   void addStatement(
@@ -52,6 +64,10 @@ final class CatalogReads {
       tables.addAll(plan.getCatalogTables());
     }
     views.addAll(statement.getViews());
+    namedRelations.addAll(statement.getRelationNames());
+    if (plan.callsRoutines()) {
+      routineSpans.addAll(plan.getReadSpans());
+    }
   }
 
   /** Adds the definitions that may have caused {@code error}, which the transaction may outlast. */
@@ -64,14 +80,15 @@ final class CatalogReads {
       }
     } else if (!(error instanceof RaisedException)
         && Stream.of("22", "42").anyMatch(state.getCode()::startsWith)) {
-      tables.addAll(
-          List.of(
-              BaseTable.RELATIONS,
-              BaseTable.COLUMNS,
-              BaseTable.CONSTRAINTS,
-              BaseTable.TYPES,
-              BaseTable.ENUM_LABELS,
-              BaseTable.ROUTINES));
+      violatedTableNames.addAll(namedRelations);
+      failedRoutineSpans.addAll(routineSpans);
+      switch (state) {
+        case UNDEFINED_TABLE -> tables.add(BaseTable.RELATIONS);
+        case UNDEFINED_FUNCTION -> tables.add(BaseTable.ROUTINES);
+        case UNDEFINED_OBJECT -> tables.add(BaseTable.TYPES);
+        case INVALID_TEXT_REPRESENTATION -> mayLackEnumLabel = true;
+        default -> {}
+      }
     }
   }
 
@@ -80,7 +97,14 @@ final class CatalogReads {
     Catalog newest = stored.catalog();
     return used.version() == newest.version()
         || (newest.views().values().containsAll(views)
-            && violatedTableNames.stream()
+            && (!mayLackEnumLabel
+                || newest.objects().containsAll(used.listObjects(EnumDescriptor.class)))
+            && Stream.concat(
+                    violatedTableNames.stream(),
+                    used.tables().values().stream()
+                        .filter(
+                            table -> !Collections.disjoint(failedRoutineSpans, table.listSpans()))
+                        .map(TableDescriptor::name))
                 .allMatch(name -> findConstraints(used, name).equals(findConstraints(newest, name)))
             && (tables.isEmpty() || PostgresCatalog.hasEqualRows(used, newest, tables))
             && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(stored)));
