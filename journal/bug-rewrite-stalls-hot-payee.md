@@ -15,6 +15,9 @@ An operator's change of the layout, or of a constraint of the incremented column
 second, up to 1,003 were pending. A delta now carries both forms' constraints, and `ShadowDelta` repeats it on the row's copy. Only the
 update that finds no copy locks the row, and writes one.
 
+The first form of that fix left the conditions off the copy. A tester of transactions overdrew an account with it: at the switch, two catalog
+versions each tested their withdrawal on another form. Both forms now test it.
+
 **Rerun.** Five sites sent 150 payments a second to Zipf 1.2 payees, after a load of 3 million postings at the head office. The allocator
 clustered the postings by itself, in about 80 s. None of 42,181 payments failed, and the slowest took 1.1 s (one run).
 

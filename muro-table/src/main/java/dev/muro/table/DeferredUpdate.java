@@ -97,7 +97,7 @@ public final class DeferredUpdate {
           }
         });
     source = program;
-    shadowDelta = ShadowDelta.compile(catalog, table, program);
+    shadowDelta = ShadowDelta.compile(catalog, table);
     for (RowProgram.Assignment assignment : program.assignments()) {
       if (Expressions.isRowIndependent(assignment.value())) {
         blindValues.put(assignment.columnIndex(), ExpressionCompiler.compile(assignment.value()));
@@ -223,7 +223,7 @@ public final class DeferredUpdate {
       KvTransaction transaction, EncodedOperation encoded, boolean deferChecks) {
     if (shadowDelta != null && encoded.shadowKey() != null) {
       shadowDelta.updateCopy(
-          transaction, encoded.shadowKey(), encoded.amounts(), encoded.arguments(), deferChecks);
+          transaction, encoded.key(), encoded.shadowKey(), encoded.operation(), deferChecks);
     }
   }
 

@@ -11,8 +11,6 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
-import dev.muro.types.EvaluationContext;
-import dev.muro.types.expr.Expression;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -21,23 +19,18 @@ import org.jspecify.annotations.Nullable;
  * updates wait for each other. A row without a copy needs the ordinary execution, which writes one.
  *
  * @param switched the catalog in which the shadow is the table
- * @param program the delta's assignments without its conditions, which the row itself decides
  */
-record ShadowDelta(Catalog switched, Shadow shadow, Bytes program) {
+record ShadowDelta(Catalog switched, Shadow shadow) {
   /**
    * Returns null if no copy needs the delta. One in a delete-only shadow is overwritten by the
    * backfill or is never read again, and a delta changes no key.
    */
-  static @Nullable ShadowDelta compile(Catalog catalog, TableDescriptor table, RowProgram source) {
+  static @Nullable ShadowDelta compile(Catalog catalog, TableDescriptor table) {
     Shadow shadow = table.shadow();
     if (shadow == null || !shadow.isWritten() || shadow.table().id() == table.id()) {
       return null;
     }
-    return new ShadowDelta(
-        Rewrites.switchForms(catalog, shadow.rewriteId()),
-        shadow,
-        RowProgram.CODEC.encode(
-            new RowProgram(Expression.Constant.TRUE, source.assignments(), List.of())));
+    return new ShadowDelta(Rewrites.switchForms(catalog, shadow.rewriteId()), shadow);
   }
 
   /**
@@ -55,27 +48,26 @@ record ShadowDelta(Catalog switched, Shadow shadow, Bytes program) {
     return key != null && Futures.await(transaction.lockPresence(List.of(key))) ? key : null;
   }
 
-  /** Applies {@code amounts} to the copy at {@code key}, which {@link #lockCopy} has returned. */
+  /**
+   * Repeats {@code delta}, which the row at {@code rowKey} has, on the result of {@link #lockCopy}.
+   * It keeps its conditions, because at the switch the next catalog version admits its own deltas
+   * on that copy.
+   */
   void updateCopy(
-      KvTransaction transaction,
-      Bytes key,
-      RowDelta amounts,
-      EvaluationContext arguments,
-      boolean deferChecks) {
-    Bytes delta = RowOperation.encode(amounts, program, arguments);
+      KvTransaction transaction, Bytes rowKey, Bytes copyKey, Bytes delta, boolean deferChecks) {
     boolean isAdded =
         deferChecks
-            ? transaction.addDeltaAtCommit(key, delta)
-            : tryReserveDelta(transaction, key, delta);
+            ? transaction.addDeltaAtCommit(copyKey, delta)
+            : tryReserveDelta(transaction, copyKey, delta);
     if (!isAdded) {
-      Bytes value =
-          Futures.await(transaction.readForUpdate(List.of(new ReadRequest.Get(key))))
-              .getFirst()
-              .getValue();
+      // A copy can be outdated before the backfill. With both locked, the read of the row tests the
+      // conditions again.
+      List<ReadRequest> reads = List.of(new ReadRequest.Get(rowKey), new ReadRequest.Get(copyKey));
+      Bytes value = Futures.await(transaction.readForUpdate(reads)).getLast().getValue();
       if (value == null) {
-        throw new ConditionFailedException(key);
+        throw new ConditionFailedException(copyKey);
       }
-      transaction.put(key, new RowTransformer().applyDelta(value, delta));
+      transaction.put(copyKey, new RowTransformer().applyDelta(value, delta));
     }
   }
 

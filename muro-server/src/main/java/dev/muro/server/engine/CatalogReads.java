@@ -22,7 +22,6 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
@@ -103,7 +102,9 @@ final class CatalogReads {
                     violatedTableNames.stream(),
                     used.tables().values().stream()
                         .filter(
-                            table -> !Collections.disjoint(failedRoutineSpans, table.listSpans()))
+                            table ->
+                                failedRoutineSpans.stream()
+                                    .anyMatch(table.listSpans().getFirst()::overlaps))
                         .map(TableDescriptor::name))
                 .allMatch(name -> findConstraints(used, name).equals(findConstraints(newest, name)))
             && (tables.isEmpty() || PostgresCatalog.hasEqualRows(used, newest, tables))

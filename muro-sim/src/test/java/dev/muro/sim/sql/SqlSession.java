@@ -93,6 +93,19 @@ final class SqlSession implements StatementContext {
     return session.runWithReplays(true, true, List.of(queries));
   }
 
+  /** Begins a writer with the present catalog. The result executes one statement and commits. */
+  static Consumer<String> beginWriter(SqlNode node) {
+    SqlSession session = new SqlSession(node);
+    EngineTransaction transaction =
+        session.engine.begin(
+            new TransactionOptions(false, false, false, false, Duration.ZERO, null));
+    session.executeStatements(transaction, List.of("SELECT 1"), true);
+    return sql -> {
+      session.executeStatements(transaction, List.of(sql), true);
+      transaction.commit();
+    };
+  }
+
   /** Begins a stale read-only transaction, and returns the executor of its queries. */
   static Consumer<String> beginStaleReader(SqlNode node) {
     SqlSession session = new SqlSession(node);
