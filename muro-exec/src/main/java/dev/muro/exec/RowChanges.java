@@ -175,7 +175,7 @@ public final class RowChanges {
     }
     // A later group may vacate the key.
     if (!replacedRows.isEmpty()
-        && mayChangeUniqueKey()
+        && mayChangeUniqueKey(table, assignedColumns)
         && writer.takesKeyOfOtherRow(table, oldRows, newRows)) {
       List<@Nullable Object[]> allRows;
       try {
@@ -191,7 +191,7 @@ public final class RowChanges {
     }
   }
 
-  private boolean mayChangeUniqueKey() {
+  static boolean mayChangeUniqueKey(TableDescriptor table, int[] assignedColumns) {
     return table.indexes().stream()
         .anyMatch(
             index ->

@@ -97,6 +97,11 @@ public final class RowModifier {
     return Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains);
   }
 
+  /** Returns whether a later row can satisfy a foreign key that an earlier one has violated. */
+  public boolean mayRestoreReferences() {
+    return table.isSelfReferencing() || RowChanges.mayChangeUniqueKey(table, assignedColumns);
+  }
+
   public boolean resolvesConflicts() {
     return conflicts != null;
   }

@@ -377,11 +377,17 @@ final class StatementExecution {
     return writer;
   }
 
+  /** Returns false only if memory is short and the violation of {@code rows} is already final. */
   private boolean tryReserveRows(List<@Nullable Object[]> rows) {
     try {
       memory.allocate(rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum());
       return true;
-    } catch (MuroException _) {
+    } catch (MuroException shortage) {
+      if (plan.getSteps() != null
+          || plan.getEffects().writesRows()
+          || plan.listModifiers().stream().anyMatch(RowModifier::mayRestoreReferences)) {
+        throw shortage;
+      }
       return false;
     }
   }

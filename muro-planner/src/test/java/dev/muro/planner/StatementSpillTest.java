@@ -1,6 +1,7 @@
 package dev.muro.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.testing.ExpectedFailure;
 import java.util.ArrayList;
@@ -51,6 +52,25 @@ class StatementSpillTest {
                 "INSERT INTO tokens SELECT g % 7000 || repeat('x', 4000) FROM generate_series(1, 9000) g"
                     + " ON CONFLICT DO NOTHING"))
         .isEqualTo(7000);
+  }
+
+  @Test
+  void lackOfMemoryIsReportedAsAViolationOnlyIfThatIsFinal() {
+    cluster.store.maxScanRows = 50;
+    cluster.execute("CREATE TABLE parents (id int PRIMARY KEY, kind int, body text)");
+    cluster.execute(
+        "CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents, body text)");
+    assertThatThrownBy(() -> cluster.execute("INSERT INTO children" + ROWS))
+        .hasMessageContaining("violates foreign key");
+    cluster.execute("INSERT INTO parents" + ROWS);
+    cluster.execute("INSERT INTO children SELECT -g, g FROM generate_series(1, 3000) g");
+    assertThatThrownBy(() -> cluster.execute("DELETE FROM parents"))
+        .hasMessageContaining("violates foreign key");
+    assertThatThrownBy(
+            () ->
+                cluster.execute(
+                    "WITH d AS (DELETE FROM parents RETURNING id) INSERT INTO parents SELECT id FROM d"))
+        .hasMessageContaining("exceed their memory limit");
   }
 
   @Test
