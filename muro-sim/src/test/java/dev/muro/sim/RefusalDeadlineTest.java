@@ -90,6 +90,21 @@ class RefusalDeadlineTest {
     assertThat(cluster.awaitSqlState(retry).getCode()).isEqualTo("57P03");
   }
 
+  /** A stale reader tries a fresh snapshot, then a stale one, and both again in a replay. */
+  @Test
+  void statementDoesNotWaitAgainForTheGroupThatUsedUpItsTimeout() {
+    KvClient client = cluster.getClient(HOME_NEIGHBOR);
+    stopFarGroup();
+    cluster.runFor(Duration.ofSeconds(2));
+    client.startStatement(() -> false);
+    cluster.awaitSqlState(readAccount(client.beginAdaptiveSnapshot(1), FAR_ACCOUNT));
+
+    var replay = readAccount(client.beginAdaptiveSnapshot(1), FAR_ACCOUNT);
+
+    assertThat(cluster.measureDuration(replay)).isLessThan(Duration.ofMillis(200));
+    assertThat(cluster.awaitSqlState(replay).getCode()).isEqualTo("57P03");
+  }
+
   @Test
   void remoteTaskInheritsTheDeadlineOfItsStatement() {
     KvClient gateway = cluster.getClient(HOME_NEIGHBOR);

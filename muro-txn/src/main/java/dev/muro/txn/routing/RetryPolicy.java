@@ -102,6 +102,13 @@ final class RetryPolicy {
         && !cluster.majorityUnreachable()) {
       return Decision.RETRY;
     }
+    // The rest of the promised time is for the statement's fallbacks and replays.
+    if (call.followsRefusal()
+        && statement.ageNanos() < PROMISED_NANOS
+        && statement.stalledNanos() >= Timeouts.UNAVAILABLE_NANOS
+        && cluster.groupOutageNanos() >= FAILOVER_NANOS) {
+      return Decision.CALL_TIMED_OUT;
+    }
     boolean isDegraded = cluster.isDegraded();
     if (call.remainingNanos() <= 0
         && (isDegraded || call.leaderlessNanos() >= call.leaderTimeoutNanos())) {
