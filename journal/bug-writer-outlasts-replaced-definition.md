@@ -8,6 +8,7 @@
 - **Fix:** `CatalogReads` collects the views and the causes of errors, and the commit checks them under a lock on the catalog's version.
   Readers take views without tables from their snapshot's catalog. Fencing all tables instead would fail every open writer.
   At first any change failed a writer that had outlasted a data error; now only those of the tables that it has used do.
+  The first fix also missed errors that arise when a statement is bound.
 - **Cost:** A writer that has used a view, or has outlasted an error of class 22, 23 (but for 23505) or 42, needs the system group for its
   commit, which takes up to two more round trips.
 - **Test:** `MigrationVisibilityTest`.

@@ -75,6 +75,21 @@ class MigrationVisibilityTest extends ClusterTestBase {
         .containsExactly("0");
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "SELECT FROM branches, CREATE TABLE branches (id int)",
+    "SELECT pin FROM cards, ALTER TABLE cards ADD pin int; SELECT 1"
+  })
+  void survivedBindingErrorDependsOnTheMissingObject(String query, String migration)
+      throws SQLException {
+    beginWriter("CREATE TABLE IF NOT EXISTS cards (id int)");
+    assertThatThrownBy(() -> executeSql("SAVEPOINT attempt", query))
+        .hasMessageContaining("does not exist");
+    runMigration(migration);
+
+    assertSqlState("40001", "ROLLBACK TO attempt; COMMIT");
+  }
+
   private void surviveViolation(String setup, String migration) throws SQLException {
     beginWriter(setup);
     runMigration(migration);

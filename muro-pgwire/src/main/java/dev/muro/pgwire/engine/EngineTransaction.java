@@ -1,5 +1,6 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SqlType;
@@ -35,6 +36,9 @@ public interface EngineTransaction {
    * rows or an error of an uncommitted transaction go to the client.
    */
   default void confirmReads() {}
+
+  /** Reports that a statement has failed with {@code error}, perhaps before its execution. */
+  default void recordStatementError(MuroException error) {}
 
   /** As {@link #confirmReads}, but waits only briefly, and returns false instead of failing. */
   default boolean tryConfirmReads() {

@@ -419,6 +419,9 @@ final class TransactionController {
     if (replayDeferredWrites(error)) {
       return null;
     }
+    if (transaction != null) {
+      transaction.recordStatementError(error);
+    }
     boolean canContinue =
         transaction == null || (state.savepoint() != null && transaction.abandonStatement());
     boolean hasDeferredChecks = transaction != null && transaction.hasDeferredChecks();

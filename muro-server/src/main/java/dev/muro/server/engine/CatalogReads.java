@@ -83,6 +83,7 @@ final class CatalogReads {
       failedRoutineSpans.addAll(routineSpans);
       switch (state) {
         case UNDEFINED_TABLE -> tables.add(BaseTable.RELATIONS);
+        case UNDEFINED_COLUMN -> tables.add(BaseTable.COLUMNS);
         case UNDEFINED_FUNCTION -> tables.add(BaseTable.ROUTINES);
         case UNDEFINED_OBJECT -> tables.add(BaseTable.TYPES);
         case INVALID_TEXT_REPRESENTATION -> mayLackEnumLabel = true;

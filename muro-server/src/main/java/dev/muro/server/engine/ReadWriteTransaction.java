@@ -558,7 +558,6 @@ final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   MuroException translateError(MuroException error) {
-    catalogReads.addError(error);
     if (error instanceof ConditionFailedException failed) {
       return copyWriter == null
           ? new RetryTransactionException("a deferred check failed")
