@@ -90,6 +90,18 @@ class MigrationVisibilityTest extends ClusterTestBase {
     assertSqlState("40001", "ROLLBACK TO attempt; COMMIT");
   }
 
+  @Test
+  void errorInTheFirstRoutineOfAWriterIsValidated() throws SQLException {
+    executeSql(
+        "CREATE TYPE grade AS ENUM ('a')",
+        "CREATE TABLE grades (id int)",
+        "BEGIN",
+        "DO $$BEGIN PERFORM 'b'::grade; EXCEPTION WHEN others THEN INSERT INTO grades VALUES (1); END$$");
+    runMigration("ALTER TYPE grade ADD VALUE 'b'");
+
+    assertSqlState("40001", "COMMIT");
+  }
+
   private void surviveViolation(String setup, String migration) throws SQLException {
     beginWriter(setup);
     runMigration(migration);

@@ -131,7 +131,9 @@ final class CatalogReads {
     if (catalogQueries.isEmpty()
         && tables.isEmpty()
         && views.isEmpty()
-        && violatedTableNames.isEmpty()) {
+        && violatedTableNames.isEmpty()
+        && failedRoutineSpans.isEmpty()
+        && !mayLackEnumLabel) {
       return;
     }
     transaction.setReadPolicy(ReadPolicy.LOCK);

@@ -539,6 +539,11 @@ final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
+  public void recordStatementError(MuroException error) {
+    recordCaughtError(error);
+  }
+
+  @Override
   public void recordCaughtError(MuroException error) {
     catalogReads.addError(error);
   }
