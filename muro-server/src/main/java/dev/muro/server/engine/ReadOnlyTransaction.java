@@ -332,6 +332,8 @@ final class ReadOnlyTransaction extends AbstractTransaction {
       schema.catalog().findTable(name).ifPresent(table -> spans.addAll(table.listSpans()));
     }
     return !statement.hasUnfencedObjects()
+        && (statement.getViews().isEmpty()
+            || candidate.getTimestamp() >= services.catalogStore().getCache().getViewTimestamp())
         && services
             .catalogStore()
             .getCache()

@@ -123,6 +123,11 @@ public final class CatalogCache {
             .allMatch(table -> timestamp >= tableTimestamps.findTimestamp(schema, table));
   }
 
+  /** Returns a timestamp since which no view has changed. */
+  public long getViewTimestamp() {
+    return tableTimestamps.viewTimestamp();
+  }
+
   /** Adopts the committed {@code candidate} if it is newer. */
   synchronized void offerCatalog(StoredCatalog candidate) {
     if (candidate.catalog().version() <= current.catalog().version()) {

@@ -11,25 +11,28 @@ import java.util.Map;
 /**
  * For each table, the {@link StoredCatalog#minimumTimestamp} of the first catalog in which this
  * process saw its present definition. Immutable.
+ *
+ * @param viewTimestamp the same for the present set of views
  */
-record TableTimestamps(Map<Integer, Entry> entries) {
-  static final TableTimestamps NONE = new TableTimestamps(Map.of());
+record TableTimestamps(Map<Integer, Entry> entries, long viewTimestamp) {
+  static final TableTimestamps NONE = new TableTimestamps(Map.of(), 0);
 
   private record Entry(TableDescriptor table, long timestamp) {}
 
   /** Returns the timestamps after the change from {@code previous} to {@code next}. */
   TableTimestamps advanceTo(Catalog previous, StoredCatalog next) {
-    // A query of any table can use a view, routine or type, whose change must be in its snapshot.
+    // A query of any table can use a routine or type, whose change must be in its snapshot.
     boolean keepsOtherObjects =
-        next.catalog().views().equals(previous.views())
-            && listRoutinesAndTypes(next.catalog()).equals(listRoutinesAndTypes(previous));
+        listRoutinesAndTypes(next.catalog()).equals(listRoutinesAndTypes(previous));
     TableTimestamps valid = keepsOtherObjects ? this : NONE;
     Map<Integer, Entry> advanced = new HashMap<>();
     next.catalog()
         .tables()
         .forEach(
             (id, table) -> advanced.put(id, new Entry(table, valid.findTimestamp(next, table))));
-    return new TableTimestamps(advanced);
+    return new TableTimestamps(
+        advanced,
+        next.catalog().views().equals(previous.views()) ? viewTimestamp : next.minimumTimestamp());
   }
 
   private static List<?> listRoutinesAndTypes(Catalog catalog) {

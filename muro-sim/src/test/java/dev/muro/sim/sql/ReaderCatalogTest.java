@@ -193,6 +193,14 @@ class ReaderCatalogTest {
   }
 
   @Test
+  void copyWithoutAMajorityIsReadAfterAViewWasCreated() {
+    crashMajorityOfAccounts(Duration.ofSeconds(3));
+    commitAtFirstNode("CREATE VIEW rates AS SELECT 1 AS rate");
+
+    assertThat(new Reader(true, true, MAX_STALENESS).runQuery(ACCOUNT_QUERY)).isEqualTo("[100]");
+  }
+
+  @Test
   void copyWithoutAMajorityIsReadWithTheVersionsThatOtherGroupsKeep() {
     crashMajorityOfAccounts(Duration.ofSeconds(70));
     Reader reader = new Reader(true, false, MAX_STALENESS);
