@@ -8,6 +8,7 @@
 - **Cost:** One SHA-256 and 16 bytes of spill space per row of a distributed query's result; not measured. A resumption needs 80 bytes of memory per
   sent row, or fails with 53200.
 - **Varying results:** With volatile functions, float sums, ties in `ORDER BY` or `LIMIT`, a second attempt can lack the sent rows. Such a query
-  now has its whole result at the gateway before its first row, and ignores later failures. Unless a sort or an aggregation already held it, that
-  delays the first row, and takes spill space for a result above 8 MiB.
+  now ignores a failure once the gateway has all rows: in a sort, an aggregation, or up to 8 MiB that it reads ahead.
+- **Still open:** A larger result, or one that finds memory short. Spilling it whole fixed that, but a tester's export of 610 MB then filled the
+  gateway's disk, so that was undone. `losingANodeAfterTheFirstVolatileRowReturnsAllRows` is the expected failure.
 - **Test:** `OutputLogTest`, `DistributedJoinTest.joinSurvivesANodeThatDiesAfterTheFirstRow` and `ExecutionTest`.

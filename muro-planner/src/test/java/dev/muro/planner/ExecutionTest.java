@@ -6,11 +6,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.QuerySettings;
 import java.math.BigDecimal;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -224,6 +226,24 @@ class ExecutionTest {
   }
 
   @Test
+  void aLargeVolatileResultStreamsWithoutSpilling() {
+    cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
+    LongSupplier spilledBytes =
+        () ->
+            cluster.engines.stream()
+                .mapToLong(engine -> engine.getTaskService().getMemoryPool().getTotalSpilledBytes())
+                .sum();
+    long earlierBytes = spilledBytes.getAsLong();
+    try (ResultCursor cursor =
+        cluster.open(
+            cluster.plan(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")), () -> {})) {
+      assertThat(cursor.nextRow()).isNotNull();
+      assertThat(spilledBytes.getAsLong()).isEqualTo(earlierBytes);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "query-loses-node-after-first-row", message = "could not resume")
   void losingANodeAfterTheFirstVolatileRowReturnsAllRows() {
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
     assertThat(countRowsDespiteNodeLoss(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")))

@@ -10,8 +10,8 @@ import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.OutputLog;
 import dev.muro.exec.operator.PlanCounters;
+import dev.muro.exec.operator.ReadAheadOperator;
 import dev.muro.exec.operator.RowBatch;
-import dev.muro.exec.operator.SharedRows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.PlanNode;
@@ -33,7 +33,8 @@ import org.slf4j.LoggerFactory;
 /**
  * Runs one execution of a plan with exchanges, and its root stage. If an attempt cannot continue,
  * another starts at the same timestamp, and skips the rows that were output. An attempt whose rows
- * another need not repeat outputs none while it needs other nodes.
+ * another need not repeat reads ahead, so that a small result no longer needs other nodes at its
+ * first row.
  */
 public final class DistributedExecution implements Operator, AutoCloseable {
   /** After this many lost nodes all tasks run at the gateway, which reads through the leaders. */
@@ -67,7 +68,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private final CopySource copies;
   private final boolean isLarge;
   private final boolean mayResume;
-  private final boolean isCompleteAtFirstRow;
+  private final boolean isBlocking;
+  private final boolean readsAhead;
   private final OutputLog output;
   private final Runnable cancellationCheck;
   private final Set<NodeId> excludedNodes = new HashSet<>();
@@ -77,6 +79,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   private AtomicReference<Phase> phase = new AtomicReference<>(Phase.RESTARTABLE);
   private TaskService.@Nullable Attempt attempt;
   private @Nullable Operator rootOperator;
+  private @Nullable ReadAheadOperator readAhead;
 
   /** The account of the root stage of the latest attempt. */
   private MemoryAccount memory;
@@ -101,15 +104,14 @@ public final class DistributedExecution implements Operator, AutoCloseable {
       boolean isRepeatable,
       Runnable cancellationCheck) {
     this.isLarge = estimatedCpuSeconds >= LargeQueryGate.MIN_CPU_SECONDS;
-    boolean isBlocking = isBlocking(definition.plan());
-    boolean readsAhead =
+    this.isBlocking = isBlocking(definition.plan());
+    this.readsAhead =
         !isBlocking && !snapshot.isStale() && (!isRepeatable || hasSort(definition.plan()));
-    this.isCompleteAtFirstRow = isBlocking || readsAhead;
-    this.mayResume = !isCompleteAtFirstRow && !snapshot.isStale();
+    this.mayResume = !isBlocking && !snapshot.isStale();
     this.output = new OutputLog(service.getMemoryPool());
     this.service = service;
     this.definition = definition;
-    this.root = readsAhead ? SharedRows.compileReadAhead(root) : root;
+    this.root = root;
     this.snapshot = snapshot;
     this.copies = copies;
     this.cancellationCheck = cancellationCheck;
@@ -195,6 +197,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     TaskService.Attempt finished = attempt;
     attempt = null;
     rootOperator = null;
+    readAhead = null;
     memory.close();
     PlanCounters total = new PlanCounters(definition.plan());
     int restartCount = lostAttemptCount + moveRestartCount + slowRestartCount;
@@ -245,7 +248,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         TaskThread.createUnlimited(
             () -> {
               cancellationCheck.run();
-              if (!isCompleteAtFirstRow || attemptPhase.get() != Phase.HAS_OUTPUT) {
+              boolean hasAllRows = isBlocking || (readAhead != null && readAhead.isInputComplete());
+              if (!hasAllRows || attemptPhase.get() != Phase.HAS_OUTPUT) {
                 query.checkFailure();
               }
             });
@@ -256,12 +260,16 @@ public final class DistributedExecution implements Operator, AutoCloseable {
 
   private Operator createRootOperator(TaskContext context) {
     Operator operator = root.createOperator(context);
+    if (readsAhead && lossAfterOutput == null) {
+      readAhead = new ReadAheadOperator(context, operator);
+      return readAhead;
+    }
     return lossAfterOutput == null
         ? operator
         : output.skipRecordedRows(
             operator,
             context,
-            mayBeOrdered(definition.plan()),
+            hasSort(definition.plan()) || mayBeOrdered(definition.plan()),
             new MuroException(
                 lossAfterOutput.getSqlState(),
                 lossAfterOutput.getMessage()

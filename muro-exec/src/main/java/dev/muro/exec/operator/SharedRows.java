@@ -56,7 +56,7 @@ public final class SharedRows {
   }
 
   /** Returns an operator that reads {@code source} to its end before it outputs a row. */
-  public static OperatorFactory compileReadAhead(OperatorFactory source) {
+  static OperatorFactory compileReadAhead(OperatorFactory source) {
     return context -> {
       SharedRows rows = new SharedRows(context, source);
       rows.maxHeapBytes = MAX_READ_AHEAD_HEAP_BYTES;
