@@ -148,6 +148,8 @@ class MemoryLimitTest {
     connection.setAutoCommit(false);
     assertThat(execute(connection, insert)).isEqualTo("SQLSTATE 23505");
     connection.rollback();
+    assertThat(execute(connect(), insert + " ON CONFLICT DO NOTHING"))
+        .isIn("160 rows", OUT_OF_MEMORY);
     assertThat(execute(connect(), "DROP TABLE wide")).isEqualTo("0 rows");
   }
 
@@ -222,6 +224,22 @@ class MemoryLimitTest {
                     count -> execute(connection, sql.formatted(count, count * 1_048_577L + 1))))
         .startsWith("1 rows")
         .isSubsetOf("1 rows", OUT_OF_MEMORY, "SQLSTATE 54000");
+  }
+
+  @Test
+  void columnsThatShareAValueAreNotSpilledBeyondTheHeap() throws Exception {
+    createTable("repeated", 1);
+    Connection connection = connect();
+    assertThat(execute(connection, "UPDATE repeated SET document = repeat('x', 3200000)"))
+        .isEqualTo("1 rows");
+    String columns = "id" + ", document".repeat(200);
+    String query = "SELECT " + columns + " FROM repeated";
+    for (String sql :
+        List.of(
+            "UPDATE repeated SET document = document RETURNING " + columns,
+            query + " UNION ALL " + query + " ORDER BY 2")) {
+      assertThat(execute(connection, sql)).isEqualTo(OUT_OF_MEMORY);
+    }
   }
 
   @Test

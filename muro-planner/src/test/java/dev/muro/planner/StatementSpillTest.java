@@ -74,6 +74,21 @@ class StatementSpillTest {
   }
 
   @Test
+  void lookupJoinCollectsFewWideProbeRows() {
+    cluster.execute("CREATE TABLE customers (id int PRIMARY KEY, name text)");
+    cluster.execute("CREATE TABLE notes (id int PRIMARY KEY, customer_id int, body text)");
+    cluster.execute("INSERT INTO customers VALUES (1, 'a'); INSERT INTO notes" + ROWS);
+    cluster.setRowCount("customers", 1e8);
+    cluster.setRowCount("notes", 3000);
+    cluster.store.maxScanRows = 50;
+    // The last row fails, so the join must not have read it.
+    String sql =
+        "SELECT name, body FROM notes n JOIN customers c ON c.id = customer_id + 0 / (3000 - n.id) LIMIT 1";
+    assertThat(cluster.explain(sql)).contains("Lookup");
+    assertThat(cluster.query(sql)).hasSize(1);
+  }
+
+  @Test
   void frameAsLongAsItsPartitionSpills() {
     assertThat(
             cluster.query(

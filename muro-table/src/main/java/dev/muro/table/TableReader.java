@@ -9,6 +9,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvReader;
@@ -43,6 +44,9 @@ public final class TableReader {
 
   /** The point reads of a round return this much, and one more row from each group. */
   public static final int ROUND_POINT_BYTES = 2 << 20;
+
+  /** Callers can retain the rows of many rounds, and limit only their number. */
+  private static final int WIDE_ROW_BYTES = 8 << 10;
 
   private final Catalog catalog;
   private final KvReader source;
@@ -361,17 +365,23 @@ public final class TableReader {
     long roundBytes = 0;
     boolean hasEmptyRow = false;
     while (results.size() < Math.min(minCount, requests.size())) {
+      long earlierBytes = roundBytes;
+      long rowCount = 0;
       for (ReadResult result :
           readRound(
               results.isEmpty() ? requests : requests.subList(results.size(), requests.size()),
               forUpdate)) {
         results.add(result);
+        rowCount += result.rows().size();
         for (KeyValue row : result.rows()) {
           roundBytes += row.key().length() + row.value().length();
           hasEmptyRow |= row.value().isEmpty();
         }
       }
       roundListener.accept(roundBytes);
+      if (requests.size() > 1 && roundBytes - earlierBytes > rowCount * WIDE_ROW_BYTES) {
+        HeapGuard.PROCESS.checkRoomFor(roundBytes - earlierBytes);
+      }
     }
     if (hasEmptyRow) {
       results =

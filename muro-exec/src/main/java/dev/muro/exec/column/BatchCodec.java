@@ -3,7 +3,9 @@ package dev.muro.exec.column;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.RowCodec;
+import dev.muro.types.Values;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +14,8 @@ import org.jspecify.annotations.Nullable;
  * and exchanges. An instance keeps its buffers between calls and is not thread-safe.
  */
 public final class BatchCodec {
+  private static final int MIN_GUARDED_BYTES = 1 << 20;
+
   private static final VectorKind[] KINDS = VectorKind.values();
 
   private final LongPacker packer = new LongPacker();
@@ -40,13 +44,28 @@ public final class BatchCodec {
     return batch;
   }
 
+  /**
+   * Appends {@code value}, or fails with 53200. Columns can share one value in the heap, which
+   * their encoding repeats.
+   */
+  public static void writeObject(BytesWriter writer, @Nullable Object value) {
+    if (writer.size() >= MIN_GUARDED_BYTES) {
+      long sizeBytes = writer.size() + 2L * Values.estimateHeapBytes(value);
+      if (sizeBytes > writer.getBuffer().length) {
+        // The buffer doubles, and is then copied.
+        HeapGuard.PROCESS.checkRoomFor(4 * sizeBytes);
+      }
+    }
+    RowCodec.writeValue(writer, value);
+  }
+
   /** Appends the first {@code count} values of {@code vector} to {@code writer}. */
   public void writeVector(BytesWriter writer, Vector vector, int count) {
     VectorKind kind = vector.getKind();
     writer.writeByte(kind.ordinal());
     if (kind == VectorKind.OBJECT) {
       for (int index = 0; index < count; index++) {
-        RowCodec.writeValue(writer, vector.getValue(index));
+        writeObject(writer, vector.getValue(index));
       }
     } else if (kind != VectorKind.NULL) {
       reserveScratch(count);

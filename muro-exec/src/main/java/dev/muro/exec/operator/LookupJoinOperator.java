@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
  * stream, so a key with millions of rows needs no more memory than one with a few.
  */
 final class LookupJoinOperator implements Operator {
+  private static final long MAX_PROBE_BYTES = 2 << 20;
   private static final int REQUEST_ROWS = 4096;
 
   /** A probe row whose matches are being read. */
@@ -86,11 +87,14 @@ final class LookupJoinOperator implements Operator {
   private TableCursor seekProbeRows() {
     Map<IndexRange, List<ProbeRow>> ranges = new LinkedHashMap<>();
     probeRows.clear();
+    long probeBytes = 0;
     while (ranges.size() < FetchBudget.getMaxRangeCount(budget)
         && probeRows.size() < REQUEST_ROWS
+        && probeBytes < MAX_PROBE_BYTES
         && hasFurtherProbeRow()) {
       ProbeRow row = new ProbeRow(probe.takeRow());
       probeRows.add(row);
+      probeBytes += MemoryAccount.estimateRowBytes(row.values);
       for (IndexRange range : access.evaluateRanges(row.values, context.evaluation())) {
         ranges.computeIfAbsent(range, _ -> new ArrayList<>(1)).add(row);
       }

@@ -122,11 +122,11 @@ public final class OutputLog implements AutoCloseable {
   }
 
   private ByteBuffer hashRow(@Nullable Object[] row) {
-    encodedRow.clear();
     for (Object value : row) {
+      encodedRow.clear();
       RowCodec.writeValue(encodedRow, value);
+      hasher.update(encodedRow.getBuffer(), 0, encodedRow.size());
     }
-    hasher.update(encodedRow.getBuffer(), 0, encodedRow.size());
     return ByteBuffer.wrap(hasher.digest());
   }
 

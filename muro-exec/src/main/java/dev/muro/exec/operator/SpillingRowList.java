@@ -7,6 +7,7 @@ import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.exec.column.BatchCodec;
 import dev.muro.types.RowCodec;
 import java.util.AbstractList;
 import java.util.ArrayList;
@@ -132,16 +133,17 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
   }
 
   private void writeTail(TemporaryFile target) {
+    updateReservation(tail.heapBytes);
     BytesWriter writer = new BytesWriter();
     for (@Nullable Object[] row : tail.rows) {
       writer.writeVarInt(row.length);
       for (Object value : row) {
-        RowCodec.writeValue(writer, value);
+        BatchCodec.writeObject(writer, value);
       }
     }
     extents.put(tail.firstIndex, target.appendBytes(writer.toBytes().unwrap()));
     tail = new Page(size());
-    updateReservation();
+    updateReservation(PAGE_BYTES);
   }
 
   private Page loadPage(int index) {
@@ -159,12 +161,13 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
     Page page = readPage(requireNonNull(extents.floorEntry(index)));
     cachedPages.add(page);
     cachedBytes += page.heapBytes;
-    updateReservation();
+    updateReservation(PAGE_BYTES);
     return page;
   }
 
   private Page readPage(Map.Entry<Integer, TemporaryFile.Extent> entry) {
     context.checkpoint();
+    updateReservation(entry.getValue().length());
     byte[] data = new byte[entry.getValue().length()];
     requireNonNull(file).readBytes(entry.getValue(), data);
     BytesReader reader = new BytesReader(Bytes.wrap(data));
@@ -178,7 +181,7 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
     return page;
   }
 
-  private void updateReservation() {
-    memory.resize(head.heapBytes + PAGE_BYTES + cachedBytes + EXTENT_BYTES * extents.size());
+  private void updateReservation(long bufferBytes) {
+    memory.resize(head.heapBytes + bufferBytes + cachedBytes + EXTENT_BYTES * extents.size());
   }
 }
