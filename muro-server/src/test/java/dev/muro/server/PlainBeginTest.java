@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Interactive transactions that are not declared read-only, and begin with plain queries. */
 class PlainBeginTest extends ClusterTestBase {
@@ -23,6 +24,29 @@ class PlainBeginTest extends ClusterTestBase {
         "DROP TABLE IF EXISTS wallets",
         "CREATE TABLE wallets (id int PRIMARY KEY, balance int)",
         "INSERT INTO wallets VALUES (1, 100), (2, 100)");
+  }
+
+  /** The rows take three steps of a validation. A changed row with id 0 is not one of them. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 1100, 2000})
+  void largeReadConflictsOnlyWithItsOwnRows(int changedId) throws SQLException {
+    executeSql(
+        "DROP TABLE IF EXISTS postings",
+        "CREATE TABLE postings (id int PRIMARY KEY, memo text)",
+        "INSERT INTO postings SELECT n, repeat('x', 10000) FROM generate_series(0, 2000) n",
+        "BEGIN",
+        "SELECT sum(length(memo)) FROM postings WHERE id > 0");
+    try (Connection writer = cluster.connect(0)) {
+      TestCluster.executeSql(writer, "UPDATE postings SET memo = '' WHERE id = " + changedId);
+    }
+    String commit = "INSERT INTO wallets VALUES (3, 0); COMMIT";
+    if (changedId == 0) {
+      executeSql(commit);
+    } else {
+      assertSqlState("40001", commit);
+      executeSql("ROLLBACK");
+    }
+    assertThat(executeSql("SELECT id FROM wallets WHERE id = 3")).hasSize(changedId == 0 ? 1 : 0);
   }
 
   /** Earlier transactions with the same query do not make it take locks. */

@@ -65,6 +65,7 @@ public final class LockHolder {
   private long readBytes;
   private Set<Bytes> chainedKeys = Set.of();
   private boolean hasAbortedRead;
+  private Map<ValidatedRead, Bytes> validatedEnds = Map.of();
 
   LockHolder(Contender contender, long grantId) {
     this.contender = contender;
@@ -193,6 +194,18 @@ public final class LockHolder {
     if (!chainedKeys.isEmpty()) {
       chainedKeys.retainAll(keys);
     }
+  }
+
+  /** Returns the key before which {@code read} is known to be unchanged, or null. */
+  public @Nullable Bytes findValidatedEnd(ValidatedRead read) {
+    return validatedEnds.get(read);
+  }
+
+  public void recordValidatedEnd(ValidatedRead read, Bytes end) {
+    if (validatedEnds.isEmpty()) {
+      validatedEnds = new HashMap<>();
+    }
+    validatedEnds.put(read, end);
   }
 
   /** Returns whether it has read a prepared value that was then aborted. */

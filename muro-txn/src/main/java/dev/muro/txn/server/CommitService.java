@@ -234,8 +234,9 @@ final class CommitService {
       LockHolder holder,
       Call call) {
     CommitPart part = request.part();
-    if (!reader.areUnchanged(part.reads(), holder)) {
-      waiter.replyWithoutEntry(LatestReader.CHANGED, 0, 0, holder, call);
+    Response rejection = reader.validateReads(part.reads(), holder, locks);
+    if (rejection != null) {
+      waiter.replyToValidation(rejection, holder, !request.participants().isEmpty(), call);
       return;
     }
     Bytes excessKey = admission.findExcessDelta(part);

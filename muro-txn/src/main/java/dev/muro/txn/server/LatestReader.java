@@ -1,13 +1,18 @@
 package dev.muro.txn.server;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.storage.mvcc.ScanResult;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockMode;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.lock.ValidatedRead;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
@@ -19,7 +24,10 @@ import dev.muro.txn.protocol.Write;
 import dev.muro.txn.state.GroupLimits;
 import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reads the newest versions at a leader, unapplied writes included. The caller holds the locks. */
@@ -30,10 +38,7 @@ final class LatestReader {
   /** The bytes that the scans of one request may read, since they run on the node loop. */
   static final int MAX_SCAN_BYTES = 256 << 10;
 
-  /**
-   * Spans with more rows than this, in all, are not validated again; their transaction retries
-   * instead.
-   */
+  /** The bytes that one step of a validation scans on the node loop. */
   static final int MAX_VALIDATION_BYTES = 8 << 20;
 
   /** The gateway could not count these values toward the limit on a log entry. */
@@ -136,16 +141,73 @@ final class LatestReader {
   }
 
   /**
-   * Returns whether {@code reads} would return the same now, whether or not their locks survived.
+   * Returns null if {@code reads} would return the same now, whether or not their locks survived,
+   * and {@link #CHANGED} if not. Their locks must be available. Large spans take several steps: the
+   * holder then locks what this one has checked, and the result is {@code Waiting}.
    */
-  boolean areUnchanged(List<ObservedRead> reads, LockHolder holder) {
-    long[] remainingBytes = {MAX_VALIDATION_BYTES};
+  @Nullable Response validateReads(List<ObservedRead> reads, LockHolder holder, LockTable locks) {
+    long remainingBytes = MAX_VALIDATION_BYTES;
+    Map<ValidatedRead, Bytes> validatedEnds = new LinkedHashMap<>();
     for (ObservedRead read : reads) {
-      if (!isLockedSinceRead(read.stamp(), holder) && !hasNoNewerVersion(read, remainingBytes)) {
-        return false;
+      if (isLockedSinceRead(read.stamp(), holder)) {
+        continue;
       }
+      long timestamp = read.stamp().timestamp();
+      if (!dependsOnlyOnStore(read)) {
+        return CHANGED;
+      }
+      if (group.getLimits().lastCommitTimestamp() <= timestamp) {
+        continue;
+      }
+      Store store = group.replica().getStore();
+      Bytes end = read.range().end();
+      if (end == null) {
+        if (Mvcc.get(store, read.range().start(), Mvcc.MAX_TIMESTAMP).newestTimestamp()
+            > timestamp) {
+          return CHANGED;
+        }
+        continue;
+      }
+      ValidatedRead validated =
+          new ValidatedRead(
+              read.range(), timestamp, holder.getGrantId(), group.state().getMergeTimestamp());
+      Bytes start =
+          Objects.requireNonNullElse(holder.findValidatedEnd(validated), read.range().start());
+      if (start.equals(end)) {
+        continue;
+      }
+      ScanResult scan =
+          Mvcc.scan(
+              store,
+              new Span(start, end),
+              Mvcc.MAX_TIMESTAMP,
+              Direction.FORWARD,
+              Long.MAX_VALUE,
+              Math.max(1, remainingBytes));
+      if (scan.newestTimestamp() > timestamp) {
+        return CHANGED;
+      }
+      Span resumeSpan = scan.resumeSpan();
+      validatedEnds.put(validated, resumeSpan == null ? end : resumeSpan.start());
+      if (resumeSpan != null) {
+        lockValidatedReads(validatedEnds, holder, locks);
+        return new Response.Waiting(false);
+      }
+      remainingBytes -=
+          scan.rows().stream().mapToLong(row -> row.key().length() + row.value().length()).sum();
     }
-    return !holder.hasAbortedRead();
+    return holder.hasAbortedRead() ? CHANGED : null;
+  }
+
+  private static void lockValidatedReads(
+      Map<ValidatedRead, Bytes> validatedEnds, LockHolder holder, LockTable locks) {
+    validatedEnds.forEach(
+        (read, end) -> {
+          if (holder.findValidatedEnd(read) == null) {
+            locks.holdLocks(holder, List.of(new Lock(read.range(), LockMode.SHARED)));
+          }
+          holder.recordValidatedEnd(read, end);
+        });
   }
 
   private boolean isSameTerm(ReadStamp stamp) {
@@ -159,35 +221,15 @@ final class LatestReader {
         && stamp.timestamp() >= group.state().getMergeTimestamp();
   }
 
-  private boolean hasNoNewerVersion(ObservedRead read, long[] remainingBytes) {
+  /** Returns whether {@code read} is unchanged unless the store has a newer version. */
+  private boolean dependsOnlyOnStore(ObservedRead read) {
     ReadStamp stamp = read.stamp();
     if (stamp.speculative()
         || chains.hasChain(read.range().start())
         || (!isSameTerm(stamp) && stamp.dependencyIndex() != 0)) {
       return false;
     }
-    KeyRange range = read.range();
-    if (stamp.timestamp() < group.getLimits().collectionThreshold()
-        || log.findOverlay(range).timestamp() > stamp.timestamp()) {
-      return false;
-    }
-    if (group.getLimits().lastCommitTimestamp() <= stamp.timestamp()) {
-      return true;
-    }
-    Store store = group.replica().getStore();
-    if (range.end() == null) {
-      return Mvcc.get(store, range.start(), Mvcc.MAX_TIMESTAMP).newestTimestamp()
-          <= stamp.timestamp();
-    }
-    ScanResult scan =
-        Mvcc.scan(
-            store,
-            range.toSpan(),
-            Mvcc.MAX_TIMESTAMP,
-            Direction.FORWARD,
-            Long.MAX_VALUE,
-            Math.max(1, remainingBytes[0]));
-    scan.rows().forEach(row -> remainingBytes[0] -= row.key().length() + row.value().length());
-    return scan.resumeSpan() == null && scan.newestTimestamp() <= stamp.timestamp();
+    return stamp.timestamp() >= group.getLimits().collectionThreshold()
+        && log.findOverlay(read.range()).timestamp() <= stamp.timestamp();
   }
 }

@@ -169,4 +169,17 @@ final class LockWaiter {
                     && group.getLimits().ceiling() >= ceiling,
             () -> call.sendReply(reply));
   }
+
+  /**
+   * Sends {@code response}. An incomplete validation keeps its locks for the repeated request. A
+   * {@code multiGroupCommit} completes it before it prepares again.
+   */
+  void replyToValidation(
+      Response response, LockHolder holder, boolean multiGroupCommit, Call call) {
+    if (response instanceof Response.Waiting) {
+      call.sendReply(multiGroupCommit ? new Response.Blocked() : response);
+    } else {
+      replyWithoutEntry(response, 0, 0, holder, call);
+    }
+  }
 }

@@ -114,8 +114,9 @@ final class LockingService {
         call,
         _ -> {},
         holder -> {
-          if (!reader.areUnchanged(part.reads(), holder)) {
-            waiter.replyWithoutEntry(LatestReader.CHANGED, 0, 0, holder, call);
+          Response rejection = reader.validateReads(part.reads(), holder, locks);
+          if (rejection != null) {
+            waiter.replyToValidation(rejection, holder, /* multiGroupCommit= */ false, call);
             return;
           }
           Bytes excessKey = admission.findExcessDelta(part);
