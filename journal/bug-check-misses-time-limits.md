@@ -1,35 +1,39 @@
-# `muro check` misses time limits
+# `muro check` misses time limits on saturated cores
 
 - **Found by:** `muro check`, once it excused only the failures that a fault explains.
-- **Symptom:** In most full runs on four cores, a few of about 200,000 calls end late. No run lost an update or gave a wrong answer.
-- **State:** Open. The causes below are inferred from the histories and the nodes' logs.
-- **Test:** `FaultRoundTest`. Its full round fails on any report under P1 to P4, on `NODE_EXITED` and on XX000. It tolerates `LATE_REFUSAL`,
-  `LATE_INTERRUPTION`, `UNJUSTIFIED_REFUSAL`, `CONNECTION_LOST`, `NO_RECOVERY`, any other `UNEXPECTED_SQLSTATE` (such as a reader's 40001, which has
-  open bugs) and an incomplete run. Its short run tolerates only `LATE_INTERRUPTION`.
+- **Symptom:** With all nodes and clients on six cores, some runs have a few late calls among about 200,000. No run lost an update or gave a wrong answer.
+- **State:** Partly open. [Shared waits](bug-shared-waits-miss-deadline.md), [refusals after a start](bug-late-refusal-after-start.md) and
+  [slow prepares](bug-slow-prepare-causes-refusal.md) are fixed.
+- **Test:** `FaultRoundTest`. Its full round tolerates missed time limits, 57P03 and 40003 without a fault, a reader's 40001 (which has open bugs) and an
+  incomplete run, since a loaded machine can cause these. It fails on a report under P1 to P4, `NODE_EXITED`, an unexplained SQLSTATE, and a connection
+  that is dropped before its timeout. Its short run tolerates only `LATE_INTERRUPTION`.
 
-| Report | Cause |
+| Open report | Cause |
 |---|---|
-| `LATE_REFUSAL` after 5.1 to 5.7 s | The statement began 1 to 4 s before a fault; see [the lock wait](bug-refusal-after-long-lock-wait.md). |
-| `LATE_REFUSAL` after 5.2 to 7.3 s, `LATE_INTERRUPTION` after up to 1.3 s | The first statements of a node that has just started on saturated cores |
-| `LATE_REFUSAL` after 5.8 to 8.6 s, for the catalog's group | Probably a session that joined another's fetch of the catalog, which runs under the other's deadline |
-| `CONNECTION_LOST` of `schema-changer` | [A resumed rewrite](bug-slow-index-after-restart.md) after all nodes restart |
-| `CONNECTION_LOST` of a stale read | **Unknown; possibly a hang.** Both runs of seed 61 had one stale read without an answer for 20 s, at a healthy node, 1 to 2 s after another had restarted. |
-| `CONNECTION_LOST` of batch auditors | Not established. They came late in two runs, when the tables are largest, or after all nodes had restarted. |
+| A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. |
+| `LATE_REFUSAL` of a stale read, after 7.1 s | It waits 3.4 s for a group, rejects its stale snapshot and opens a fresh one. Rounds that meet stuck prepares take 0.4 s each, so it passes 5 s and gets a new timeout. |
+| 57P03 and 40003 without a fault | Seen once, while a build used the same cores. |
+| A stale read exceeds 20 s | Seen twice at 01402755 and before, and in none of the runs below. The cause is unknown. |
+
+Two reports were errors of the checker. A client can read a killed process's last answer after its exit, and so loses the connection only in its next
+call. And a statement that has run for over 3 s before any fault [can't be refused in time](bug-refusal-after-long-lock-wait.md). Counting from the *last*
+fault was too loose, as a reviewer showed; it counts from the first.
 
 ## Runs
 
-Each had `--seconds 340` and all workloads, with all nodes and clients on four cores of a busy machine. Odd seeds use 5 sites of 1 node, and even ones 3 of 2.
+Unless noted, each had `--seconds 340`, all faults and all workloads, on six cores of a busy machine. Odd seeds use 5 sites of 1 node, and even ones 3 of 2.
+All but the first five and those of b5e29639 had a stack sampler in the nodes.
 
-| Seed | Build | Reports |
+| Build | Seeds | Result |
 |---|---|---|
-| 61 | bd33056f, beside simulations | 10 `UNJUSTIFIED_REFUSAL` ([fixed](bug-stale-snapshot-without-proof.md)), 2 `LATE_REFUSAL` ([changed](bug-late-refusal-after-recovery.md)), 7 audit timeouts |
-| 62 | 2fa8e0b7 | 2 `LATE_REFUSAL` |
-| 63 | 5996584a | One 40001 of a reader ([fixed](bug-reader-with-missed-catalog.md)), 2 `LATE_REFUSAL` |
-| 64 | 5996584a | 19 `LATE_REFUSAL` ([fixed](bug-lease-wait-doubles-refusal-time.md)) |
-| 811 | 7d7b3324 | 1 `LATE_REFUSAL`, 1 `LATE_INTERRUPTION`, 1 timeout of `schema-changer` |
-| 64 | 01402755, at first beside another cluster | 3 `LATE_REFUSAL` |
-| 61 | 01402755 | 1 `LATE_REFUSAL`, 1 timeout of a stale read |
-| 63 | 01402755 | 7 `LATE_REFUSAL`, 2 `LATE_INTERRUPTION` |
-| 811 | 01402755 | 1 `LATE_REFUSAL`, 2 timeouts of batch audits |
-
-The first five lacked the fault `outage-restart`.
+| 2a928ee2 | 61 to 64, 811 | All failed: 24 `LATE_REFUSAL`, 13 `CONNECTION_LOST`, 1 `NO_RECOVERY` |
+| 2a928ee2 | 63, 61 | Both failed: 6 `LATE_REFUSAL`, 5 audit timeouts. The sampler's `dumpThreads` crashed a JVM in each. |
+| 8160e348 with part of the fixes | 61, only `kill-all`, 200 s | 4 `LATE_REFUSAL`, 1 `LATE_INTERRUPTION`, 1 timeout of an index change |
+| 57014838 | 63, 64, 61 | Passed |
+| f6084e0b with the fix for slow prepares | 811, 62 | Passed |
+| The same, rebased | 41, only `kill-all` and `old-majority`, 240 s | Passed |
+| b5e29639 | 61 | 1 `LATE_REFUSAL` of a stale audit |
+| b5e29639 | 62, 63 | Passed |
+| 7a8c8104 before its rebase | 64, beside a build | 4 `LATE_REFUSAL`, 10 `UNJUSTIFIED_REFUSAL`, 2 audit timeouts |
+| The same | 811 | Passed |
+| The same | 61 | 1 `LATE_REFUSAL` of a stale read, 3 audit timeouts |
