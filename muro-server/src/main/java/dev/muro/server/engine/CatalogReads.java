@@ -12,8 +12,9 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.pgwire.engine.RetryTransactionException;
-import dev.muro.planner.QueryEngine;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.StoredCatalog;
@@ -21,13 +22,16 @@ import dev.muro.sql.RaisedException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Values;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The definitions that a transaction has used, perhaps without meeting their fences. A writer
@@ -37,7 +41,11 @@ final class CatalogReads {
   /** Further queries count as reads of their whole relations. */
   private static final int MAX_QUERY_COUNT = 32;
 
+  private static final long MAX_QUERY_HEAP_BYTES = 1 << 20;
+
   private final List<CatalogQuery> catalogQueries = new ArrayList<>(0);
+  private long queryHeapBytes;
+  private @Nullable LedgerAccount memory;
   private final Set<BaseTable> tables = EnumSet.noneOf(BaseTable.class);
   private final Set<ViewDescriptor> views = new HashSet<>();
 
@@ -52,13 +60,22 @@ final class CatalogReads {
   /** The tables whose columns or constraints may have caused an error. */
   private final Set<String> violatedTableNames = new HashSet<>();
 
+  /**
+   * {@code memoryReserver} returns whether the retained queries may take that many bytes in all.
+   */
   void addStatement(
       CompiledStatement statement,
       StatementPlan plan,
-      QueryEngine queries,
+      EngineServices services,
       EvaluationContext evaluation) {
-    if (statement.readsOnlyCatalog() && catalogQueries.size() < MAX_QUERY_COUNT) {
-      catalogQueries.add(new CatalogQuery(queries, statement, plan, evaluation.withoutBindings()));
+    boolean isCandidate = statement.readsOnlyCatalog() && catalogQueries.size() < MAX_QUERY_COUNT;
+    long heapBytes = isCandidate ? estimateHeapBytes(statement, evaluation) : 0;
+    if (isCandidate
+        && heapBytes <= MAX_QUERY_HEAP_BYTES
+        && getMemory(services).tryGrowTo(queryHeapBytes + heapBytes)) {
+      queryHeapBytes += heapBytes;
+      catalogQueries.add(
+          new CatalogQuery(services.queries(), statement, plan, evaluation.withoutBindings()));
     } else {
       tables.addAll(plan.getCatalogTables());
     }
@@ -67,6 +84,28 @@ final class CatalogReads {
     if (plan.callsRoutines()) {
       routineSpans.addAll(plan.getReadSpans());
     }
+  }
+
+  void releaseMemory() {
+    if (memory != null) {
+      memory.close();
+    }
+  }
+
+  private LedgerAccount getMemory(EngineServices services) {
+    if (memory == null) {
+      memory = new LedgerAccount(services.controls().memory(), MemoryUse.SESSIONS);
+    }
+    return memory;
+  }
+
+  private static long estimateHeapBytes(CompiledStatement statement, EvaluationContext evaluation) {
+    return statement.estimateHeapBytes()
+        + statement.getTextLength()
+        + evaluation.getSettings().values().stream().mapToLong(String::length).sum()
+        + IntStream.range(0, evaluation.getParameterCount())
+            .mapToLong(index -> Values.estimateHeapBytes(evaluation.getParameter(index)))
+            .sum();
   }
 
   /** Adds the definitions that may have caused {@code error}, which the transaction may outlast. */

@@ -206,6 +206,10 @@ final class CompiledStatement implements PreparedStatement {
     return bound.relationNames();
   }
 
+  int getTextLength() {
+    return source.text().sql().length();
+  }
+
   Statement getSyntax() {
     return source.syntax();
   }

@@ -155,8 +155,7 @@ final class ReadWriteTransaction extends AbstractTransaction
         var _ = services.catalogStore().readVersion(current);
         confirmViews(statement);
       }
-      catalogReads.addStatement(
-          statement, plan, services.queries(), context.getEvaluationContext());
+      catalogReads.addStatement(statement, plan, services, context.getEvaluationContext());
       hasOnlyReadCatalog &=
           !isLocking && !plan.callsRoutines() && statement.getRelationNames().isEmpty();
       // An open locking cursor goes on reading after this statement.
@@ -505,7 +504,7 @@ final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void commit() {
-    releaseCopyMemory();
+    releaseMemory();
 
     long startNanos = services.clock().getMonotonicNanos();
     try {
@@ -551,7 +550,7 @@ final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void rollback() {
     isRolledBack = true;
-    releaseCopyMemory();
+    releaseMemory();
     unregisterTransaction();
     if (schemaChanges != null) {
       schemaChanges.discardLoadedRows();
@@ -581,7 +580,8 @@ final class ReadWriteTransaction extends AbstractTransaction
     return super.translateError(error);
   }
 
-  private void releaseCopyMemory() {
+  private void releaseMemory() {
+    catalogReads.releaseMemory();
     if (copyMemory != null) {
       copyMemory.close();
     }
