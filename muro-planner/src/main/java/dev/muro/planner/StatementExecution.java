@@ -379,10 +379,12 @@ final class StatementExecution {
 
   /** Returns false only if memory is short and the violation of {@code rows} is already final. */
   private boolean tryReserveRows(List<@Nullable Object[]> rows) {
+    long sizeBytes = rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum();
     try {
-      memory.allocate(rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum());
+      memory.allocate(sizeBytes);
       return true;
     } catch (MuroException shortage) {
+      memory.free(sizeBytes);
       if (plan.getSteps() != null
           || plan.getEffects().writesRows()
           || plan.listModifiers().stream().anyMatch(RowModifier::mayRestoreReferences)) {

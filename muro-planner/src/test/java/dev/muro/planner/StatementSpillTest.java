@@ -89,6 +89,19 @@ class StatementSpillTest {
   }
 
   @Test
+  void restrictedDeletionNeedsNoMemoryForItsRows() {
+    cluster.store.maxScanRows = 50;
+    cluster.execute("CREATE TABLE parents (id int PRIMARY KEY, kind int, body text)");
+    cluster.execute(
+        "CREATE TABLE children (id int PRIMARY KEY, parent_id int REFERENCES parents ON DELETE RESTRICT)");
+    cluster.execute("INSERT INTO parents" + ROWS);
+    assertThat(
+            cluster.execute(
+                "WITH c AS (INSERT INTO children VALUES (1, 1)) DELETE FROM parents WHERE id > 1"))
+        .isEqualTo(2999);
+  }
+
+  @Test
   void frameAsLongAsItsPartitionSpills() {
     assertThat(
             cluster.query(

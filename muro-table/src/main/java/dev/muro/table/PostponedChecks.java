@@ -5,6 +5,8 @@ import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,7 +26,7 @@ public final class PostponedChecks {
   private boolean isFinishing;
   private boolean mayHaveMovedRows;
 
-  /** {@code rowReserver} accounts for rows that stay in memory, or returns false. */
+  /** {@code rowReserver} accounts for rows that stay in memory, or returns false or fails. */
   public PostponedChecks(Predicate<List<@Nullable Object[]>> rowReserver) {
     this.rowReserver = rowReserver;
   }
@@ -64,8 +66,14 @@ public final class PostponedChecks {
    * is dropped if memory is short, since it only refuses references that are valid.
    */
   void addRestrictionCheck(TableDescriptor table, List<@Nullable Object[]> rows, Runnable check) {
-    if (restrictedTableIds.contains(table.id()) && rowReserver.test(rows)) {
-      restrictionChecks.add(check);
+    try {
+      if (restrictedTableIds.contains(table.id()) && rowReserver.test(rows)) {
+        restrictionChecks.add(check);
+      }
+    } catch (MuroException error) {
+      if (error.getSqlState() != SqlState.OUT_OF_MEMORY) {
+        throw error;
+      }
     }
   }
 
