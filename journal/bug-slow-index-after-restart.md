@@ -8,5 +8,6 @@
   (`PostponedRewrites`). A complete new layout replaces it once that has switched. Other changes of the table still wait, since
   their order matters. Running both jobs would need several shadows per table. Undoing a new path phase by phase took 3 to 4 s, so its shadows are
   dropped in one step.
+- **Result:** On four cores of a loaded machine, six builds took 15 to 26 s, and one without a restart 16 s. So a build can still exceed 20 s there.
 - **Cost:** The postponed job copies its rows again, once.
 - **Test:** `QueuedIndexBuildTest`.

@@ -2,7 +2,9 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
@@ -77,6 +79,7 @@ class MigrationVisibilityTest extends ClusterTestBase {
 
   @ParameterizedTest
   @CsvSource({
+    "INSERT INTO cards VALUES (1) ON CONFLICT (id) DO NOTHING, CREATE UNIQUE INDEX ON cards (id); SELECT 1",
     "SELECT FROM branches, CREATE TABLE branches (id int)",
     "SELECT pin FROM cards, ALTER TABLE cards ADD pin int; SELECT 1"
   })
@@ -84,7 +87,7 @@ class MigrationVisibilityTest extends ClusterTestBase {
       throws SQLException {
     beginWriter("CREATE TABLE IF NOT EXISTS cards (id int)");
     assertThatThrownBy(() -> executeSql("SAVEPOINT attempt", query))
-        .hasMessageContaining("does not exist");
+        .hasMessageMatching("(?s).*(does not exist|no unique).*");
     runMigration(migration);
 
     assertSqlState("40001", "ROLLBACK TO attempt; COMMIT");
@@ -100,6 +103,30 @@ class MigrationVisibilityTest extends ClusterTestBase {
     runMigration("ALTER TYPE grade ADD VALUE 'b'");
 
     assertSqlState("40001", "COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "writer-outlasts-replaced-definition", message = "the error of the commit")
+  void bindingErrorBeforeTheFirstStatementIsValidated() throws SQLException {
+    assertSqlState("42P01", "BEGIN; SAVEPOINT attempt; SELECT FROM regions");
+    runMigration("CREATE TABLE regions (id int)");
+
+    assertThat(
+            catchThrowable(
+                () ->
+                    executeSql("ROLLBACK TO attempt", "INSERT INTO regions VALUES (1)", "COMMIT")))
+        .as("the error of the commit")
+        .hasFieldOrPropertyWithValue("SQLState", "40001");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "constant-view-blocks-schema-changes", message = "lock timeout")
+  void writerThatReadAViewWithoutTablesBlocksNoOtherChange() throws SQLException {
+    beginWriter("CREATE VIEW constants AS SELECT 1 AS amount");
+    executeSql("TABLE constants");
+    runMigration("SET lock_timeout = '300ms'; CREATE TABLE others (id int)");
+
+    assertThat(executeSql("COMMIT", "SELECT count(*) FROM others")).containsExactly("0");
   }
 
   private void surviveViolation(String setup, String migration) throws SQLException {

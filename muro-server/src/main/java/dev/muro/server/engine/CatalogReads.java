@@ -124,7 +124,8 @@ final class CatalogReads {
         case UNDEFINED_TABLE -> tables.add(BaseTable.RELATIONS);
         case UNDEFINED_COLUMN -> tables.add(BaseTable.COLUMNS);
         case UNDEFINED_FUNCTION -> tables.add(BaseTable.ROUTINES);
-        case UNDEFINED_OBJECT -> tables.add(BaseTable.TYPES);
+        case UNDEFINED_OBJECT -> tables.addAll(List.of(BaseTable.TYPES, BaseTable.CONSTRAINTS));
+        case INVALID_COLUMN_REFERENCE -> tables.add(BaseTable.INDEXES);
         case INVALID_TEXT_REPRESENTATION -> mayLackEnumLabel = true;
         default -> {}
       }
