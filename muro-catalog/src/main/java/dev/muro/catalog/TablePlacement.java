@@ -6,6 +6,7 @@ import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -22,6 +23,12 @@ public record TablePlacement(String tableName, int minCopyCount, List<SiteId> al
     return streamApplicable(catalog, table)
         .reduce((nearer, farther) -> nearer.intersect(farther).orElse(nearer))
         .map(placement -> placement.withTableName(table.name()));
+  }
+
+  /** Returns {@link #findEffective} for many tables. It scans the catalog's objects only once. */
+  public static Function<TableDescriptor, Optional<TablePlacement>> createFinder(Catalog catalog) {
+    Catalog reduced = catalog.withObjects(List.copyOf(catalog.listObjects(TablePlacement.class)));
+    return table -> findEffective(reduced, table);
   }
 
   /** Returns {@code catalog} without the constraint of {@code tableName}. */

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -60,9 +61,11 @@ public final class Families {
       Map<String, PlacementConstraint> constraintsByTable,
       boolean expectsRewrite) {
     Map<Integer, PlacementConstraint> constraints = new HashMap<>();
-    Catalog constrained = PlacementConstraint.addAll(catalog, constraintsByTable);
+    Function<TableDescriptor, Optional<TablePlacement>> placementFinder =
+        TablePlacement.createFinder(PlacementConstraint.addAll(catalog, constraintsByTable));
     for (TableDescriptor table : catalog.tables().values()) {
-      TablePlacement.findEffective(constrained, table)
+      placementFinder
+          .apply(table)
           .map(
               placement ->
                   new PlacementConstraint(placement.minCopyCount(), placement.allowedSites()))
