@@ -53,6 +53,15 @@ class MissingFeatureTest extends ClusterTestBase {
         .containsExactly("0");
   }
 
+  @Test
+  @ExpectedFailure(bug = "added-column-number", message = "column number")
+  void addedColumnOfKeylessTableHasTheNextNumber() throws Exception {
+    executeSql("CREATE TABLE notes (id int)", "ALTER TABLE notes ADD body text");
+    assertThat(executeSql("SELECT attnum FROM pg_attribute WHERE attname = 'body'"))
+        .as("column number")
+        .containsExactly("2");
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"pg_advisory_xact_lock(1)", "float8(1)", "ARRAY[ARRAY[1]]"})
   void othersHandlerDoesNotHideMissingFeature(String value) throws Exception {

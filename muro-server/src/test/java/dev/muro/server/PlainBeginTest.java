@@ -1,7 +1,9 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -9,6 +11,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -26,18 +30,18 @@ class PlainBeginTest extends ClusterTestBase {
         "INSERT INTO wallets VALUES (1, 100), (2, 100)");
   }
 
-  /** The rows take three steps of a validation. A changed row with id 0 is not one of them. */
+  /** The rows take three steps of a validation. With a changedId of 0, another table changes. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 1100, 2000})
   void largeReadConflictsOnlyWithItsOwnRows(int changedId) throws SQLException {
-    executeSql(
-        "DROP TABLE IF EXISTS postings",
-        "CREATE TABLE postings (id int PRIMARY KEY, memo text)",
-        "INSERT INTO postings SELECT n, repeat('x', 10000) FROM generate_series(0, 2000) n",
-        "BEGIN",
-        "SELECT sum(length(memo)) FROM postings WHERE id > 0");
+    createPostings(2000, 10_000);
+    executeSql("BEGIN", "SELECT sum(length(memo)) FROM postings WHERE id > 0");
     try (Connection writer = cluster.connect(0)) {
-      TestCluster.executeSql(writer, "UPDATE postings SET memo = '' WHERE id = " + changedId);
+      TestCluster.executeSql(
+          writer,
+          changedId == 0
+              ? "INSERT INTO logins VALUES (1)"
+              : "UPDATE postings SET memo = '' WHERE id = " + changedId);
     }
     String commit = "INSERT INTO wallets VALUES (3, 0); COMMIT";
     if (changedId == 0) {
@@ -47,6 +51,59 @@ class PlainBeginTest extends ClusterTestBase {
       executeSql("ROLLBACK");
     }
     assertThat(executeSql("SELECT id FROM wallets WHERE id = 3")).hasSize(changedId == 0 ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "large-query-conflicts-with-table",
+      message = "could not serialize",
+      deterministic = false)
+  void distributedQueryConflictsOnlyWithItsRange() throws SQLException {
+    createPostings(100_000, 1);
+    executeSql(
+        "ANALYZE postings",
+        "BEGIN",
+        "SELECT sum(length(memo)) FROM postings WHERE id BETWEEN 1 AND 50000");
+    try (Connection writer = cluster.connect(0)) {
+      TestCluster.executeSql(writer, "INSERT INTO postings VALUES (200000, '')");
+    }
+    executeSql("INSERT INTO wallets VALUES (3, 0)", "COMMIT");
+    assertThat(executeSql("SELECT id FROM wallets WHERE id = 3")).hasSize(1);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "large-read-commit-drops-locks",
+      message = "could not serialize",
+      deterministic = false)
+  void commitAfterLargeReadKeepsRowLocks() throws Exception {
+    createPostings(2000, 10_000);
+    executeSql(
+        "CALL muro.split_rows('wallets', NULL, NULL)",
+        "BEGIN",
+        "SELECT sum(length(memo)) FROM postings WHERE id > 0",
+        "SELECT 1 FROM wallets WHERE id = 1 FOR UPDATE",
+        "UPDATE wallets SET balance = 1 WHERE id = 1");
+    try (Connection writer = cluster.connect(0);
+        ExecutorService executor = Executors.newSingleThreadExecutor()) {
+      TestCluster.executeSql(writer, "INSERT INTO logins VALUES (1)");
+      Future<?> update =
+          executor.submit(
+              () -> TestCluster.executeSql(writer, "UPDATE wallets SET balance = 2 WHERE id = 1"));
+      assertThatThrownBy(() -> update.get(1, TimeUnit.SECONDS))
+          .isInstanceOf(TimeoutException.class);
+      executeSql("COMMIT");
+    }
+    assertThat(executeSql("SELECT balance FROM wallets WHERE id = 1")).containsExactly("2");
+  }
+
+  private void createPostings(int lastId, int memoLength) throws SQLException {
+    executeSql(
+        "DROP TABLE IF EXISTS postings, logins",
+        "CREATE TABLE logins (id int)",
+        "CREATE TABLE postings (id int PRIMARY KEY, memo text)",
+        "INSERT INTO postings SELECT n, repeat('x', %d) FROM generate_series(0, %d) n"
+            .formatted(memoLength, lastId));
   }
 
   /** Earlier transactions with the same query do not make it take locks. */
