@@ -26,7 +26,8 @@ import org.jspecify.annotations.Nullable;
  * @param predicate selects the rows of a partial index
  * @param undeclaredColumnCount how many of the last {@code columns} only come from the primary key
  * @param isValid false if the entries hold results of an earlier release's functions, which may
- *     differ from this one's. They are then neither read nor written, until the index is rebuilt
+ *     differ from this one's, or if a forced recovery may have lost updates. They are then neither
+ *     read nor written, until the index is rebuilt
  */
 public record IndexDescriptor(
     int keySpaceId,
@@ -51,13 +52,6 @@ public record IndexDescriptor(
   public IndexDescriptor {
     columns = List.copyOf(columns);
     descending = List.copyOf(descending);
-    isValid =
-        isValid
-            || Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
-                .noneMatch(
-                    expression ->
-                        Expressions.containsNode(
-                            expression, IndexDescriptor::mayDifferFromEarlierRelease));
   }
 
   /** Where an index is stored. */
@@ -137,6 +131,14 @@ public record IndexDescriptor(
   }
 
   IndexDescriptor withKeySpace(int newKeySpaceId) {
+    return withEntries(newKeySpaceId, /* areValid= */ true);
+  }
+
+  IndexDescriptor withValidity(boolean newValidity) {
+    return withEntries(keySpaceId, newValidity);
+  }
+
+  private IndexDescriptor withEntries(int newKeySpaceId, boolean areValid) {
     return new IndexDescriptor(
         newKeySpaceId,
         name,
@@ -149,7 +151,7 @@ public record IndexDescriptor(
         expressions,
         predicate,
         undeclaredColumnCount,
-        /* isValid= */ true);
+        areValid);
   }
 
   IndexDescriptor mapExpressions(UnaryOperator<Expression> mapper) {
@@ -166,6 +168,14 @@ public record IndexDescriptor(
         predicate == null ? null : mapper.apply(predicate),
         undeclaredColumnCount,
         isValid);
+  }
+
+  /** Returns whether every release computes the same entries for this index. */
+  boolean isReleaseIndependent() {
+    return Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
+        .noneMatch(
+            expression ->
+                Expressions.containsNode(expression, IndexDescriptor::mayDifferFromEarlierRelease));
   }
 
   private static boolean mayDifferFromEarlierRelease(Expression node) {

@@ -1,7 +1,11 @@
 package dev.muro.catalog;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
 
 /** Finds and replaces the indexes that are not {@link IndexDescriptor#isValid valid}. */
 public final class InvalidIndexes {
@@ -9,6 +13,36 @@ public final class InvalidIndexes {
 
   public static List<IndexDescriptor> listIndexes(TableDescriptor table) {
     return table.indexes().stream().filter(index -> !index.isValid()).toList();
+  }
+
+  /** Makes every secondary index invalid, in shadows too. */
+  public static Catalog invalidateIndexes(Catalog catalog) {
+    return setValidity(catalog, index -> index.kind() == IndexDescriptor.Kind.CLUSTERED);
+  }
+
+  /**
+   * Makes the indexes valid that an upgrade does not affect. Earlier releases stored no validity.
+   */
+  public static Catalog validateReleaseIndependentIndexes(Catalog catalog) {
+    return setValidity(catalog, index -> index.isValid() || index.isReleaseIndependent());
+  }
+
+  private static Catalog setValidity(Catalog catalog, Predicate<IndexDescriptor> validity) {
+    Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
+    tables.replaceAll((_, table) -> setValidity(table, validity));
+    return catalog.withTables(Collections.unmodifiableMap(tables));
+  }
+
+  private static TableDescriptor setValidity(
+      TableDescriptor table, Predicate<IndexDescriptor> validity) {
+    Shadow shadow = table.shadow();
+    return table
+        .withIndexes(
+            table.indexes().stream()
+                .map(index -> index.withValidity(validity.test(index)))
+                .toList())
+        .withShadow(
+            shadow == null ? null : shadow.withTable(setValidity(shadow.table(), validity)));
   }
 
   /** Gives {@code indexes} of {@code table} new key spaces, which a rewrite must fill. */

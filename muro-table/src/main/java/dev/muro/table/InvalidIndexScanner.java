@@ -8,6 +8,9 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.KeyCodec;
+import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -47,6 +50,34 @@ record InvalidIndexScanner(TableReader reader, TableDescriptor table, IndexDescr
     Map<Bytes, @Nullable Object[]> storedRows = new HashMap<>();
     scanMatches(rows, /* forUpdate= */ true, storedRows::putIfAbsent);
     return storedRows;
+  }
+
+  /** As {@link TableReader#findRows}, where {@code columns} are those of the index in any order. */
+  List<@Nullable Object @Nullable []> findRows(
+      List<Integer> columns, List<List<Object>> keys, BitSet projection) {
+    List<Bytes> encodedKeys = keys.stream().map(key -> KeyCodec.encode(key.toArray())).toList();
+    Set<Bytes> missingKeys = new HashSet<>(encodedKeys);
+    Map<Bytes, @Nullable Object[]> rowsByKey = new HashMap<>();
+    BitSet needed = (BitSet) projection.clone();
+    columns.forEach(needed::set);
+    if (!keys.isEmpty()) {
+      reader
+          .scanSuffixes(
+              new TableScan(table, table.getClusteredIndex(), needed, false, false),
+              StorageKeys.ALL_SUFFIXES)
+          .forEachPage(
+              page -> {
+                for (@Nullable Object[] row : page) {
+                  Bytes key = ConstraintChecker.encodeKey(row, columns);
+                  if (missingKeys.remove(key)) {
+                    rowsByKey.put(key, row);
+                  }
+                }
+              });
+    }
+    List<@Nullable Object @Nullable []> rows = new ArrayList<>(keys.size());
+    encodedKeys.forEach(key -> rows.add(rowsByKey.get(key)));
+    return rows;
   }
 
   /** Fails if one of {@code writtenRows} has no computable key, or violates the uniqueness. */

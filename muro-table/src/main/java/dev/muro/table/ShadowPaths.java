@@ -145,6 +145,7 @@ final class ShadowPaths {
     }
     IndexDescriptor index = table.findUniqueIndex(table.primaryKey()).orElseThrow();
     if (index.kind() != IndexDescriptor.Kind.GLOBAL
+        || !index.isValid()
         || !index.columns().equals(table.primaryKey())) {
       return reader.findSuffixes(table, table.primaryKey(), keys);
     }

@@ -187,6 +187,9 @@ public final class TableReader {
     if (index == null) {
       return findRowsByPrimaryKey(table, columns, keys, projection);
     }
+    if (!index.isValid()) {
+      return new InvalidIndexScanner(this, table, index).findRows(columns, keys, projection);
+    }
     Map<List<Object>, Integer> rangeIndexes = new HashMap<>();
     List<IndexRange> ranges = new ArrayList<>();
     for (List<Object> key : keys) {

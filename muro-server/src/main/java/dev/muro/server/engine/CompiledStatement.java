@@ -202,6 +202,14 @@ final class CompiledStatement implements PreparedStatement {
     return bound.effects().needsGateway();
   }
 
+  /** Returns false if it can read and write no user table, as a query of system views. */
+  boolean mayUseTables() {
+    return needsAdmission
+        || bound.effects().callsRoutines()
+        || isRoutineCall()
+        || bound.action() instanceof BoundStatement.SchemaChange;
+  }
+
   Collection<String> getRelationNames() {
     return bound.relationNames();
   }

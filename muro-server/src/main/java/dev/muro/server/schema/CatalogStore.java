@@ -61,6 +61,10 @@ public final class CatalogStore {
   private final SingleFlight epochChange;
   private final GroupDirectory directory;
   private final LostCatalogFinder lostCatalogs;
+  private final SingleFlight indexInvalidation;
+
+  /** The losses in the directory's layout. */
+  private volatile List<DataLoss> knownLosses = List.of();
 
   /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
   public CatalogStore(
@@ -75,6 +79,7 @@ public final class CatalogStore {
     this.client = client.withoutSampling();
     versionFetch = new SingleFlight(client::applyDeadline);
     epochChange = new SingleFlight(client::applyDeadline);
+    indexInvalidation = new SingleFlight(client::applyDeadline);
     this.cache = cache;
     this.topology = topology;
     this.transport = transport;
@@ -84,9 +89,12 @@ public final class CatalogStore {
     transport.register(
         Service.CATALOG,
         (_, _, message) -> executor.execute(() -> adoptCatalog(StoredCatalog.decode(message))));
+    updateKnownLosses();
     directory.addListener(
         _ -> {
-          if (cache.getCatalog().version() < getMinimumVersion()) {
+          updateKnownLosses();
+          if (cache.getCatalog().version() < getMinimumVersion()
+              || precedesDataLoss(cache.getCurrent())) {
             var _ = CompletableFuture.runAsync(this::refreshCache, executor);
           }
         });
@@ -110,7 +118,34 @@ public final class CatalogStore {
       adoptCatalog(
           decodeCatalog(read.value().orElse(null)).raiseMinimumTimestamp(read.timestamp()));
     }
+    while (precedesDataLoss(cache.getCurrent())) {
+      indexInvalidation.runOrJoin(this::invalidateIndexes);
+    }
     return versionRead.timestamp();
+  }
+
+  /**
+   * Returns whether a valid index of {@code schema} may disagree with its table after a forced
+   * recovery.
+   */
+  public boolean precedesDataLoss(StoredCatalog schema) {
+    List<DataLoss> losses = knownLosses;
+    return !losses.isEmpty() && !schema.handledLosses().containsAll(losses);
+  }
+
+  private void updateKnownLosses() {
+    knownLosses = DataLoss.listLosses(directory.getLayout());
+  }
+
+  /** Covers all tables, since the recovery may also have abandoned changes of the group's spans. */
+  private void invalidateIndexes() {
+    try {
+      StoredCatalog changed = changeCatalog(stored -> stored.handleLosses(knownLosses));
+      // Not awaited, since other groups may still be blocked. Each rebuild fences its own.
+      var _ = client.fence(List.of(Span.USER), changed.catalog().version());
+    } catch (MuroException e) {
+      throw toNotApplied(e, "the catalog to invalidate indexes after a forced recovery");
+    }
   }
 
   /**

@@ -154,7 +154,8 @@ final class PostponedRewrites {
     return new StoredCatalog(
         stored.catalog(),
         stored.minimumTimestamp(),
-        stored.rewrites().stream().filter(other -> other.id() != job.id()).toList());
+        stored.rewrites().stream().filter(other -> other.id() != job.id()).toList(),
+        stored.handledLosses());
   }
 
   private static List<RewriteJob> listJobs(StoredCatalog stored) {

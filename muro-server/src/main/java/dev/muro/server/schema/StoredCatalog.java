@@ -2,9 +2,11 @@ package dev.muro.server.schema;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumTypes;
+import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -16,6 +18,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,9 +29,15 @@ import org.jspecify.annotations.Nullable;
  *     table empty too early
  * @param rewrites the running jobs and the most recently finished ones, least recently changed
  *     first
+ * @param handledLosses the losses after which the secondary indexes were made invalid
  */
-public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<RewriteJob> rewrites) {
-  public static final StoredCatalog EMPTY = new StoredCatalog(Catalog.EMPTY, 0, List.of());
+public record StoredCatalog(
+    Catalog catalog,
+    long minimumTimestamp,
+    List<RewriteJob> rewrites,
+    @AddedField List<DataLoss> handledLosses) {
+  public static final StoredCatalog EMPTY =
+      new StoredCatalog(Catalog.EMPTY, 0, List.of(), List.of());
 
   private static final int MAX_FINISHED_REWRITES = 32;
 
@@ -47,8 +56,12 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
               + FORMAT_VERSION);
     }
     StoredCatalog stored = CODEC.read(reader);
-    return stored.withCatalog(
-        StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(stored.catalog())));
+    // No earlier release has written a catalog with a loss.
+    Catalog catalog =
+        stored.handledLosses().isEmpty()
+            ? InvalidIndexes.validateReleaseIndependentIndexes(stored.catalog())
+            : stored.catalog();
+    return stored.withCatalog(StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(catalog)));
   }
 
   Bytes encode() {
@@ -57,12 +70,24 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
     return writer.toBytes();
   }
 
+  /** Returns the next version, without valid secondary indexes, if one of {@code losses} is new. */
+  StoredCatalog handleLosses(List<DataLoss> losses) {
+    return handledLosses.containsAll(losses)
+        ? this
+        : new StoredCatalog(
+            InvalidIndexes.invalidateIndexes(catalog).incrementVersion(),
+            minimumTimestamp,
+            rewrites,
+            Stream.concat(handledLosses.stream(), losses.stream()).distinct().toList());
+  }
+
   StoredCatalog raiseMinimumTimestamp(long timestamp) {
-    return new StoredCatalog(catalog, Math.max(minimumTimestamp, timestamp), rewrites);
+    return new StoredCatalog(
+        catalog, Math.max(minimumTimestamp, timestamp), rewrites, handledLosses);
   }
 
   StoredCatalog withCatalog(Catalog newCatalog) {
-    return new StoredCatalog(newCatalog, minimumTimestamp, rewrites);
+    return new StoredCatalog(newCatalog, minimumTimestamp, rewrites, handledLosses);
   }
 
   /**
@@ -86,6 +111,6 @@ public record StoredCatalog(Catalog catalog, long minimumTimestamp, List<Rewrite
     jobs.add(job);
     List<RewriteJob> finished = jobs.stream().filter(RewriteJob::isFinished).toList();
     jobs.removeAll(finished.subList(0, Math.max(0, finished.size() - MAX_FINISHED_REWRITES)));
-    return new StoredCatalog(catalog, minimumTimestamp, List.copyOf(jobs));
+    return new StoredCatalog(catalog, minimumTimestamp, List.copyOf(jobs), handledLosses);
   }
 }

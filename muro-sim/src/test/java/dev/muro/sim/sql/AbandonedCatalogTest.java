@@ -75,6 +75,53 @@ class AbandonedCatalogTest {
     assertOneRowMatches("region = 7");
   }
 
+  @Test
+  void indexThatWasBuiltAfterTheRemainingCopyIsRebuilt() {
+    moveUserGroup(0, 1, 3);
+    cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, iban text, region int)");
+    cluster.runStatement(0, "INSERT INTO accounts VALUES (1, 'NL01', 7)");
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(3).getFirst());
+    cluster.runStatement(0, "CREATE UNIQUE INDEX ON accounts (iban)");
+    cluster.runStatement(0, "CREATE INDEX ON accounts (region)");
+    cluster.runStatement(0, "CREATE TABLE cards (iban text REFERENCES accounts (iban))");
+    forceRecoveryWithoutTwoDisks();
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertOneRowMatches("iban = 'NL01'");
+      assertOneRowMatches("region = 7");
+      cluster.runStatement(0, "INSERT INTO cards VALUES ('NL01')");
+      assertThatThrownBy(
+              () -> cluster.runStatement(0, "INSERT INTO accounts VALUES (2, 'NL01', 8)"))
+          .hasMessageContaining("unique");
+      runForSeconds(20);
+    }
+    assertThat(cluster.runStatement(0, "SELECT 1 FROM pg_index WHERE NOT indisvalid").rows())
+        .isEmpty();
+  }
+
+  @Test
+  void indexThatTheRemainingRowsViolateIsNotRead() {
+    moveUserGroup(0, 1, 3);
+    cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, iban text)");
+    cluster.runStatement(0, "INSERT INTO accounts VALUES (1, 'NL01'), (2, 'NL02'), (3, 'NL02')");
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(3).getFirst());
+    cluster.runStatement(0, "DELETE FROM accounts WHERE id = 3");
+    cluster.runStatement(0, "CREATE UNIQUE INDEX ON accounts (iban)");
+    cluster.runStatement(0, "CREATE TABLE cards (iban text REFERENCES accounts (iban))");
+    forceRecoveryWithoutTwoDisks();
+
+    assertOneRowMatches("iban = 'NL01'");
+    cluster.runStatement(0, "INSERT INTO cards VALUES ('NL01')");
+    assertThatThrownBy(() -> cluster.runStatement(0, "INSERT INTO cards VALUES ('NL03')"))
+        .hasMessageContaining("foreign key");
+    assertThatThrownBy(() -> cluster.runStatement(0, "INSERT INTO accounts VALUES (4, 'NL01')"))
+        .hasMessageContaining("unique");
+    assertThat(cluster.runStatement(0, "SELECT id FROM accounts WHERE iban = 'NL02'").rows())
+        .hasSize(2);
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void abandonedSequenceBlockIsNotUsed(boolean abandonsSetval) {
