@@ -148,12 +148,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
       tryReadCatalog(this::adoptMissedSchema);
     }
     CompiledStatement pinned = statement.rebind(schema == null ? registerTransaction() : schema);
-    if (services.catalogStore().precedesDataLoss(pinned.getSchema()) && pinned.mayUseTables()) {
-      // The refresh needs the catalog's lock, which this transaction may hold.
-      rollback();
-      services.catalogStore().refreshCache();
-      throw new RetryTransactionException("a forced recovery has invalidated the indexes");
-    }
+    pinned.checkNoDataLoss(this);
     if (options.maxStaleness().isPositive()) {
       return pinned;
     }

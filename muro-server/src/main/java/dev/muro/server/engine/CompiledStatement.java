@@ -202,8 +202,17 @@ final class CompiledStatement implements PreparedStatement {
     return bound.effects().needsGateway();
   }
 
-  /** Returns false if it can read and write no user table, as a query of system views. */
-  boolean mayUseTables() {
+  /** Fails {@code transaction} if a forced recovery has invalidated this statement's indexes. */
+  void checkNoDataLoss(AbstractTransaction transaction) {
+    if (services.catalogStore().precedesDataLoss(schema) && mayUseTables()) {
+      // The refresh needs the catalog's lock, which the transaction may hold.
+      transaction.rollback();
+      services.catalogStore().refreshCache();
+      throw new RetryTransactionException("a forced recovery has invalidated the indexes");
+    }
+  }
+
+  private boolean mayUseTables() {
     return needsAdmission
         || bound.effects().callsRoutines()
         || isRoutineCall()
