@@ -2,8 +2,11 @@ package dev.muro.catalog;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.SetFunctions;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -144,11 +147,17 @@ public final class SchemaObjects {
     if (after.listObjects(RoutineDescriptor.class).stream()
         .anyMatch(
             routine ->
-                !before.objects().contains(routine)
-                    && !before.listRoutines(routine.name()).isEmpty())) {
+                !before.objects().contains(routine) && hasOverload(before, routine.name()))) {
       tables.addAll(before.tables().values());
     }
     return tables;
+  }
+
+  private static boolean hasOverload(Catalog catalog, String functionName) {
+    return !catalog.listRoutines(functionName).isEmpty()
+        || !FunctionRegistry.listOverloads(functionName).isEmpty()
+        || SetFunctions.isSetFunction(functionName)
+        || AggregateBuilder.isAggregate(functionName);
   }
 
   static Catalog renameTable(Catalog catalog, String oldName, String newName) {

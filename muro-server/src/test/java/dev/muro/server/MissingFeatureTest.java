@@ -46,7 +46,6 @@ class MissingFeatureTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "vector-cast-starts-at-one", message = "first subscript")
   void castOfVectorKeepsLowerBound() throws Exception {
     assertThat(executeSql("SELECT array_lower('4 5'::int2vector::int2[], 1)"))
         .as("first subscript")

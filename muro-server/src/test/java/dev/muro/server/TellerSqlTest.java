@@ -60,6 +60,8 @@ class TellerSqlTest extends ClusterTestBase {
         "long-names",
         "conflict-targets",
         "name-resolution",
+        "built-in-names",
+        "array-bounds",
         "first-error",
         "assumptions"
       })

@@ -56,6 +56,9 @@ public final class KeyCodec {
   /** Ends the elements of an array. It is below every tag, so a prefix sorts first. */
   static final int ARRAY_END = 0x01;
 
+  /** Among arrays with equal elements, the one with the lower bound 0 sorts first. */
+  static final int ZERO_BASED_ARRAY_END = 0x00;
+
   /** Ends a string or the digits of a numeric. */
   static final int TERMINATOR = 0;
 
@@ -140,7 +143,7 @@ public final class KeyCodec {
         for (Object element : array.getElements()) {
           writeValue(writer, element, descending);
         }
-        writer.writeByte(ARRAY_END ^ mask);
+        writer.writeByte((array.isZeroBased() ? ZERO_BASED_ARRAY_END : ARRAY_END) ^ mask);
       }
       default -> throw Values.createUnsupportedClassError(value);
     }

@@ -173,17 +173,21 @@ final class KeyDecoder {
 
   private static SqlArray readArray(BytesReader reader, int mask) {
     List<@Nullable Object> elements = new ArrayList<>();
-    for (int tag = readMaskedByte(reader, mask);
-        tag != KeyCodec.ARRAY_END;
-        tag = readMaskedByte(reader, mask)) {
+    int tag = readMaskedByte(reader, mask);
+    while (!isArrayEnd(tag)) {
       elements.add(readValue(reader, tag ^ mask));
+      tag = readMaskedByte(reader, mask);
     }
-    return SqlArray.of(elements);
+    return SqlArray.ofLowerBound(tag == KeyCodec.ARRAY_END ? 1 : 0, elements);
+  }
+
+  private static boolean isArrayEnd(int tag) {
+    return tag == KeyCodec.ARRAY_END || tag == KeyCodec.ZERO_BASED_ARRAY_END;
   }
 
   private static int skipArray(Bytes key, int offset, int mask) {
     for (int index = offset; index >= 0 && index < key.length(); index = skipValue(key, index)) {
-      if (((key.get(index) ^ mask) & 0xff) == KeyCodec.ARRAY_END) {
+      if (isArrayEnd((key.get(index) ^ mask) & 0xff)) {
         return index + 1;
       }
     }

@@ -45,6 +45,7 @@ public final class RowCodec {
   private static final int ARRAY = 20;
   private static final int VECTOR = 21;
   private static final int FRACTIONAL_OID = 22;
+  private static final int ZERO_BASED_ARRAY = 23;
 
   /** Every number with this many decimal digits fits in a long. */
   private static final int MAX_SMALL_NUMERIC_DIGITS = 18;
@@ -155,7 +156,8 @@ public final class RowCodec {
       case SqlArray array -> {
         array.checkRoomToEncode();
         writeRow(
-            writer.writeByte(array.isVector() ? VECTOR : ARRAY),
+            writer.writeByte(
+                array.isVector() ? VECTOR : array.isZeroBased() ? ZERO_BASED_ARRAY : ARRAY),
             array.getElements().toArray(),
             array.size());
       }
@@ -213,6 +215,7 @@ public final class RowCodec {
       }
       case JSON, JSONB -> new Json(reader.readString(), tag == JSONB);
       case ARRAY, VECTOR -> SqlArray.of(Arrays.asList(readRow(reader)), tag == VECTOR);
+      case ZERO_BASED_ARRAY -> SqlArray.ofLowerBound(0, Arrays.asList(readRow(reader)));
       case PADDED_STRING -> new PaddedString(reader.readString(), reader.readVarInt());
       default -> throw createUnknownTagError(tag);
     };
@@ -229,7 +232,7 @@ public final class RowCodec {
         reader.readSignedVarLong();
       }
       case REAL -> reader.skip(Float.BYTES);
-      case ARRAY, VECTOR -> {
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY -> {
         for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
           skipValue(reader);
         }

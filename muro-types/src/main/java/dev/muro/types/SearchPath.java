@@ -22,14 +22,14 @@ public record SearchPath(String text) {
         .toList();
   }
 
-  /** Fails with 0A000 if a user's function would replace the built-in {@code functionName}. */
-  public void checkBuiltInPrecedence(String functionName) {
+  /** Fails with 0A000 if a user's function or relation would replace the built-in {@code name}. */
+  public void checkBuiltInPrecedence(String name) {
     List<String> schemas = listSchemas();
     if (schemas.contains("public") && schemas.indexOf("public") < schemas.indexOf("pg_catalog")) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED,
-          "replacing the built-in function %1$s through search_path is not supported; call public.%1$s or pg_catalog.%1$s"
-              .formatted(functionName));
+          "replacing the built-in %1$s through search_path is not supported; write public.%1$s or pg_catalog.%1$s"
+              .formatted(name));
     }
   }
 }

@@ -29,25 +29,34 @@ public final class SqlArray implements Comparable<SqlArray> {
 
   private final List<@Nullable Object> elements;
   private final boolean isVector;
+  private final boolean isZeroBased;
 
   /** Built on demand. Threads race benignly, because every thread builds an equal set. */
   private volatile @Nullable Set<@Nullable Object> equalityKeys;
 
-  private SqlArray(Collection<? extends @Nullable Object> elements, boolean isVector) {
+  private SqlArray(
+      Collection<? extends @Nullable Object> elements, boolean isVector, boolean isZeroBased) {
     checkLength(elements.size());
     HeapGuard.PROCESS.checkRoomFor(elements.size() * ELEMENT_HEAP_BYTES);
     this.elements = Collections.unmodifiableList(new ArrayList<@Nullable Object>(elements));
     this.isVector = isVector;
+    this.isZeroBased = isZeroBased;
   }
 
   /** Returns an array of a copy of {@code elements}. */
   public static SqlArray of(Collection<? extends @Nullable Object> elements) {
-    return new SqlArray(elements, false);
+    return new SqlArray(elements, false, false);
   }
 
   /** Returns an int2vector or oidvector if {@code isVector}, and otherwise an array. */
   public static SqlArray of(Collection<? extends @Nullable Object> elements, boolean isVector) {
-    return new SqlArray(elements, isVector);
+    return new SqlArray(elements, isVector, false);
+  }
+
+  /** Returns an array whose first subscript is {@code lowerBound}, which is 0 or 1. */
+  public static SqlArray ofLowerBound(
+      int lowerBound, Collection<? extends @Nullable Object> elements) {
+    return new SqlArray(elements, false, lowerBound == 0 && !elements.isEmpty());
   }
 
   /** Fails with 54000 if {@code length} exceeds {@link #MAX_LENGTH}. */
@@ -85,7 +94,7 @@ public final class SqlArray implements Comparable<SqlArray> {
   public static MuroException createMultidimensionalError() {
     return new MuroException(
         SqlState.FEATURE_NOT_SUPPORTED,
-        "multidimensional arrays and explicit array bounds are not supported");
+        "multidimensional arrays and lower bounds other than 0 and 1 are not supported");
   }
 
   public List<@Nullable Object> getElements() {
@@ -105,18 +114,23 @@ public final class SqlArray implements Comparable<SqlArray> {
     return isVector;
   }
 
-  /** Returns the SQL subscript of the first element. */
-  public int getLowerBound() {
-    return isVector ? 0 : 1;
+  /** Returns whether this is no vector but starts at 0, as the cast of a vector does. */
+  public boolean isZeroBased() {
+    return isZeroBased;
   }
 
-  /** Returns an array of the results of {@code mapper} for the elements that are not NULL. */
+  /** Returns the SQL subscript of the first element. */
+  public int getLowerBound() {
+    return (isVector || isZeroBased) ? 0 : 1;
+  }
+
+  /** Applies {@code mapper} to the elements that are not NULL, and keeps the lower bound. */
   public SqlArray mapElements(Function<Object, @Nullable Object> mapper) {
     List<@Nullable Object> mapped = new ArrayList<>(size());
     for (Object element : elements) {
       SqlArray.addElement(mapped, element == null ? null : mapper.apply(element));
     }
-    return of(mapped);
+    return ofLowerBound(getLowerBound(), mapped);
   }
 
   /** Returns whether an element is not distinct from {@code value}. */
@@ -140,13 +154,16 @@ public final class SqlArray implements Comparable<SqlArray> {
         return order;
       }
     }
-    return Integer.compare(size(), other.size());
+    return size() == other.size()
+        ? Boolean.compare(other.isZeroBased, isZeroBased)
+        : Integer.compare(size(), other.size());
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
     return other instanceof SqlArray array
         && isVector == array.isVector
+        && isZeroBased == array.isZeroBased
         && elements.equals(array.elements);
   }
 

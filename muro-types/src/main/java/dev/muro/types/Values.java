@@ -11,6 +11,7 @@ import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
@@ -87,7 +88,10 @@ public final class Values {
       case NamedOid named ->
           named.fraction().isEmpty() ? named.oid() : List.of(named.oid(), named.fraction());
       case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
-      case SqlArray array -> array.mapElements(Values::toEqualityKey).getElements();
+      case SqlArray array -> {
+        List<@Nullable Object> keys = array.mapElements(Values::toEqualityKey).getElements();
+        yield array.isZeroBased() ? Map.entry(array.getLowerBound(), keys) : keys;
+      }
       case null, default -> value;
     };
   }

@@ -23,6 +23,7 @@ import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ public final class PostgresCatalog implements CatalogAccess {
 
   /** Clients recognize an array type by this input function. */
   private static final long ARRAY_IN_OID = 750;
+
+  private static final Pattern ARRAY_SUFFIX = Pattern.compile("(?i)(\\[[0-9 ]*+]|\\sarray)\\s*+$");
 
   private final Catalog catalog;
   private final Map<String, String> settings;
@@ -71,14 +74,17 @@ public final class PostgresCatalog implements CatalogAccess {
   @Override
   public @Nullable NamedOid findObject(TypeKind kind, String text) {
     boolean isNumber = text.matches("-|[0-9]+");
+    String elementName =
+        kind == TypeKind.REGTYPE ? ARRAY_SUFFIX.matcher(text).replaceFirst("") : text;
     String key =
         isNumber
             ? text
             : Identifiers.quoteIfNeeded(
-                new LongNames(catalog)
-                    .resolveIdentifier(
-                        GatewayFunctions.parseRelationName(
-                            text.replaceFirst("^pg_catalog\\.", ""))));
+                    new LongNames(catalog)
+                        .resolveIdentifier(
+                            GatewayFunctions.parseRelationName(
+                                elementName.replaceFirst("^pg_catalog\\.", ""))))
+                + (elementName.equals(text) ? "" : "[]");
     NamedOid object = objects.computeIfAbsent(kind, this::indexObjects).get(key);
     return object == null && (isNumber || kind == TypeKind.REGTYPE)
         ? (NamedOid) TextFormat.parse(text, SqlType.of(kind), EvaluationContext.EMPTY)

@@ -430,6 +430,21 @@ final class ExpressionBinder {
           call.window(),
           new ExpressionBinder(context, scope, "window functions", grouping, null));
     }
+    NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, this);
+    if (systemCall != null) {
+      if (windows == null && !context.collectRowSetValues(List.of(systemCall.value())).isEmpty()) {
+        throw SqlErrors.createUnsupported("set-returning function in " + clauseName);
+      }
+      return systemCall.value();
+    }
+    if (call.name().equals("grouping")) {
+      return requireGrouping().addGroupingCall(bindAll(call.arguments()));
+    }
+    RoutineCallBinder routines = new RoutineCallBinder(context);
+    RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
+    if (routineCall != null) {
+      return routines.toValue(routineCall, windows != null);
+    }
     if (WindowFunction.findByName(call.name()).isPresent()) {
       throw call.withinGroup()
           ? SqlErrors.createUnsupported(call.name() + " WITHIN GROUP")
@@ -443,23 +458,8 @@ final class ExpressionBinder {
           buildAggregate(call, new ExpressionBinder(context, scope, AGGREGATE_ARGUMENTS));
       return aggregate.finisher().apply(groups.addAggregate(aggregate.call()));
     }
-    if (call.name().equals("grouping")) {
-      return requireGrouping().addGroupingCall(bindAll(call.arguments()));
-    }
     if (SetFunctions.isSetFunction(call.name())) {
       return bindSetFunction(call);
-    }
-    NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, this);
-    if (systemCall != null) {
-      if (windows == null && !context.collectRowSetValues(List.of(systemCall.value())).isEmpty()) {
-        throw SqlErrors.createUnsupported("set-returning function in " + clauseName);
-      }
-      return systemCall.value();
-    }
-    RoutineCallBinder routines = new RoutineCallBinder(context);
-    RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
-    if (routineCall != null) {
-      return routines.toValue(routineCall, windows != null);
     }
     Expression result =
         call.name().equals("nullif")

@@ -11,6 +11,7 @@ import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.function.CastContext;
@@ -18,11 +19,13 @@ import dev.muro.types.function.Casts;
 import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -128,6 +131,11 @@ record RoutineCallBinder(BindContext context) {
                             FunctionRegistry.getFunction(bound.signature()).parameterKinds()))) {
       return value;
     }
+    return guardPrecedence(call.name(), value);
+  }
+
+  /** Makes {@code value} fail where {@code search_path} prefers the user's object {@code name}. */
+  Expression guardPrecedence(String name, Expression value) {
     if (context.isSchemaChange()) {
       new SearchPath(
               context
@@ -135,13 +143,13 @@ record RoutineCallBinder(BindContext context) {
                   .getSession()
                   .getSettings()
                   .getOrDefault(SearchPath.SETTING_NAME, ""))
-          .checkBuiltInPrecedence(call.name());
+          .checkBuiltInPrecedence(name);
       return value;
     }
     Expression check =
         PlanFunctions.call(
             "check_precedence",
-            List.of(Expression.Constant.of(call.name(), SqlType.TEXT)),
+            List.of(Expression.Constant.of(name, SqlType.TEXT)),
             SqlType.BOOLEAN);
     return new Expression.Case(
         List.of(check), List.of(value), Expression.Constant.of(null, value.type()), value.type());
@@ -248,15 +256,35 @@ record RoutineCallBinder(BindContext context) {
 
   /** Returns the score of the best built-in function for {@code kinds}, or -1 without one. */
   private static int scoreBuiltIns(String name, List<TypeKind> kinds) {
-    return FunctionRegistry.listOverloads(name).stream()
+    if (AggregateBuilder.isAggregate(name)) {
+      return AggregateBuilder.listSignatures(name).stream()
+          .filter(
+              parameters ->
+                  parameters.size() == kinds.size()
+                      && IntStream.range(0, kinds.size())
+                          .allMatch(
+                              index ->
+                                  Casts.canCast(
+                                      kinds.get(index),
+                                      parameters.get(index),
+                                      CastContext.IMPLICIT)))
+          .mapToInt(parameters -> scoreArguments(kinds, parameters::get))
+          .max()
+          .orElse(-1);
+    }
+    String registeredName =
+        SetFunctions.isSetFunction(name) ? SetFunctions.getArrayFunctionName(name) : name;
+    return FunctionRegistry.listOverloads(registeredName).stream()
         .filter(function -> function.acceptsArguments(kinds))
-        .mapToInt(
-            function ->
-                IntStream.range(0, kinds.size())
-                    .map(index -> scoreArgument(kinds.get(index), function.getParameterKind(index)))
-                    .sum())
+        .mapToInt(function -> scoreArguments(kinds, function::getParameterKind))
         .max()
         .orElse(-1);
+  }
+
+  private static int scoreArguments(List<TypeKind> kinds, IntFunction<TypeKind> parameterKinds) {
+    return IntStream.range(0, kinds.size())
+        .map(index -> scoreArgument(kinds.get(index), parameterKinds.apply(index)))
+        .sum();
   }
 
   private static @Nullable Match matchArguments(

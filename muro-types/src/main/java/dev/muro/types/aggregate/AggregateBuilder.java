@@ -78,6 +78,27 @@ public final class AggregateBuilder {
             .anyMatch(names -> names.contains(name));
   }
 
+  /** Returns the parameter kinds of each overload of the aggregate {@code name}. */
+  public static List<List<TypeKind>> listSignatures(String name) {
+    AggregateFunction function = AggregateFunction.findByName(name).orElse(null);
+    if (VARIANCES.contains(name) || (function != null && function != AggregateFunction.COUNT)) {
+      return Stream.of(TypeKind.values())
+          .filter(kind -> kind != TypeKind.UNKNOWN && kind != TypeKind.VARCHAR)
+          .filter(kind -> function == null ? kind.isNumber() : function.acceptsArgument(kind))
+          .map(kind -> List.of(kind.isArray() ? TypeKind.ANY_ARRAY : kind))
+          .toList();
+    }
+    if (REGRESSIONS.contains(name)) {
+      return List.of(List.of(TypeKind.FLOAT8, TypeKind.FLOAT8));
+    }
+    return List.of(
+        switch (name) {
+          case "string_agg" -> List.of(TypeKind.TEXT, TypeKind.TEXT);
+          case "json_object_agg", "jsonb_object_agg" -> List.of(TypeKind.ANY, TypeKind.ANY);
+          default -> List.of(TypeKind.ANY);
+        });
+  }
+
   /** Returns whether the aggregate {@code name} is written with WITHIN GROUP. */
   public static boolean isOrderedSet(String name) {
     return ORDERED_SETS.contains(name);

@@ -57,6 +57,10 @@ public enum AggregateFunction {
     return kind.hasEnumType() ? argumentTypes.getFirst() : SqlType.of(kind);
   }
 
+  public boolean acceptsArgument(TypeKind kind) {
+    return findResultKind(kind) != null;
+  }
+
   /** Creates the state of one group. {@code argumentType} is null for {@code count(*)}. */
   public Accumulator createAccumulator(@Nullable SqlType argumentType) {
     if (argumentType == null) {

@@ -428,6 +428,9 @@ public final class ExpressionBuilder {
       kind = TypeKind.FLOAT8;
     } else if (kinds.contains(TypeKind.CHAR) && kinds.stream().allMatch(TypeKind::isCharacter)) {
       kind = kinds.contains(TypeKind.TEXT) ? TypeKind.TEXT : TypeKind.CHAR;
+    } else if (kinds.stream().allMatch(TypeKind::isArray)
+        && left.kind().isVector() != right.kind().isVector()) {
+      throw createOperatorError(operator, left, right);
     } else if (Casts.canCast(left.kind(), right.kind(), CastContext.IMPLICIT)) {
       kind = right.kind();
     } else if (Casts.canCast(right.kind(), left.kind(), CastContext.IMPLICIT)) {

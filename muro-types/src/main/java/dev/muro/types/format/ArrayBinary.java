@@ -46,8 +46,9 @@ final class ArrayBinary {
           "binary data has the wrong element type for " + kind.getSqlName());
     }
     int elementCount = dimensionCount == 0 ? 0 : readInt(buffer, kind);
-    if (dimensionCount != 0
-        && (dimensionCount != 1 || readInt(buffer, kind) != (kind.isVector() ? 0 : 1))) {
+    int lowerBound = dimensionCount == 1 ? readInt(buffer, kind) : 0;
+    if ((dimensionCount != 0 && dimensionCount != 1)
+        || (lowerBound != 0 && (lowerBound != 1 || kind.isVector()))) {
       throw SqlArray.createMultidimensionalError();
     }
     SqlArray.checkLength(elementCount);
@@ -68,7 +69,9 @@ final class ArrayBinary {
     if (elementCount < 0 || buffer.hasRemaining()) {
       throw BinaryFormat.createFormatError(kind);
     }
-    return SqlArray.of(elements, kind.isVector());
+    return kind.isVector()
+        ? SqlArray.of(elements, true)
+        : SqlArray.ofLowerBound(lowerBound, elements);
   }
 
   private static void writeInt(ByteArrayOutputStream output, int value) {

@@ -12,12 +12,14 @@ import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.StringJoiner;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** The text format of one-dimensional arrays and of vectors. */
 final class ArrayText {
   private static final String WHITESPACE = " \t\n\r\f\013";
+  private static final Pattern BOUNDS = Pattern.compile("\\s*+\\[([01]):([0-9]{1,9})]\\s*+=");
 
   private final String text;
   private int position;
@@ -34,24 +36,25 @@ final class ArrayText {
       CancellationScope.checkCancellation();
       joiner.add(element == null ? "NULL" : quoteElement(TextFormat.format(element, timeZone)));
     }
-    return joiner.toString();
+    return array.isZeroBased() ? "[0:" + (array.size() - 1) + "]=" + joiner : joiner.toString();
   }
 
   static SqlArray parse(String text, TypeKind kind, EvaluationContext context) {
     List<@Nullable String> fields = new ArrayList<>();
+    int lowerBound = 0;
     if (!kind.isVector()) {
-      new ArrayText(text).readFields(fields);
+      lowerBound = new ArrayText(text).readArray(fields);
     } else if (!text.isBlank()) {
       Pattern.compile("\\s+")
           .splitAsStream(text.strip())
           .forEach(field -> SqlArray.addElement(fields, field));
     }
     SqlArray elements =
-        SqlArray.of(fields)
+        SqlArray.ofLowerBound(lowerBound, fields)
             .mapElements(
                 field ->
                     TextFormat.parse((String) field, SqlType.of(kind.getElementKind()), context));
-    return SqlArray.of(elements.getElements(), kind.isVector());
+    return kind.isVector() ? SqlArray.of(elements.getElements(), true) : elements;
   }
 
   private static String quoteElement(String element) {
@@ -64,6 +67,21 @@ final class ArrayText {
                     character ->
                         "{},\"\\".indexOf(character) >= 0 || WHITESPACE.indexOf(character) >= 0);
     return needsQuotes ? '"' + element.replace("\\", "\\\\").replace("\"", "\\\"") + '"' : element;
+  }
+
+  /** Appends the elements to {@code fields}, and returns the lower bound. */
+  private int readArray(List<@Nullable String> fields) {
+    Matcher bounds = BOUNDS.matcher(text);
+    if (!bounds.lookingAt()) {
+      readFields(fields);
+      return 1;
+    }
+    position = bounds.end();
+    int lowerBound = Integer.parseInt(bounds.group(1));
+    int length = Integer.parseInt(bounds.group(2)) - lowerBound + 1;
+    readFields(fields);
+    require(length > 0 && fields.size() == length);
+    return lowerBound;
   }
 
   private void readFields(List<@Nullable String> fields) {

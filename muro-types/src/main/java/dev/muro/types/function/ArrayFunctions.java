@@ -75,14 +75,14 @@ final class ArrayFunctions {
           name,
           List.of(ANY_ARRAY, ANY_ELEMENT),
           ANY_ARRAY,
-          (values, _) -> concatenate(values[0], toSingleton(values[1])));
+          (values, _) -> concatenate(values[0], toSingleton(values[1], values[0])));
     }
     for (String name : List.of("||", "array_prepend")) {
       functions.addNullAware(
           name,
           List.of(ANY_ELEMENT, ANY_ARRAY),
           ANY_ARRAY,
-          (values, _) -> concatenate(toSingleton(values[0]), values[1]));
+          (values, _) -> concatenate(toSingleton(values[0], values[1]), values[1]));
     }
   }
 
@@ -111,7 +111,8 @@ final class ArrayFunctions {
         ANY_ARRAY,
         (values, _) ->
             values[0] instanceof SqlArray array
-                ? SqlArray.of(
+                ? SqlArray.ofLowerBound(
+                    array.getLowerBound(),
                     array.getElements().stream()
                         .filter(element -> !Values.areEqual(element, values[1]))
                         .toList())
@@ -122,7 +123,8 @@ final class ArrayFunctions {
         ANY_ARRAY,
         (values, _) ->
             values[0] instanceof SqlArray array
-                ? SqlArray.of(
+                ? SqlArray.ofLowerBound(
+                    array.getLowerBound(),
                     array.getElements().stream()
                         .map(element -> Values.areEqual(element, values[1]) ? values[2] : element)
                         .toList())
@@ -171,17 +173,22 @@ final class ArrayFunctions {
             .subList(start, Math.clamp(last - array.getLowerBound() + 1, start, array.size())));
   }
 
-  private static SqlArray toSingleton(@Nullable Object element) {
-    return SqlArray.of(Collections.singletonList(element));
+  /** Returns an array of {@code element} with the lower bound of {@code extendedArray}. */
+  private static SqlArray toSingleton(@Nullable Object element, @Nullable Object extendedArray) {
+    return SqlArray.ofLowerBound(
+        extendedArray instanceof SqlArray array && array.size() > 0 ? array.getLowerBound() : 1,
+        Collections.singletonList(element));
   }
 
   private static @Nullable Object concatenate(@Nullable Object left, @Nullable Object right) {
-    if (left == null || right == null) {
-      return left == null ? right : left;
+    if (left == null && right == null) {
+      return null;
     }
-    List<@Nullable Object> elements = new ArrayList<>(((SqlArray) left).getElements());
-    elements.addAll(((SqlArray) right).getElements());
-    return SqlArray.of(elements);
+    SqlArray first = left == null ? SqlArray.EMPTY : (SqlArray) left;
+    SqlArray second = right == null ? SqlArray.EMPTY : (SqlArray) right;
+    List<@Nullable Object> elements = new ArrayList<>(first.getElements());
+    elements.addAll(second.getElements());
+    return SqlArray.ofLowerBound((first.size() > 0 ? first : second).getLowerBound(), elements);
   }
 
   private static boolean containsAll(Object array, Object elements) {

@@ -118,6 +118,13 @@ public final class SetFunctions {
     return NAMES.contains(name);
   }
 
+  /** Returns the registered function that computes the rows of {@code name} as an array. */
+  public static String getArrayFunctionName(String name) {
+    return name.endsWith("_to_table")
+        ? name.replace("_to_table", "_to_array")
+        : PlanFunctions.PREFIX + name;
+  }
+
   /** Returns the output columns of a call of the set-returning function {@code name}. */
   public static List<Column> buildColumns(
       ExpressionBuilder builder, String name, List<Expression> arguments) {
@@ -141,14 +148,11 @@ public final class SetFunctions {
       String name,
       List<Expression> arguments,
       @Nullable String columnName) {
-    String arrayFunction =
-        name.endsWith("_to_table")
-            ? name.replace("_to_table", "_to_array")
-            : PlanFunctions.PREFIX + name;
     Expression array =
         builder.buildCall(
             FunctionRegistry.resolveFunction(
-                arrayFunction, arguments.stream().map(argument -> argument.type().kind()).toList()),
+                getArrayFunctionName(name),
+                arguments.stream().map(argument -> argument.type().kind()).toList()),
             arguments);
     return new Column(
         columnName,
