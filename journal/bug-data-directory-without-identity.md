@@ -35,3 +35,12 @@ again, where it used to continue from its store. So is one that is restored from
 | Another cluster's from an earlier release, or a clone's, until all nodes have caught up after an upgrade or new credentials | The node's own old disk looks the same, and P6 requires accepting that. |
 | A clone's with the same credentials, if the clone never ran with all nodes or has more than 128 | A start that some nodes missed would lock them out. |
 | The same, if it is mixed in before the original's first restart since the backup | The other disks then look like old ones. |
+
+**Why no rule refuses all of these.** Let A start on the clone's disk, beside B and C, which have not run since the backup. Now take one cluster
+in which A and B have run on without C, and B is then rolled back. That is one old disk, so P6 requires accepting A's data. The three disks are the
+same in both cases, whatever they record. Directories of earlier releases record no identity at all, and truncated logs leave no common entries to compare.
+
+**Tried** for a running cluster, which that argument does not cover: a restarted replica quarantined its data if it was committed beyond the logs
+of all other voters, and those were intact. Of 200 simulated clone disks, it refused 18, and the runs that did not converge fell only from 57 to 50.
+A clone's log is as often behind, and equal positions do not show different entries. In a stopped cluster it refused none of 200. That did not justify
+another way to quarantine the newest copy. A full fix needs a random identifier for each term, in the log and in snapshots.

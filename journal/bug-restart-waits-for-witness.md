@@ -9,5 +9,10 @@
   have the same disks and messages as after a mere restart, so serving would lose the commit. The move cannot wait for B, since its
   first step is also the repair of B's loss.
 - **The same** holds if D is down and a log names it as the destination of a move, since A and D may have completed that.
+  B must have stored only the entry that adds D as a learner, so the three disks are the same whether or not the move has completed.
+- **Tried:** Not waiting for learners. The restart then served, but `FormerVoterTest.votersWaitForTheDestinationOfACompletedMove` lost
+  acknowledged updates. A further entry that B must store before the promotion would shorten the window from the whole copy to one round trip.
+  Recovery would have to find it among unapplied entries, and logs of earlier releases lack it. That was not built.
 - **Tests:** `FormerVoterTest.votersRestartWithoutTheOnlyOtherNodeUnlessTheirGroupIsProvisional` and, expected to fail,
+  `FormerVoterTest.votersRestartWithoutTheDestinationOfAnUnfinishedMove` and
   `BlockedMajorityTest.twoVotersRestartWhileTheNodesWithoutCopiesAreDown`.

@@ -48,6 +48,32 @@ final class ClusterIdentityTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "data-directory-without-identity", message = "conflict before a restart")
+  void stoppedClusterRefusesDataOfAClone() {
+    StartHistory stopped = new StartHistory(backup, _ -> {});
+
+    assertThat(stopped.conflictsWith(describeDisk(startCluster(backup, SECOND, THIRD))))
+        .as("conflict before a restart")
+        .isTrue();
+  }
+
+  /** As in a cluster of over 128 nodes, the first node is not connected to all others. */
+  @Test
+  @ExpectedFailure(
+      bug = "data-directory-without-identity",
+      message = "conflict without a full mesh")
+  void clusterWithoutAFullMeshRefusesDataOfAClone() {
+    PeerGrid grid =
+        new PeerGrid(ClusterTopology.createUniform(3, 6), FIRST, /* maxColumnSize= */ 6);
+    StartHistory running = startCluster(grid, List.of(), grid.getNeighbors());
+    StartHistory clone = startCluster(grid, running.getReport().starts(), grid.getNeighbors());
+
+    assertThat(running.conflictsWith(describeDisk(clone)))
+        .as("conflict without a full mesh")
+        .isTrue();
+  }
+
+  @Test
   void oldAndEmptyDisksAreAcceptedAfterManyStarts() {
     StartHistory latest = original;
     for (int startCount = 0; startCount < 40; startCount++) {
@@ -74,10 +100,15 @@ final class ClusterIdentityTest {
 
   /** Returns the history of the first node, which starts with {@code peers} from {@code starts}. */
   private static StartHistory startCluster(List<Start> starts, NodeId... peers) {
+    return startCluster(GRID, starts, List.of(peers));
+  }
+
+  private static StartHistory startCluster(
+      PeerGrid grid, List<Start> starts, Iterable<NodeId> peers) {
     StartHistory history = new StartHistory(starts, _ -> {});
-    List.of(peers).forEach(peer -> history.recordPeer(GRID, peer, new Report(starts, false)));
+    peers.forEach(peer -> history.recordPeer(grid, peer, new Report(starts, false)));
     history.recordClusterStart();
-    if (history.mayAppendStart(GRID)) {
+    if (history.mayAppendStart(grid)) {
       history.appendStart();
     }
     return history;

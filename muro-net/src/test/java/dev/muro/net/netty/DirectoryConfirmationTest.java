@@ -28,6 +28,18 @@ final class DirectoryConfirmationTest {
   }
 
   @Test
+  void dataOfAnEarlierReleaseIsRefusedOnceAllNodesAreConfirmed() {
+    DirectoryConfirmation confirmation = createConfirmation(State.CONFIRMED);
+    Report confirmed = new Report(State.CONFIRMED, 0, false);
+    Report earlierRelease = new Report(State.UNCONFIRMED, 0, false);
+    assertThat(confirmation.admitPeer(new NodeId(2), confirmed, GRID)).isTrue();
+    assertThat(confirmation.admitPeer(new NodeId(3), earlierRelease, GRID)).isTrue();
+    assertThat(confirmation.admitPeer(new NodeId(3), confirmed, GRID)).isTrue();
+
+    assertThat(confirmation.admitPeer(new NodeId(3), earlierRelease, GRID)).isFalse();
+  }
+
+  @Test
   void nodesWithoutAFullMeshLearnWhenAllAreConfirmed() {
     ClusterTopology topology = ClusterTopology.createUniform(3, 6);
     Map<NodeId, DirectoryConfirmation> nodes = new TreeMap<>();
@@ -37,6 +49,10 @@ final class DirectoryConfirmationTest {
 
     nodes.put(new NodeId(1), createConfirmation(State.CONFIRMED));
     assertThat(exchangeReports(topology, nodes)).containsOnly(State.ALL_CONFIRMED);
+
+    PeerGrid grid = new PeerGrid(topology, new NodeId(1), /* maxColumnSize= */ 6);
+    Report earlierRelease = new Report(State.UNCONFIRMED, 0, false);
+    assertThat(nodes.get(grid.getSelf()).admitPeer(new NodeId(2), earlierRelease, grid)).isFalse();
   }
 
   private static List<State> exchangeReports(

@@ -11,6 +11,7 @@ import dev.muro.raft.RaftGroup;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
+import dev.muro.testing.ExpectedFailure;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -124,6 +125,47 @@ final class FormerVoterTest {
     assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start())).isTrue();
     cluster.startStoppedNodes();
     cluster.checkConvergence();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "restart-waits-for-witness", message = "service without the destination")
+  void votersRestartWithoutTheDestinationOfAnUnfinishedMove() {
+    SimulatedCluster cluster = restartWithoutDestination(/* completesMove= */ false);
+
+    assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start()))
+        .as("service without the destination")
+        .isTrue();
+  }
+
+  /** Of the voters 1, 3 and 4, only node 1 has an old disk. */
+  @Test
+  void votersWaitForTheDestinationOfACompletedMove() {
+    SimulatedCluster cluster = restartWithoutDestination(/* completesMove= */ true);
+
+    assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start())).isFalse();
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
+  }
+
+  /** The nodes 1, 2 and 3 restart on the same disks for both values of {@code completesMove}. */
+  private static SimulatedCluster restartWithoutDestination(boolean completesMove) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    cluster.runForSeconds(3);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(4));
+    var move = cluster.getAdmin(1).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(1, 3, 4));
+    cluster.runForSeconds(1);
+    Map<NodeId, SimulatedDisk.Snapshot> oldDisks = copyDisks(cluster, toNodeIds(1, 2));
+    cluster.crashNode(3);
+    if (completesMove) {
+      cluster.getSimulation().getNetwork().heal();
+      cluster.await(move);
+      cluster.runForSeconds(3);
+    }
+    cluster.crashAllNodes();
+    rollBackDisks(cluster, oldDisks);
+    toNodeIds(1, 2, 3).forEach(node -> cluster.startNode(node.value()));
+    cluster.runForSeconds(30);
+    return cluster;
   }
 
   private static void moveGroupAndRollBack(SimulatedCluster cluster, List<NodeId> absentNodes) {

@@ -10,6 +10,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.Replica;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -69,6 +70,74 @@ final class ReturnedAbsentVoterTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void groupsThatExchangedKeysKeepTheReturnedVotersLogs(boolean restartsMeanwhile) {
+    exchangeKeysWithoutFourthNode();
+
+    if (restartsMeanwhile) {
+      reconnectUntilRowsAreDiscarded();
+      cluster.getSimulation().runFor(Duration.ofMillis(100));
+      cluster.crashNode(4);
+      cluster.startStoppedNodes();
+      cluster.checkConvergence();
+    } else {
+      assertKeysAreServedWithoutTheLeader(0, 20);
+    }
+  }
+
+  /** The discard is not yet durable at the shortest delays. */
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 5, 20})
+  void crashAfterTheDiscardLosesNothing(int delayMillis) {
+    exchangeKeysWithoutFourthNode();
+    reconnectUntilRowsAreDiscarded();
+    cluster.getSimulation().runFor(Duration.ofMillis(delayMillis));
+    cluster.crashNode(4);
+    cluster.wipeNode(1);
+    cluster.startStoppedNodes();
+
+    assertThat(cluster.getManager(4).getReplicas()).as("replicas with their logs").hasSize(2);
+    cluster.checkConvergence();
+  }
+
+  /** The returned voter has no replica of the moved group, as if its disk had been wiped. */
+  @Test
+  @ExpectedFailure(bug = "absent-voter-never-counts", message = "service before the merge")
+  void movedGroupServesAfterALossBeforeItsMerge() {
+    loseVoterBeforeTheMerge();
+
+    assertThat(cluster.isServed(getRegion(0).start())).as("service before the merge").isTrue();
+  }
+
+  @Test
+  void forcedRecoveryBeforeTheMergeLosesNothing() {
+    loseVoterBeforeTheMerge();
+    cluster.getManager(4).forceRecovery();
+    cluster.runForSeconds(10);
+
+    assertThat(cluster.isServed(getRegion(0).start())).isTrue();
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
+  }
+
+  @Test
+  void mergeSucceedsAfterTheLostVoterHasRestarted() {
+    GroupId source = loseVoterBeforeTheMerge();
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
+    cluster.await(admin.merge(target, source));
+
+    cluster.checkConvergence();
+  }
+
+  private GroupId loseVoterBeforeTheMerge() {
+    GroupId source = moveRegionWithout(4);
+    cluster.runForSeconds(1);
+    cluster.crashNode(2);
+    cluster.getSimulation().getNetwork().heal();
+    cluster.runForSeconds(20);
+    return source;
+  }
+
+  private void exchangeKeysWithoutFourthNode() {
     GroupId other = moveRegion(20, List.of());
     cluster.await(admin.merge(other, moveRegion(21, List.of())));
     cluster.await(admin.merge(target, moveRegion(22, List.of())));
@@ -78,23 +147,17 @@ final class ReturnedAbsentVoterTest {
     cluster.await(admin.merge(target, splitRegion(other, 21), absent));
     cluster.await(admin.merge(other, splitRegion(target, 22), absent));
     cluster.runForSeconds(1);
+  }
 
-    if (restartsMeanwhile) {
-      cluster.getSimulation().getNetwork().heal();
-      cluster
-          .getSimulation()
-          .runUntil(
-              () ->
-                  cluster.getManager(4).getReplicas().stream()
-                      .anyMatch(replica -> replica.getDescriptor().spans().isEmpty()),
-              SimulatedCluster.TIMEOUT);
-      cluster.getSimulation().runFor(Duration.ofMillis(100));
-      cluster.crashNode(4);
-      cluster.startStoppedNodes();
-      cluster.checkConvergence();
-    } else {
-      assertKeysAreServedWithoutTheLeader(0, 20);
-    }
+  private void reconnectUntilRowsAreDiscarded() {
+    cluster.getSimulation().getNetwork().heal();
+    cluster
+        .getSimulation()
+        .runUntil(
+            () ->
+                cluster.getManager(4).getReplicas().stream()
+                    .anyMatch(replica -> replica.getDescriptor().spans().isEmpty()),
+            SimulatedCluster.TIMEOUT);
   }
 
   private GroupId splitRegion(GroupId owner, int region) {
