@@ -10,19 +10,28 @@
 
   | Keys | Result |
   |---|---|
-  | Of a merged group that still has a replica | That group is listed again, and recovers like any other. |
+  | Of a merged group that still has a replica | That group is listed again without the keys that other groups own by now, and recovers like any other. |
   | Of a group without a replica | The forced group keeps them, or takes them over empty. A returning replica quarantines its node's data. |
-  | That another leaseholder serves | The forced group deletes its older copy. |
+  | That another leaseholder serves | The forced group deletes its older copy. If those are all its keys, it keeps them, serves nothing and leaves the layout. |
 
   Until then the group accepts no other change. A forced recovery also probes the voters that only the directory names, which can have a newer copy.
+  A wiped voter copies the highest generation. A forced group that finds another leaseholder of its keys, and cannot release them yet, stops serving and logs an error.
 - **Rejected:** Repeating the split or merge. An absent node may have the new group with other entries at the same positions, and
   the copies of an unfrozen source differ.
-- **Still open:** The only copy of some keys can be in a replica from before a split that has survived. It is kept, but not served if
-  the new group has no replica left, or if its replicas on the other voters refuse the overlapping snapshot. Cutting that copy locally
-  would give a state that no log has produced, and two nodes could cut different ones. If the old replica's group is listed again after an abandoned
-  merge, both groups are listed with those keys, and both keep leading them: neither can tell which is newer. Of 800 random losses of all
-  three disks, 21 ended with unavailable keys or copies, and 2 with two leaders. None deleted a last copy.
+- **Still open:** Of 2,000 random losses of all three disks, 13 end with a remaining group unavailable; none ends with two leaders or deletes a last copy.
+  Between its election and its first check of the other nodes, a forced group also serves released keys to a node with outdated routes.
+
+  | The only copy is from before | It is kept but not served if | Why |
+  |---|---|---|
+  | A surviving split | The new group has no replica | Cutting the copy locally would give a state that no log has produced, and two nodes could cut different ones. The 13 do not count this form. |
+  | A surviving split | The new group is on its other voters | They refuse the overlapping snapshot, until the new group is moved. |
+  | A move | Most of its voters have left | Only its own voters can elect it, and only listed voters ask for a copy. That rule keeps a removed replica from reviving its group. |
+
+- **Tried** for the second form: wiped voters copied the older group first, and it released the keys to a group without a leader. Only 5 of the
+  2,000 seeds failed. But it deleted three older copies while the newer group had one and could not serve, which failed
+  `LostDiskTest.groupDoesNotChangeUntilItHasReleasedTheKeysOfASurvivingSplit`. It also makes the newer group wait for the older one's forced recovery.
 - **Cannot be fixed:** If every node that knows of a surviving split is cut off, the forced group serves its keys too. Both groups can then
   accept updates, and only those of the split are kept. The running nodes see the same as if the others were destroyed, which is what the command is for.
-- **Cost:** A snapshot that skips a split is accepted at its second offer.
-- **Tests:** `LostDiskTest` and `RandomOutageTest`, with one expected failure each.
+- **Cost:** A snapshot that skips a split is accepted at its second offer. A missing replica is requested one round trip later, or 1 s if a voter is down.
+  A group that stops serving does so for all its keys.
+- **Tests:** `LostDiskTest` and `RandomOutageTest`, with expected failures.

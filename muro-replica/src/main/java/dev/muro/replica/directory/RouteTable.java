@@ -23,7 +23,8 @@ import org.jspecify.annotations.Nullable;
  * dropped while another lists it as merged, which only a forced recovery ends.
  *
  * <p>The newest routes overlap or leave a gap while only one half of a split is known. The layout
- * then keeps its previous spans, so that its readers never meet either case.
+ * then keeps its previous spans, so that its readers never meet either case. It omits a group that
+ * a forced recovery has left without spans.
  */
 final class RouteTable {
   private final Map<GroupId, GroupRoute> newestRoutes = new LinkedHashMap<>();
@@ -120,7 +121,11 @@ final class RouteTable {
     List<GroupRoute> published =
         pendingIds.stream().map(layout::findGroup).filter(Objects::nonNull).toList();
     List<GroupRoute> newest =
-        pendingIds.stream().map(newestRoutes::get).filter(Objects::nonNull).toList();
+        pendingIds.stream()
+            .map(newestRoutes::get)
+            .filter(Objects::nonNull)
+            .filter(route -> !route.descriptor().spans().isEmpty())
+            .toList();
     if (!pendingIds.isEmpty() && isPartition(collectSpans(newest), collectSpans(published))) {
       layout = layout.replaceGroups(pendingIds, newest);
       pendingIds.clear();

@@ -34,7 +34,12 @@ final class AbandonedRoutes {
   /** Takes one step, if {@code replica} leads a forced group whose routes contradict it. */
   void supersedeRoutes(HostedReplica replica) {
     RouteConflict conflict = findConflict(replica);
-    if (conflict == null || !runningChecks.add(replica.getGroupId())) {
+    if (conflict == null && replica.hasUnfrozenLease()) {
+      replica.setContested(false);
+    }
+    if (conflict == null
+        || isSuperseded(replica, conflict)
+        || !runningChecks.add(replica.getGroupId())) {
       return;
     }
     context
@@ -44,20 +49,33 @@ final class AbandonedRoutes {
             (replicasByNode, _) -> {
               runningChecks.remove(replica.getGroupId());
               // The answers have replaced any routes that were just outdated.
-              Command.ReclaimSpans command =
-                  conflict.equals(findConflict(replica))
-                      ? conflict.findResolution(replicasByNode)
-                      : null;
+              if (!conflict.equals(findConflict(replica))) {
+                return;
+              }
+              Command.ReclaimSpans command = conflict.findResolution(replicasByNode);
               if (command != null) {
+                // The drain of the released spans needs the lease to resolve their prepares.
+                replica.setContested(false);
                 resolveConflict(replica, command);
+              } else if (!replica.isContested() && conflict.hasOtherLeaseholder(replicasByNode)) {
+                LOG.error(
+                    "{} stops serving: a forced recovery left it with keys that another group leads: {}",
+                    replica.getGroupId(),
+                    conflict);
+                replica.setContested(true);
               }
             });
+  }
+
+  /** A copy that is listed without spans, and has met their leaseholder, must not reclaim them. */
+  private static boolean isSuperseded(HostedReplica replica, RouteConflict conflict) {
+    return replica.isContested() && conflict.listed().spans().isEmpty();
   }
 
   private @Nullable RouteConflict findConflict(HostedReplica replica) {
     Fork fork = replica.getRaftGroup().getFork();
     GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
-    if (fork == null || route == null || !replica.hasLease()) {
+    if (fork == null || route == null || !replica.hasUnfrozenLease()) {
       return null;
     }
     GroupDescriptor actual = replica.getDescriptor();
@@ -86,6 +104,13 @@ final class AbandonedRoutes {
       // The directories ignore these generations, and follow the next one.
       LongStream.range(command.expectedGeneration(), route.descriptor().generation())
           .forEach(generation -> replica.proposeCommand(new Command.AdvanceGeneration(generation)));
+    } else if (command.releasesAllSpans(replica.getDescriptor())) {
+      // A replica cannot lose all its spans, so only the route does. The copy stays contested.
+      GroupDescriptor listed =
+          replica.getDescriptor().withAbandonedGroups(command.groups(), List.of());
+      context
+          .directory()
+          .announceRoutes(List.of(new GroupRoute(listed, context.self(), replica.getTerm())));
     } else {
       LOG.warn(
           "{} supersedes the routes that a forced recovery has abandoned: {}",

@@ -47,5 +47,9 @@ sealed interface Command {
       List<GroupDescriptor.MergedFork> groups,
       @AddedField List<Span> addedSpans,
       @AddedField List<Span> releasedSpans)
-      implements Command {}
+      implements Command {
+    boolean releasesAllSpans(GroupDescriptor group) {
+      return addedSpans.isEmpty() && releasedSpans.equals(group.spans());
+    }
+  }
 }

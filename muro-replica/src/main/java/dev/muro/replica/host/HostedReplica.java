@@ -28,10 +28,8 @@ import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -99,6 +97,9 @@ final class HostedReplica implements Replica, StateMachine {
   /** For other threads: true whenever {@link #isFrozen} is, at a leader. */
   private volatile boolean mayBeFrozen;
 
+  /** Whether another group leads keys of this one, which then serves nothing. */
+  private volatile boolean contested;
+
   /** The source of the merge at the next index, if this node does not have it. */
   private @Nullable GroupDescriptor missingSource;
 
@@ -146,7 +147,7 @@ final class HostedReplica implements Replica, StateMachine {
   AdminProtocol.ReplicaState describeState() {
     GroupRoute route = context.directory().findNewestRoute(getGroupId());
     return new AdminProtocol.ReplicaState(
-        descriptor, hasLease(), route != null && route.descriptor().equals(descriptor));
+        descriptor, hasUnfrozenLease(), route != null && route.descriptor().equals(descriptor));
   }
 
   /** Describes the state that the store holds now. */
@@ -404,19 +405,9 @@ final class HostedReplica implements Replica, StateMachine {
   public @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
     awaitedWitnesses = MoveWitnesses.findAwaited(context, descriptor);
     GroupRoute newest = context.directory().findNewestRoute(getGroupId());
-    if (newest == null || !awaitedWitnesses.isEmpty()) {
-      return null;
-    }
-    Set<NodeId> nodes = new LinkedHashSet<>(getRaftGroup().getConfiguration().learners());
-    if (newest.descriptor().generation() > descriptor.generation()) {
-      nodes.addAll(newest.descriptor().voters());
-    }
-    for (PendingMove move : context.directory().listPendingMoves(getGroupId())) {
-      if (move.lastIndex() > getAppliedIndex()) {
-        nodes.addAll(move.members());
-      }
-    }
-    return List.copyOf(nodes);
+    return newest == null || !awaitedWitnesses.isEmpty()
+        ? null
+        : MoveWitnesses.listPossibleVoters(context, this, newest);
   }
 
   /** Returns the members that the log names, or null if the descriptor shows them. */
@@ -486,6 +477,19 @@ final class HostedReplica implements Replica, StateMachine {
     return leading && getRaftGroup().hasLease();
   }
 
+  /** Like {@link #hasLease}, but also true for a contested group. */
+  boolean hasUnfrozenLease() {
+    return !isFrozen() && hasRaftLease();
+  }
+
+  boolean isContested() {
+    return contested;
+  }
+
+  void setContested(boolean contested) {
+    this.contested = contested;
+  }
+
   Proposal proposeCommand(Command command) {
     return getRaftGroup().propose(encoder.encode(command));
   }
@@ -533,18 +537,18 @@ final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public boolean hasLease() {
-    return !isFrozen() && hasRaftLease();
+    return !contested && hasUnfrozenLease();
   }
 
   @Override
   public BooleanSupplier createLeaseCheck() {
     BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
-    return () -> !mayBeFrozen && raftLease.getAsBoolean();
+    return () -> !mayBeFrozen && !contested && raftLease.getAsBoolean();
   }
 
   @Override
   public boolean reserveLease(long untilNanos) {
-    return getRaftGroup().reserveLease(untilNanos);
+    return getRaftGroup().reserveLease(untilNanos) && !contested;
   }
 
   @Override

@@ -2,8 +2,12 @@ package dev.muro.replica.host;
 
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
 import dev.muro.replica.SiteRule;
+import dev.muro.replica.directory.PendingMove;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * The nodes that a restarted replica asks whether its group has moved. They include those outside
@@ -27,5 +31,20 @@ final class MoveWitnesses {
     return !group.provisional() && SiteRule.isOneFailureDomain(context.topology(), silent)
         ? List.of()
         : silent;
+  }
+
+  /** Returns the nodes that a move which {@code replica} has not applied may have made voters. */
+  static List<NodeId> listPossibleVoters(
+      NodeContext context, HostedReplica replica, GroupRoute newest) {
+    Set<NodeId> nodes = new LinkedHashSet<>(replica.getRaftGroup().getConfiguration().learners());
+    if (newest.descriptor().generation() > replica.getDescriptor().generation()) {
+      nodes.addAll(newest.descriptor().voters());
+    }
+    for (PendingMove move : context.directory().listPendingMoves(replica.getGroupId())) {
+      if (move.lastIndex() > replica.getAppliedIndex()) {
+        nodes.addAll(move.members());
+      }
+    }
+    return List.copyOf(nodes);
   }
 }

@@ -4,6 +4,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
 import dev.muro.raft.SnapshotMetadata;
@@ -13,6 +15,7 @@ import dev.muro.replica.host.SnapshotProtocol.Request;
 import dev.muro.replica.host.SnapshotProtocol.Response;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +29,9 @@ final class ReplicaReconciler {
   private static final long SOLICIT_DELAY_NANOS = SECONDS.toNanos(4);
 
   private static final long SOLICIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** Bounded, because the snapshot of the newest copy can be refused every time. */
+  private static final int MAX_ATTEMPTS_AT_NEWEST_COPY = 5;
 
   private final NodeContext context;
   private final ReplicaSet replicas;
@@ -71,12 +77,8 @@ final class ReplicaReconciler {
       GroupId groupId = replica.getGroupId();
       GroupRoute owner = context.directory().findNewestOrSuccessor(groupId);
       if (owner == null) {
-        // A forced recovery has abandoned the merge of this group.
         if (replica.hasRows()) {
-          GroupRoute route =
-              new GroupRoute(
-                  replica.getDescriptor(), context.self(), SnapshotMetadata.INITIAL_TERM);
-          context.directory().announceRoutes(List.of(route));
+          relistGroup(replica.getDescriptor());
         }
         continue;
       }
@@ -104,6 +106,23 @@ final class ReplicaReconciler {
                             }
                           }));
     }
+  }
+
+  /**
+   * Lists a group whose merge a forced recovery has abandoned. If other listed groups own keys of
+   * {@code local}, it has missed a split. The route omits those keys, so that {@link
+   * AbandonedRoutes} treats this copy as the older one.
+   */
+  private void relistGroup(GroupDescriptor local) {
+    List<Span> spans = local.spans();
+    for (GroupRoute other : context.directory().listNewestRoutes()) {
+      spans = SpanSets.subtract(spans, other.descriptor().spans());
+    }
+    GroupDescriptor listed = spans.equals(local.spans()) ? local : local.withSpans(spans);
+    context
+        .directory()
+        .announceRoutes(
+            List.of(new GroupRoute(listed, context.self(), SnapshotMetadata.INITIAL_TERM)));
   }
 
   private void removeIfSurplus(
@@ -246,12 +265,40 @@ final class ReplicaReconciler {
 
   /**
    * Begins each attempt at another voter. One that missed a split accepts, but its snapshot
-   * overlaps the local replica of the new group and is refused every time.
+   * overlaps the local replica of the new group and is refused every time. The first attempts
+   * prefer the highest generation, since {@link LastCopyGuard} may never let an older copy be
+   * replaced.
    */
   private void solicitFromNextVoter(GroupDescriptor descriptor) {
     List<NodeId> candidates = new ArrayList<>(descriptor.voters());
-    Collections.rotate(candidates, 1 - attemptCounts.merge(descriptor.groupId(), 1, Integer::sum));
-    solicit(descriptor.groupId(), candidates);
+    GroupId groupId = descriptor.groupId();
+    int attemptCount = attemptCounts.merge(groupId, 1, Integer::sum);
+    Collections.rotate(candidates, 1 - attemptCount);
+    if (attemptCount > MAX_ATTEMPTS_AT_NEWEST_COPY) {
+      solicit(groupId, candidates);
+      return;
+    }
+    context
+        .loop()
+        .onComplete(
+            admin.fetchReplicas(groupId, descriptor.voters()),
+            (replicasByNode, _) -> {
+              candidates.sort(
+                  Comparator.comparingLong(
+                      voter ->
+                          -findGeneration(replicasByNode.getOrDefault(voter, List.of()), groupId)));
+              solicit(groupId, candidates);
+            });
+  }
+
+  /** Returns -1 if {@code states} has no replica of {@code groupId}. */
+  private static long findGeneration(List<AdminProtocol.ReplicaState> states, GroupId groupId) {
+    return states.stream()
+        .map(AdminProtocol.ReplicaState::descriptor)
+        .filter(descriptor -> descriptor.groupId().equals(groupId))
+        .mapToLong(GroupDescriptor::generation)
+        .findFirst()
+        .orElse(-1);
   }
 
   private void solicit(GroupId groupId, List<NodeId> candidates) {

@@ -83,18 +83,26 @@ record RouteConflict(
         StoredReplica.listRecordOwners(group).forEach(lostIds::remove);
       }
     }
-    if (addedSpans.isEmpty() && releasedSpans.equals(actual.spans())) {
-      return null;
-    }
     // A returning replica of such a group has only abandoned entries.
     Fork emptyFork = new Fork(forkTerm, LogPosition.NONE, null);
-    return new Command.ReclaimSpans(
-        actual.generation(),
-        lostIds.stream()
-            .map(groupId -> new GroupDescriptor.MergedFork(groupId, emptyFork))
-            .toList(),
-        addedSpans,
-        releasedSpans);
+    Command.ReclaimSpans command =
+        new Command.ReclaimSpans(
+            actual.generation(),
+            lostIds.stream()
+                .map(groupId -> new GroupDescriptor.MergedFork(groupId, emptyFork))
+                .toList(),
+            addedSpans,
+            releasedSpans);
+    return command.releasesAllSpans(actual) && listed.spans().isEmpty() ? null : command;
+  }
+
+  /** Returns whether the leaseholder of an overlapping group has keys of {@code actual}. */
+  boolean hasOtherLeaseholder(Map<NodeId, List<ReplicaState>> replicasByNode) {
+    return selectCurrentReplicas(replicasByNode).stream()
+        .filter(replica -> overlapping.stream().anyMatch(other -> isReplicaOf(replica, other)))
+        .anyMatch(
+            replica ->
+                replica.leaseholder() && overlapsSpans(replica.descriptor(), actual.spans()));
   }
 
   /** Returns the leaseholder of each group, or all its replicas if it has none. */

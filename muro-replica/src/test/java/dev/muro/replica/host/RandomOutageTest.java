@@ -71,9 +71,7 @@ final class RandomOutageTest {
   @ValueSource(longs = {1, 2, 3, 4, 5, 6})
   void forcedRecoveriesServeEachRemainingGroupAndDeleteNoLastCopy(long seed) {
     startCluster(seed);
-    cluster.runForSeconds(3);
-    SimulatedDisk disk = simulation.getNode(new NodeId(3)).getDisk();
-    SimulatedDisk.Snapshot oldDisk = disk.takeSnapshot();
+    SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
     changeLayout();
     loseDisks(oldDisk);
     List<Bytes> storedKeys =
@@ -99,21 +97,124 @@ final class RandomOutageTest {
       bug = "routes-outlast-forced-recovery",
       message = "service of the remaining copy")
   void olderCopyIsServedIfTheSplitOfALostGroupHasSurvived() {
-    cluster = new SimulatedCluster(1, NODE_COUNT);
-    simulation = cluster.getSimulation();
-    cluster.runForSeconds(3);
-    SimulatedDisk.Snapshot oldDisk = simulation.getNode(new NodeId(3)).getDisk().takeSnapshot();
-    GroupAdmin admin = cluster.getAdmin(NODE_COUNT);
-    cluster.await(admin.split(INITIAL_USER_GROUP, 0, List.of(getRegion(0))));
-    cluster.await(
-        admin.changeReplicas(
-            INITIAL_USER_GROUP, ANY_GENERATION, SimulatedCluster.toNodeIds(1, 4, 5)));
+    createCluster(1);
+    SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
+    splitRegion(INITIAL_USER_GROUP, 0);
+    moveGroup(INITIAL_USER_GROUP, 1, 4, 5);
     loseDisks(oldDisk);
     forceRecoveries();
 
     Bytes key = getRegion(0).start();
     assertThat(hasReplica(group -> group.containsKey(key))).isTrue();
     assertThat(cluster.isServed(key)).as("service of the remaining copy").isTrue();
+  }
+
+  @Test
+  void sourceOfAnAbandonedMergeReleasesTheKeysOfASurvivingSplit() {
+    createCluster(1);
+    GroupId target = splitRegion(INITIAL_USER_GROUP, 1);
+    SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
+    moveGroup(splitRegion(INITIAL_USER_GROUP, 0), 1, 4, 5);
+    cluster.await(cluster.getAdmin(NODE_COUNT).merge(target, INITIAL_USER_GROUP));
+    loseDisks(oldDisk);
+    forceRecoveries();
+
+    cluster.checkConvergence();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void copyWhoseKeysAllHaveAnotherLeaderServesNothing(boolean isMergeTarget) {
+    createCluster(1);
+    GroupId superseded = splitRegion(INITIAL_USER_GROUP, 0);
+    SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
+    GroupId target = isMergeTarget ? superseded : INITIAL_USER_GROUP;
+    GroupId source = isMergeTarget ? INITIAL_USER_GROUP : superseded;
+    cluster.await(cluster.getAdmin(NODE_COUNT).merge(target, source));
+    GroupId survivor = splitRegion(target, 0);
+    moveGroup(survivor, 1, 4, 5);
+    loseDisks(oldDisk);
+    forceRecoveries();
+    cluster.crashAllNodes();
+    cluster.startStoppedNodes();
+    forceRecoveries();
+
+    assertThat(listKeys()).allMatch(cluster::isServed);
+    for (int node = 1; node <= NODE_COUNT; node++) {
+      Layout layout = cluster.getManager(node).getDirectory().getLayout();
+      assertThat(layout.locateKey(getRegion(0).start()).getGroupId()).isEqualTo(survivor);
+      assertThat(layout.findGroup(superseded)).isNull();
+    }
+  }
+
+  /** Node 3 keeps its older copy, which is the last one of region 0. */
+  @Test
+  void wipedVoterCopiesTheNewestReplica() {
+    createCluster(1);
+    SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
+    splitRegion(INITIAL_USER_GROUP, 0);
+    moveGroup(INITIAL_USER_GROUP, 2, 3, 4);
+    loseDisks(oldDisk);
+    forceRecoveries();
+
+    assertThat(cluster.isServed(getRegion(1).start())).isTrue();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "service of the older group")
+  void olderGroupIsServedIfItsVotersHoldASurvivingSplit() {
+    loseParentOfGroupOnItsVoters();
+
+    assertThat(cluster.isServed(getRegion(1).start())).as("service of the older group").isTrue();
+  }
+
+  @Test
+  void olderGroupRecoversOnceTheSurvivingSplitHasLeftItsVoters() {
+    moveGroup(loseParentOfGroupOnItsVoters(), 1, 4, 5);
+    forceRecoveries();
+
+    cluster.checkConvergence();
+  }
+
+  @Test
+  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "service after a lost move")
+  void olderCopyIsServedIfItsOtherVotersHaveLeft() {
+    createCluster(1);
+    moveGroup(INITIAL_USER_GROUP, 3, 4, 5);
+    SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
+    moveGroup(INITIAL_USER_GROUP, 1, 2, 3);
+    loseDisks(oldDisk);
+    forceRecoveries();
+
+    assertThat(cluster.isServed(getRegion(0).start())).as("service after a lost move").isTrue();
+  }
+
+  /** Returns the surviving group, whose replicas refuse the snapshot of its parent. */
+  private GroupId loseParentOfGroupOnItsVoters() {
+    createCluster(1);
+    SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
+    GroupId survivor = splitRegion(INITIAL_USER_GROUP, 0);
+    moveGroup(survivor, 1, 2, 5);
+    loseDisks(oldDisk);
+    forceRecoveries();
+    return survivor;
+  }
+
+  private SimulatedDisk.Snapshot copyThirdDisk() {
+    cluster.runForSeconds(3);
+    return simulation.getNode(new NodeId(3)).getDisk().takeSnapshot();
+  }
+
+  private GroupId splitRegion(GroupId owner, int region) {
+    var split =
+        cluster.getAdmin(NODE_COUNT).split(owner, ANY_GENERATION, List.of(getRegion(region)));
+    return cluster.await(split).newGroup().groupId();
+  }
+
+  private void moveGroup(GroupId groupId, int... voters) {
+    GroupAdmin admin = cluster.getAdmin(NODE_COUNT);
+    cluster.await(
+        admin.changeReplicas(groupId, ANY_GENERATION, SimulatedCluster.toNodeIds(voters)));
   }
 
   private void loseDisks(SimulatedDisk.Snapshot remainingDisk) {
@@ -154,10 +255,14 @@ final class RandomOutageTest {
   }
 
   private void startCluster(long seed) {
+    createCluster(seed);
+    changeLayout();
+  }
+
+  private void createCluster(long seed) {
     cluster = new SimulatedCluster(seed, NODE_COUNT);
     simulation = cluster.getSimulation();
     random = simulation.getRandom();
-    changeLayout();
   }
 
   private void changeLayout() {
