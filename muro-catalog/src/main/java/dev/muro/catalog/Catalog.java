@@ -58,6 +58,13 @@ public record Catalog(
     return Objects.requireNonNull(tables.get(tableId), "table");
   }
 
+  /** Returns the {@code attnum} of the column at {@code columnIndex} of a table or view. */
+  public int computeColumnNumber(String relationName, int columnIndex) {
+    return findTable(relationName)
+        .map(table -> table.computeColumnNumber(columnIndex))
+        .orElse(columnIndex + 1);
+  }
+
   /** Returns the table that derives the clustering path of {@code table}; null for a root. */
   public @Nullable TableDescriptor findParent(TableDescriptor table) {
     return table.parentKey() == null ? null : getTable(table.parentKey().referencedTableId());

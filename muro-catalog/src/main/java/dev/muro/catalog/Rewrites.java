@@ -48,7 +48,7 @@ public final class Rewrites {
         } else if (value != null) {
           value = Expressions.foldConstants(value, evaluation);
         }
-        columns.add(new ColumnDescriptor(added.name(), added.type(), false, value, true));
+        columns.add(ColumnDescriptor.createPlaceholder(added.type(), value));
       }
       boolean changesPath = !describePath(catalog, table).equals(describePath(target, newForm));
       if (changesPath) {

@@ -66,6 +66,12 @@ public record TableDescriptor(
         "column \"" + columnName + "\" of relation \"" + name + "\" does not exist");
   }
 
+  /** Returns the highest {@code attnum} among the columns up to {@code columnIndex}, inclusive. */
+  public int computeColumnNumber(int columnIndex) {
+    return (int)
+        columns.stream().limit(columnIndex + 1L).filter(ColumnDescriptor::hasColumnNumber).count();
+  }
+
   /** Returns the name of each column, which is empty for a hidden one. */
   public List<String> listColumnNames() {
     return columns.stream().map(column -> column.hidden() ? "" : column.name()).toList();

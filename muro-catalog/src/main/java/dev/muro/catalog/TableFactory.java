@@ -46,7 +46,7 @@ final class TableFactory {
               GeneratedNames.chooseName(
                   definition.name(), List.of(), "$row_id", catalog::containsName),
               List.of(columns.size()));
-      columns.add(new ColumnDescriptor("$row_id", SqlType.UUID, true, null, true));
+      columns.add(ColumnDescriptor.GENERATED_KEY);
     }
 
     List<ForeignKey> foreignKeys = new ArrayList<>();

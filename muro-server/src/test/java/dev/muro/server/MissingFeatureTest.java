@@ -53,7 +53,6 @@ class MissingFeatureTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "added-column-number", message = "column number")
   void addedColumnOfKeylessTableHasTheNextNumber() throws Exception {
     executeSql("CREATE TABLE notes (id int)", "ALTER TABLE notes ADD body text");
     assertThat(executeSql("SELECT attnum FROM pg_attribute WHERE attname = 'body'"))

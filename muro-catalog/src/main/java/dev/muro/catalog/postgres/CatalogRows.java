@@ -120,7 +120,7 @@ final class CatalogRows {
         oid,
         table.name(),
         "r",
-        table.columns().size(),
+        table.computeColumnNumber(table.columns().size() - 1),
         table.checks().size(),
         !indexes.isEmpty(),
         isReferenced || !table.foreignKeys().isEmpty(),
@@ -130,7 +130,7 @@ final class CatalogRows {
       if (!column.hidden()) {
         addColumn(
             oid,
-            index,
+            table.computeColumnNumber(index),
             column,
             column.defaultValue() == null
                 ? SequenceDescriptor.Identity.NONE
@@ -168,7 +168,10 @@ final class CatalogRows {
   }
 
   private void addColumn(
-      long relationOid, int index, ColumnDescriptor column, SequenceDescriptor.Identity identity) {
+      long relationOid,
+      int columnNumber,
+      ColumnDescriptor column,
+      SequenceDescriptor.Identity identity) {
     String identityCode =
         switch (identity) {
           case NONE -> "";
@@ -179,7 +182,7 @@ final class CatalogRows {
     addRow(
         BaseTable.COLUMNS,
         relationOid,
-        index + 1,
+        columnNumber,
         column.name(),
         type.getOid(),
         type.getTypeModifier(),
@@ -194,7 +197,7 @@ final class CatalogRows {
   private void addPlainColumn(long relationOid, int index, String name, SqlType type) {
     addColumn(
         relationOid,
-        index,
+        index + 1,
         new ColumnDescriptor(name, type, false, null, false),
         SequenceDescriptor.Identity.NONE);
   }
@@ -224,7 +227,7 @@ final class CatalogRows {
         getRelationOid(table.name()),
         index.unique(),
         isPrimaryKey,
-        toColumnNumbers(keys),
+        toColumnNumbers(table, keys),
         toArray(keys, column -> Definitions.isDescending(index, column) ? 3L : 0L),
         index.expressions().isEmpty()
             ? null
@@ -261,11 +264,13 @@ final class CatalogRows {
         name,
         type,
         getRelationOid(table.name()),
-        toColumnNumbers(columns),
+        toColumnNumbers(table, columns),
         definition,
         indexOid,
         key == null ? 0 : getRelationOid(catalog.getTable(key.referencedTableId()).name()),
-        key == null ? null : toColumnNumbers(key.referencedColumns()));
+        key == null
+            ? null
+            : toColumnNumbers(catalog.getTable(key.referencedTableId()), key.referencedColumns()));
   }
 
   private void addView(ViewDescriptor view) {
@@ -299,7 +304,7 @@ final class CatalogRows {
         sequence.minValue(),
         sequence.cycles(),
         owner == null ? null : getRelationOid(owner.tableName()),
-        owner == null ? null : owner.columnIndex() + 1,
+        owner == null ? null : catalog.computeColumnNumber(owner.tableName(), owner.columnIndex()),
         sequence.getIdentity() != SequenceDescriptor.Identity.NONE);
   }
 
@@ -390,13 +395,15 @@ final class CatalogRows {
         BaseTable.COMMENTS,
         target.getValue(),
         getRelationOid(target.getKey()),
-        comment.kind() == ObjectComment.Kind.COLUMN ? Integer.parseInt(comment.member()) + 1 : 0,
+        comment.kind() == ObjectComment.Kind.COLUMN
+            ? catalog.computeColumnNumber(name, Integer.parseInt(comment.member()))
+            : 0,
         comment.text());
   }
 
   /** An expression has the number 0. */
-  private static SqlArray toColumnNumbers(List<Integer> columns) {
-    return toArray(columns, column -> Math.max(0, column + 1L));
+  private static SqlArray toColumnNumbers(TableDescriptor table, List<Integer> columns) {
+    return toArray(columns, column -> column < 0 ? 0L : table.computeColumnNumber(column));
   }
 
   private static <T> SqlArray toArray(List<T> elements, Function<T, Object> mapper) {

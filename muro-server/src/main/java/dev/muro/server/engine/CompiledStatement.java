@@ -84,7 +84,11 @@ final class CompiledStatement implements PreparedStatement {
                             column.name(),
                             column.type(),
                             (int) oids.getRelationOid(column.source().relationName()),
-                            column.source().columnNumber()))
+                            schema
+                                .catalog()
+                                .computeColumnNumber(
+                                    column.source().relationName(),
+                                    column.source().columnNumber() - 1)))
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
     this.views =
