@@ -16,9 +16,11 @@ import dev.muro.exec.distributed.QueryDefinition;
 import dev.muro.exec.distributed.TaskService;
 import dev.muro.exec.operator.MemoryAccount;
 import dev.muro.exec.operator.Operator;
+import dev.muro.exec.operator.PlanCompiler;
 import dev.muro.exec.operator.PlanCounters;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.schedule.Schedule;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.sql.plan.FunctionEffects;
@@ -110,6 +112,16 @@ final class StatementExecution {
           }
           return cursor;
         });
+  }
+
+  /** Computes and discards all rows of {@code root}, which needs neither tasks nor routines. */
+  void drainOperator(PlanNode root, KvSnapshot snapshot) {
+    try {
+      Operator rows = PlanCompiler.compile(root, 0).createOperator(createContext(snapshot));
+      new ResultCursor(rows, 0, () -> {}).skipRemainingRows();
+    } finally {
+      memory.close();
+    }
   }
 
   /**

@@ -84,14 +84,7 @@ public final class StatementPlan {
     Set<Integer> keySpaceIds = new TreeSet<>();
     boolean hasLockingRead = false;
     for (PhysicalPlan.OperatorEstimate operator : physical.operators()) {
-      hasLockingRead |=
-          switch (operator.node()) {
-            case PlanNode.ReplicaScan scan -> addKeySpaces(scan.read(), null, keySpaceIds);
-            case PlanNode.RangeScan scan -> addKeySpaces(scan.read(), null, keySpaceIds);
-            case PlanNode.IndexSeek seek -> addKeySpaces(seek.read(), seek.access(), keySpaceIds);
-            case PlanNode.LookupJoin join -> addKeySpaces(join.read(), join.access(), keySpaceIds);
-            default -> false;
-          };
+      hasLockingRead |= addReads(operator.node(), keySpaceIds, readColumns);
     }
     this.locksRows = hasLockingRead || steps != null || effects.writesRows();
     if (steps != null) {
@@ -284,16 +277,44 @@ public final class StatementPlan {
         .toList();
   }
 
+  /** Returns the part of {@link #getReadSpans} that routines may read. */
+  List<Span> listRoutineKeySpaces() {
+    return addKeySpaces(effects.readSpans(), new TreeSet<>());
+  }
+
+  /** Returns the part of {@link #getReadSpans} that {@code node} may read, without its inputs. */
+  List<Span> listKeySpaces(PlanNode node) {
+    Set<Integer> keySpaceIds = new TreeSet<>();
+    var _ = addReads(node, keySpaceIds, new TreeMap<>());
+    return addKeySpaces(List.of(), keySpaceIds);
+  }
+
+  /** Adds what {@code node} reads, and returns whether it takes exclusive locks. */
+  private boolean addReads(PlanNode node, Set<Integer> keySpaceIds, Map<Integer, BitSet> columns) {
+    return switch (node) {
+      case PlanNode.ReplicaScan scan -> addKeySpaces(scan.read(), null, keySpaceIds, columns);
+      case PlanNode.RangeScan scan -> addKeySpaces(scan.read(), null, keySpaceIds, columns);
+      case PlanNode.IndexSeek seek ->
+          addKeySpaces(seek.read(), seek.access(), keySpaceIds, columns);
+      case PlanNode.LookupJoin join ->
+          addKeySpaces(join.read(), join.access(), keySpaceIds, columns);
+      default -> false;
+    };
+  }
+
   /** Adds the key spaces that a read touches, and returns whether it takes exclusive locks. */
   private boolean addKeySpaces(
-      TableRead read, @Nullable IndexAccess access, Set<Integer> keySpaceIds) {
+      TableRead read,
+      @Nullable IndexAccess access,
+      Set<Integer> keySpaceIds,
+      Map<Integer, BitSet> columnsByTable) {
     keySpaceIds.add(read.table().id());
     BitSet columns = read.listReadColumns();
     if (access != null) {
       // A hint is verified against the row.
       access.index().listReadColumns().forEach(columns::set);
     }
-    readColumns.computeIfAbsent(read.table().id(), _ -> new BitSet()).or(columns);
+    columnsByTable.computeIfAbsent(read.table().id(), _ -> new BitSet()).or(columns);
     keySpaceIds.addAll(read.table().layout().listKeySpaces(columns, SliceRange.ALL));
     if (access != null) {
       keySpaceIds.add(access.index().keySpaceId());

@@ -3,7 +3,6 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -54,10 +53,6 @@ class PlainBeginTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "large-query-conflicts-with-table",
-      message = "could not serialize",
-      deterministic = false)
   void distributedQueryConflictsOnlyWithItsRange() throws SQLException {
     createPostings(100_000, 1);
     executeSql(
@@ -72,10 +67,6 @@ class PlainBeginTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "large-read-commit-drops-locks",
-      message = "could not serialize",
-      deterministic = false)
   void commitAfterLargeReadKeepsRowLocks() throws Exception {
     createPostings(2000, 10_000);
     executeSql(

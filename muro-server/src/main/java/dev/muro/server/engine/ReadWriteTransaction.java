@@ -19,6 +19,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.planner.AnalyticReads;
 import dev.muro.planner.OwnCatalogSource;
 import dev.muro.planner.StatementPlan;
 import dev.muro.server.schema.BulkLoad;
@@ -54,6 +55,7 @@ final class ReadWriteTransaction extends AbstractTransaction
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(300);
 
   private final int attemptCount;
+  private final AnalyticReads analyticReads = new AnalyticReads(services.queries());
   private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
 
   /** The attempt whose lock priority this one inherits. */
@@ -120,7 +122,9 @@ final class ReadWriteTransaction extends AbstractTransaction
       }
       CompiledStatement statement = pinSchema(prepared);
       statement = context.isCursor() ? statement.getCursorForm() : statement;
-      isLocking |= !statement.isReadOnly();
+      if (!statement.isReadOnly()) {
+        beginLocking(context);
+      }
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
         return StatementResult.ofTag(changeSchema(statement, change, context));
       }
@@ -203,7 +207,7 @@ final class ReadWriteTransaction extends AbstractTransaction
         statement,
         () ->
             (!isLocking && plan.isAnalyticQuery())
-                ? executeOnSnapshot(statement, current, context)
+                ? executeOnSnapshot(statement, plan, current, context)
                 : services
                     .queries()
                     .executeInTransaction(
@@ -233,15 +237,22 @@ final class ReadWriteTransaction extends AbstractTransaction
    * Runs an analytic query as a read-only transaction does: distributed, and streaming its rows.
    */
   private ResultCursor executeOnSnapshot(
-      CompiledStatement statement, KvTransaction current, StatementContext context) {
-    StatementPlan plan = statement.getPlan(false, context.getEvaluationContext());
-    return services
-        .queries()
-        .executeOnSnapshot(
-            plan,
-            Futures.await(current.shareSnapshot(plan.getReadSpans())),
-            createEvaluation(context),
-            context.getCancellation()::throwIfCancelled);
+      CompiledStatement statement,
+      StatementPlan gatewayPlan,
+      KvTransaction current,
+      StatementContext context) {
+    return analyticReads.executeQuery(
+        statement.getPlan(false, context.getEvaluationContext()),
+        gatewayPlan,
+        current,
+        createEvaluation(context),
+        context.getCancellation()::throwIfCancelled);
+  }
+
+  /** Completes the read set, which only a transaction that locks or writes needs. */
+  private void beginLocking(StatementContext context) {
+    analyticReads.addToReadSet(context.getCancellation()::throwIfCancelled);
+    isLocking = true;
   }
 
   private String changeSchema(
@@ -313,7 +324,7 @@ final class ReadWriteTransaction extends AbstractTransaction
     }
     CompiledStatement statement = pinSchema(prepared);
     hasOnlyReadCatalog = false;
-    isLocking = true;
+    beginLocking(context);
     Catalog catalog = statement.getSchema().catalog();
 
     TableWriter writer =

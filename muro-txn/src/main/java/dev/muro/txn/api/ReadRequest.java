@@ -10,6 +10,19 @@ public sealed interface ReadRequest {
     return this instanceof Get get ? new Get(get.key(), maxEarlierBytes) : this;
   }
 
+  /** Returns the key of a point read, or what a scan has read before its resume span. */
+  default Span getReadSpan(ReadResult result) {
+    Span resumeSpan = result.resumeSpan();
+    return switch (this) {
+      case Get get -> Span.ofKey(get.key());
+      case Scan scan when resumeSpan != null ->
+          scan.reverse()
+              ? new Span(resumeSpan.end(), scan.span().end())
+              : new Span(scan.span().start(), resumeSpan.start());
+      case Scan scan -> scan.span();
+    };
+  }
+
   /**
    * Reads one key. The result has zero rows or one.
    *

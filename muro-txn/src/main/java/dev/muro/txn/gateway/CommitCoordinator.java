@@ -24,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <pre>
  * Created -> Voting      the usual start
- *         -> Locking     the transaction has spilled writes
+ *         -> Locking     the transaction has spilled writes, or holds locks and has large scans
  *         -> Validating  it only read some groups, and may use their read leases
  * Validating -> Voting   without the groups that a lease has validated
  * Locking -> Staging     it has spilled writes
@@ -97,12 +97,25 @@ final class CommitCoordinator {
 
   /** Starts the commit and returns its timestamp. Only its first attempt {@code usesLeases}. */
   CompletableFuture<Long> start(boolean usesLeases) {
-    if (usesLeases && spill == null && !whole.writes().isEmpty()) {
+    if (spill == null && needsEarlyValidation()) {
+      enterLocking(
+          new CommitPart(
+              List.of(),
+              List.of(),
+              whole.reads().stream().filter(read -> read.range().end() != null).toList()));
+    } else if (usesLeases && spill == null && !whole.writes().isEmpty()) {
       enterValidating();
     } else {
       startAttempt();
     }
     return result;
+  }
+
+  /** A vote whose validation takes several steps is blocked, which would release all locks. */
+  private boolean needsEarlyValidation() {
+    return readSet.hasLargeScans()
+        && !owner.getLockedGroups().isEmpty()
+        && KeyOwnership.partitionCommit(gateway.node().getLayout(), whole).size() > 1;
   }
 
   /** Ends the current wait. Call it after {@code cancelled} has become true. */

@@ -111,6 +111,7 @@ final class LockingSession {
                     : startRead(requests, exclusive))
                 .thenApply(
                     results -> {
+                      readSet.recordScanSizes(requests, results);
                       conditions.recordRead(readSet.getNewestTimestamp());
                       getRecorder().recordRound(requests, results);
                       return results;

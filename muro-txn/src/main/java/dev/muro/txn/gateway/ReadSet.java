@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.CommitPart;
@@ -30,6 +31,9 @@ final class ReadSet {
 
   private static final int READ_OVERHEAD_BYTES = 8;
 
+  /** Half of what one step of a leader's validation scans. */
+  private static final long LARGE_SCAN_BYTES = 4 << 20;
+
   private final GatewayContext gateway;
   private final List<ObservedRead> reads = new ArrayList<>();
 
@@ -41,6 +45,7 @@ final class ReadSet {
 
   private volatile int readCount;
   private long sizeBytes;
+  private long scannedBytes;
   private @Nullable ObservedRead speculativeRead;
   private CompletableFuture<Void> lastValidation = CompletableFuture.completedFuture(null);
 
@@ -90,6 +95,38 @@ final class ReadSet {
     return validity.getNewestTimestamp();
   }
 
+  /** Returns whether a leader may need several steps to validate the reads. */
+  boolean hasLargeScans() {
+    return scannedBytes >= LARGE_SCAN_BYTES;
+  }
+
+  /** Adds the scans among {@code requests} to the estimate behind {@link #hasLargeScans}. */
+  void recordScanSizes(List<ReadRequest> requests, List<ReadResult> results) {
+    for (int index = 0; index < requests.size(); index++) {
+      if (requests.get(index) instanceof ReadRequest.Scan scan) {
+        ReadResult result = results.get(index);
+        for (KeyValue row : result.rows()) {
+          scannedBytes += row.key().length() + row.value().length();
+        }
+        if (result.rows().isEmpty() && result.resumeSpan() != null) {
+          // Tombstones may have used up its limit.
+          scannedBytes += scan.maxBytes();
+        }
+      }
+    }
+  }
+
+  /** Like {@link #recordSnapshotRead}, for spans whose size is unknown. */
+  void recordSnapshotSpans(List<Span> spans, long timestamp) {
+    List<KeyRange> ranges = new ArrayList<>(spans.size());
+    for (Span span : spans) {
+      boolean isKey = span.equals(Span.ofKey(span.start()));
+      ranges.add(isKey ? KeyRange.ofKey(span.start()) : KeyRange.ofSpan(span));
+      scannedBytes += isKey ? 0 : LARGE_SCAN_BYTES;
+    }
+    recordSnapshotRead(ranges, timestamp);
+  }
+
   void recordLockedRead(Request.LockedRead request, Response.LockedRows rows) {
     recordRows(
         request.coveringSpans().isEmpty()
@@ -129,12 +166,11 @@ final class ReadSet {
   static List<KeyRange> listReadRanges(List<ReadRequest> requests, List<ReadResult> results) {
     List<KeyRange> ranges = new ArrayList<>(requests.size());
     for (int index = 0; index < requests.size(); index++) {
-      Span resumeSpan = results.get(index).resumeSpan();
-      if (resumeSpan != null && requests.get(index) instanceof ReadRequest.Scan scan) {
-        Bytes start = scan.reverse() ? resumeSpan.end() : scan.span().start();
-        Bytes end = scan.reverse() ? scan.span().end() : resumeSpan.start();
-        if (start.compareTo(end) < 0) {
-          ranges.add(new KeyRange(start, end));
+      ReadResult result = results.get(index);
+      if (result.resumeSpan() != null && requests.get(index) instanceof ReadRequest.Scan scan) {
+        Span span = scan.getReadSpan(result);
+        if (!span.isEmpty()) {
+          ranges.add(KeyRange.ofSpan(span));
         }
       } else {
         ranges.add(KeyRange.ofRead(requests.get(index)));

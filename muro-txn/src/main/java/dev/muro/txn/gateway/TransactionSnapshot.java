@@ -6,7 +6,6 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Timeouts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -82,7 +81,7 @@ final class TransactionSnapshot {
     return open()
         .thenApply(
             snapshot -> {
-              readSet.recordSnapshotRead(KeyRange.ofSpans(spans), snapshot.getTimestamp());
+              readSet.recordSnapshotSpans(spans, snapshot.getTimestamp());
               return snapshot;
             });
   }
