@@ -12,7 +12,9 @@
   rewritten table was empty. So the node first asks the others for their cached catalogs, and restores the newest if any group's fence
   rejects the stored version. Restoring it always would break the groups that went back too.
 - **Still open:** groups that end on different sides of a schema change, a later catalog that no reachable node has, and a group
-  that is unavailable at that moment. No single catalog describes such data, and nothing records an earlier one per group.
+  that is unavailable at that moment. [Indexes are rebuilt](bug-index-outlasts-forced-recovery.md), but that cannot restore a table's own rows:
+  with it, the test's rewritten table is still empty. Its rows lie in a key space whose descriptor the catalog and all caches have dropped.
+  A fix needs a stored history of table forms and a conversion per group, which was not attempted.
 - **Limit:** Sequences go back with the system group, so the operator must check them.
 - **Cost:** After a forced recovery of the system group, open transactions get 40001.
 - **Test:** `AbandonedCatalogTest`, whose `groupThatAloneWentBackBeforeARewriteServesItsRows` is an expected failure.
