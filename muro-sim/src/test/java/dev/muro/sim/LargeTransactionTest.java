@@ -19,13 +19,16 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -65,6 +68,56 @@ class LargeTransactionTest {
 
     assertThat(batches.checkFinalState()).isPositive();
     assertNothingIsStaged(cluster);
+  }
+
+  @Test
+  void pointReadsOfOwnWritesAreSkippedBeyondTheLimitOfTheirRound() {
+    KvCluster cluster = createCluster(1);
+    KvTransaction transaction = beginInserts(cluster, HOME_NEIGHBOR, 0, 2000);
+    List<KeyValue> rows =
+        IntStream.range(0, 6)
+            .mapToObj(
+                index ->
+                    new KeyValue(encodeLedgerKey(0, index), Bytes.wrap(new byte[1000 + index])))
+            .toList();
+    rows.forEach(row -> transaction.put(row.key(), row.value()));
+    List<ReadRequest> requests =
+        List.of(
+            new ReadRequest.Get(rows.get(0).key(), 1),
+            new ReadRequest.Get(rows.get(1).key(), 1500),
+            new ReadRequest.Get(rows.get(2).key(), 1500),
+            new ReadRequest.Get(rows.get(3).key()),
+            new ReadRequest.Get(rows.get(4).key(), 1500),
+            new ReadRequest.Scan(
+                Span.ofKey(rows.get(5).key()), false, 10, 10_000, ReadRequest.Scan.NO_ROWS));
+
+    List<ReadResult> results = cluster.await(transaction.read(requests));
+
+    assertThat(results).hasSameSizeAs(requests);
+    for (int index = 0; index < results.size(); index++) {
+      boolean isSkipped = index == 2 || index == 4;
+      assertThat(results.get(index).resumeSpan() != null)
+          .as("read %d is skipped", index)
+          .isEqualTo(isSkipped);
+      assertThat(results.get(index).rows())
+          .isEqualTo(isSkipped ? List.of() : List.of(rows.get(index)));
+    }
+  }
+
+  @Test
+  void scansOfOwnWritesAreSkippedBeyondTheLimitOfTheirRound() {
+    KvCluster cluster = createCluster(1);
+    KvTransaction transaction = beginInserts(cluster, HOME_NEIGHBOR, 0, 2000);
+    KeyValue row = new KeyValue(encodeLedgerKey(0, 0), Bytes.wrap(new byte[128 << 10]));
+    transaction.put(row.key(), row.value());
+    Span span = Span.ofKey(row.key());
+    ReadRequest scan = new ReadRequest.Scan(span, false, 10, 1 << 20);
+
+    List<ReadResult> results = cluster.await(transaction.read(Collections.nCopies(200, scan)));
+
+    assertThat(results.subList(0, 128)).containsOnly(new ReadResult(List.of(row), null));
+    assertThat(results.subList(128, 200)).extracting(ReadResult::resumeSpan).containsOnly(span);
+    assertThat(results.subList(128, 200)).flatExtracting(ReadResult::rows).isEmpty();
   }
 
   @Test

@@ -30,7 +30,6 @@ import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
 import dev.muro.txn.state.SortedWrites;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -550,29 +549,10 @@ final class Transaction implements KvTransaction {
               applyOperations(transformedKeys)
                   .thenCompose(_ -> readThroughBuffer(all, exclusive, hidden)));
     }
-    List<ReadRequest> remote = new ArrayList<>(all.size());
-    List<List<Write>> overrides = new ArrayList<>(all.size());
-    for (ReadRequest request : all) {
-      switch (request) {
-        case ReadRequest.Get get -> {
-          Write own = buffer.findWrite(get.key());
-          own = hidden == null ? own : hidden.selectWrite(get.key(), own);
-          overrides.add(own == null ? List.of() : List.of(own));
-          if (own == null) {
-            remote.add(get);
-          }
-        }
-        case ReadRequest.Scan scan -> {
-          ScanOverlay overlay = buffer.findOverlay(scan);
-          overlay = hidden == null ? overlay : hidden.selectWrites(overlay);
-          overrides.add(overlay.writes());
-          remote.add(scan.withSpan(overlay.span()));
-        }
-      }
-    }
+    BufferedRound round = new BufferedRound(all, buffer, hidden);
+    List<ReadRequest> remote = round.getRemoteRequests();
     if (remote.isEmpty()) {
-      return CompletableFuture.completedFuture(
-          ScanOverlay.mergeResults(all, overrides, remote, List.of()));
+      return CompletableFuture.completedFuture(round.mergeResults(List.of()));
     }
     return submitRead(
         () ->
@@ -581,7 +561,7 @@ final class Transaction implements KvTransaction {
                 .thenApply(
                     results -> {
                       buffer.getValueSizes().recordResults(results);
-                      return ScanOverlay.mergeResults(all, overrides, remote, results);
+                      return round.mergeResults(results);
                     }));
   }
 
