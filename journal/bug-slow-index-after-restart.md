@@ -9,5 +9,9 @@
   their order matters. Running both jobs would need several shadows per table. Undoing a new path phase by phase took 3 to 4 s, so its shadows are
   dropped in one step.
 - **Result:** On four cores of a loaded machine, six builds took 15 to 26 s, and one without a restart 16 s. So a build can still exceed 20 s there.
+- **Still open:** Two more builds, on three cores, took 18 and 24 s. Postponing the rewrite took under 1 s of that, waiting for older transactions 4 s,
+  and the backfill 12 and 18 s. In the second, 26 batches ran one at a time, each followed by a pause of a quarter of its duration. Equal batches took
+  0.1 to 1.8 s, probably because they wait for the transfers' locks. A batch ends at 4 MiB of whole rows, though it writes 10 kB.
+  Larger batches were not tried; they would lock more rows against writers.
 - **Cost:** The postponed job copies its rows again, once.
 - **Test:** `QueuedIndexBuildTest`.

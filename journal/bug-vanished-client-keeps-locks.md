@@ -11,4 +11,5 @@
   front of a vanished host, answers all probes, so only `idle_in_transaction_session_timeout` ends it. Window probes back off to 2 minutes, so a
   client that had long stopped reading takes longer. An older transaction takes such locks at once.
 - **Cost:** one thread. A network outage of over 2 s can end a session with locks, and one of over 12 s another with unacknowledged output.
-- **Test:** `VanishedClientTest`, whose `silentHostIsDisconnectedWithinOneSecond` is an expected failure. It drops no packets.
+- **Test:** `VanishedClientTest`, whose `silentHostIsDisconnectedWithinOneSecond` is an expected failure.
+  `SessionKeepAliveTest` reads the timers of a real session, with and without TLS. Neither drops packets.
