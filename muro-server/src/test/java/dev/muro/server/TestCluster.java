@@ -40,7 +40,7 @@ final class TestCluster implements AutoCloseable {
     for (int index = 0; index < nodeCount; index++) {
       nodes[index] = MuroNode.start(createConfig(index, bootstrap));
     }
-    awaitService();
+    awaitService(0);
   }
 
   /** Stops all nodes, then starts them from their disks. */
@@ -49,7 +49,7 @@ final class TestCluster implements AutoCloseable {
     for (int index = 0; index < nodes.length; index++) {
       nodes[index] = MuroNode.start(createConfig(index, false));
     }
-    awaitService();
+    awaitService(0);
   }
 
   /** Restarts one node, without waiting for any group. */
@@ -112,11 +112,17 @@ final class TestCluster implements AutoCloseable {
     return rows;
   }
 
-  private void awaitService() throws Exception {
+  void awaitService(int nodeIndex) throws SQLException {
+    executeWhenAvailable(
+        nodeIndex, "CREATE TABLE IF NOT EXISTS probe (id int)", "DROP TABLE probe");
+  }
+
+  /** Repeats {@code statements} while they get 57P03. */
+  void executeWhenAvailable(int nodeIndex, String... statements) throws SQLException {
     long deadlineNanos = System.nanoTime() + STARTUP_TIMEOUT.toNanos();
     while (true) {
-      try (Connection connection = connect(0)) {
-        executeSql(connection, "CREATE TABLE IF NOT EXISTS probe (id int)", "DROP TABLE probe");
+      try (Connection connection = connect(nodeIndex)) {
+        executeSql(connection, statements);
         return;
       } catch (SQLException e) {
         if (!e.getSQLState().equals("57P03") || System.nanoTime() > deadlineNanos) {

@@ -18,7 +18,6 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.server.schema.CatalogStore;
 import dev.muro.server.schema.OpenTransactions;
 import dev.muro.server.schema.StoredCatalog;
-import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -347,12 +346,24 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
   }
 
   /**
-   * Keeps schema changes from failing the reads of {@code snapshot}, which is still unused.
+   * Opens a snapshot that outlasts schema changes. A cancellation runs {@code discard}.
    *
    * @return false if a change has fenced it, or was about to. Then {@code discard} has run, and the
    *     statement must start again with the new catalog
    */
-  final boolean protectSnapshot(KvSnapshot snapshot, Runnable discard) {
+  final boolean openProtectedSnapshot(Supplier<KvSnapshot> opener, Runnable discard) {
+    try {
+      return protectSnapshot(opener.get(), discard);
+    } catch (MuroException e) {
+      if (e.getSqlState() == SqlState.QUERY_CANCELED) {
+        discard.run();
+        unpinSchema();
+      }
+      throw e;
+    }
+  }
+
+  private boolean protectSnapshot(KvSnapshot snapshot, Runnable discard) {
     if (registration == null) {
       return true;
     }
@@ -416,14 +427,6 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     }
   }
 
-  private static boolean isQuery(Statement syntax) {
-    return switch (syntax) {
-      case Statement.CopyTo copy -> isQuery(copy.source());
-      case Statement.Explain explain -> isQuery(explain.statement());
-      default -> syntax instanceof Statement.Select;
-    };
-  }
-
   /**
    * Binds the query {@code source} to the catalog of this transaction, which has only read. Returns
    * empty if that is the newest catalog, or if only a retry can tell the query's outcome.
@@ -433,7 +436,7 @@ abstract sealed class AbstractTransaction implements EngineTransaction, AttemptA
     StoredCatalog pinned = schema;
     if (pinned == null
         || pinned.catalog().version() == services.catalogStore().getCache().getCatalog().version()
-        || !isQuery(source.syntax())) {
+        || !QuerySyntax.isQuery(source.syntax())) {
       return Optional.empty();
     }
     try {

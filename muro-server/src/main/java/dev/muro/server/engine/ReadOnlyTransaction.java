@@ -100,8 +100,9 @@ final class ReadOnlyTransaction extends AbstractTransaction {
     boolean readsCatalog = hasUnfencedViews || !plan.getCatalogTables().isEmpty();
     if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
       requestTableLeases(statement);
-      snapshot = openSnapshot(statement, plan.getReadSpans(), readsCatalog);
-      if (!protectSnapshot(snapshot, this::discardSnapshot)) {
+      KvSnapshot opened = openSnapshot(statement, plan.getReadSpans(), readsCatalog);
+      snapshot = opened;
+      if (!openProtectedSnapshot(() -> opened, this::discardSnapshot)) {
         return openCursor(pinSchema(statement), context);
       }
     } else if (snapshot != null

@@ -145,8 +145,9 @@ final class ReadWriteTransaction extends AbstractTransaction
       }
       KvTransaction current = beginStatement(statement, context, policy);
       if (opensSnapshot
-          && !protectSnapshot(
-              Futures.await(current.shareSnapshot(List.of())), this::discardUnusedTransaction)) {
+          && !openProtectedSnapshot(
+              () -> Futures.await(current.shareSnapshot(List.of())),
+              this::discardUnusedTransaction)) {
         return execute(prepared, context);
       }
       boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
@@ -228,7 +229,7 @@ final class ReadWriteTransaction extends AbstractTransaction
   }
 
   private void discardUnusedTransaction() {
-    Objects.requireNonNull(transaction).rollback();
+    Optional.ofNullable(transaction).ifPresent(KvTransaction::rollback);
     transaction = null;
     initialSavepoint = null;
   }
@@ -285,7 +286,6 @@ final class ReadWriteTransaction extends AbstractTransaction
   }
 
   private void changeOwnSchema(CompiledStatement statement, StatementContext context) {
-
     KvTransaction current = beginStatement(statement, context, ReadPolicy.LOCK);
     SchemaTransaction changes = schemaChanges;
     if (changes == null) {
@@ -410,7 +410,6 @@ final class ReadWriteTransaction extends AbstractTransaction
   }
 
   private void awaitConfirmation(Function<KvTransaction, CompletableFuture<Void>> confirmation) {
-
     if (transaction != null) {
       try {
         Futures.await(confirmation.apply(transaction));
