@@ -62,6 +62,7 @@ class TellerSqlTest extends ClusterTestBase {
         "name-resolution",
         "built-in-names",
         "array-bounds",
+        "repeated-patterns",
         "first-error",
         "assumptions"
       })

@@ -74,7 +74,7 @@ public final class ScannedDateTime {
   public LocalDateTime toTimestamp() {
     try {
       long hour = computeHour();
-      LocalDate date = DateTimes.toDate(computeDate().toEpochDay());
+      LocalDate date = computeDate();
       long seconds = getField(Field.SECOND_OF_DAY, 0);
       LocalDateTime timestamp =
           date.atTime(
@@ -86,6 +86,7 @@ public final class ScannedDateTime {
                       ChronoField.MICRO_OF_SECOND,
                       1000 * getField(Field.MILLISECOND, 0) + getField(Field.MICROSECOND, 0)));
       var _ = computeOffset();
+      var _ = DateTimes.toDate(date.toEpochDay());
       return timestamp;
     } catch (DateTimeException | ArithmeticException _) {
       throw DateTimeParser.createRangeError(text);

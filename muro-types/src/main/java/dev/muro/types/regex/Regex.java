@@ -15,8 +15,11 @@ public final class Regex {
 
   final RegexNode root;
 
-  /** If so, {@code jdkPattern} can miss a match, since its empty iterations capture nothing. */
-  final boolean referencesEmptyIteration;
+  /**
+   * If so, {@code jdkPattern} can miss a match, since an empty iteration ends its loop and captures
+   * nothing, and its backtracking does not restore the groups of nested repetitions.
+   */
+  final boolean needsPositionSearch;
 
   /** Compiles {@code pattern} with PostgreSQL's {@code options}, or fails with 2201B. */
   public Regex(String pattern, String options) {
@@ -24,7 +27,7 @@ public final class Regex {
       RegexParser parser = new RegexParser(pattern, options);
       root = parser.parsePattern();
       jdkPattern = parser.compileTranslation();
-      referencesEmptyIteration = parser.referencesEmptyIteration();
+      needsPositionSearch = parser.needsPositionSearch();
     } catch (PatternSyntaxException e) {
       throw createError(e.getDescription());
     } catch (StackOverflowError _) {

@@ -100,7 +100,7 @@ public final class RegexMatcher {
   }
 
   private int findPossibleStart() {
-    if (startDistances == null && regex.referencesEmptyIteration) {
+    if (startDistances == null && regex.needsPositionSearch) {
       startDistances = listStartDistances();
     }
     int[] distances = startDistances;

@@ -38,7 +38,8 @@ final class RegexParser {
   private int groupCount;
   private int lookaroundDepth;
   private final BitSet repeatedGroups = new BitSet();
-  private boolean referencesEmptyIteration;
+  private final BitSet nestedRepeatedGroups = new BitSet();
+  private boolean needsPositionSearch;
 
   RegexParser(String pattern, String options) {
     lexer = new RegexLexer(pattern);
@@ -67,8 +68,8 @@ final class RegexParser {
     return Pattern.compile(translation.toString(), flags);
   }
 
-  boolean referencesEmptyIteration() {
-    return referencesEmptyIteration;
+  boolean needsPositionSearch() {
+    return needsPositionSearch;
   }
 
   private void applyOptions(String options) {
@@ -122,7 +123,12 @@ final class RegexParser {
     String opening = lexer.acceptMatch(LOOKAROUND);
     int firstGroup = groupCount + 1;
     RegexNode item = opening == null ? parseQuantifier(parseAtom()) : parseLookaround(opening);
-    if (item instanceof Repetition) {
+    if (item instanceof Repetition repetition) {
+      needsPositionSearch |= repetition.minCount() > 1 && mayMatchEmptyText(repetition);
+      if (repetition.maxCount() > 1) {
+        repeatedGroups.get(firstGroup, groupCount + 1).stream()
+            .forEach(offset -> nestedRepeatedGroups.set(firstGroup + offset));
+      }
       repeatedGroups.set(firstGroup, groupCount + 1);
     }
     return item;
@@ -190,16 +196,21 @@ final class RegexParser {
     RegexNode copy = new Sequence(List.of(body), new Traits(Preference.NONE, false, false, true));
     boolean ignoresCase = (flags & Pattern.CASE_INSENSITIVE) != 0;
     Repetition oneCopy = new Repetition(copy, 1, 1, copy.traits());
-    referencesEmptyIteration |=
-        repeatedGroups.get(number)
-            && new PositionSearch("", 0, 0)
-                    .findLengths(new RegexNode.BackReference(number, oneCopy, ignoresCase))
-                    .length
-                > 0;
+    needsPositionSearch |=
+        nestedRepeatedGroups.get(number)
+            || (repeatedGroups.get(number) && mayMatchEmptyText(oneCopy));
     // Only the quantifier {0} gives another node than a repetition.
     return parseQuantifier(oneCopy) instanceof Repetition copies
         ? new RegexNode.BackReference(number, copies, ignoresCase)
         : Sequence.of(List.of());
+  }
+
+  private static boolean mayMatchEmptyText(Repetition repetition) {
+    // Inside a back reference, the search assumes that all constraints hold.
+    return new PositionSearch("", 0, 0)
+            .findLengths(new RegexNode.BackReference(0, repetition, false))
+            .length
+        > 0;
   }
 
   private RegexNode parseParenthesized(String opening) {

@@ -1,0 +1,3 @@
+SELECT regexp_match('ab', '(((?=a)a*){2,}(?<!b)b){1,1}'), 'ab' ~ '^(^a*){2}b'
+SELECT regexp_match('aaxabaaaabx', '((.){2}.)*(.b)\2')
+SELECT to_timestamp('21T00-2453 17/+02/', 'FXHH24"T"TZM""J/TZH/')
