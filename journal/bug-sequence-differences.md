@@ -14,6 +14,6 @@ writing them. A violation travels in an exception that no handler inside the sta
 it costs a round per row even if the function never raises its notice.
 
 **Cost.** One round per effect in a multi-row `INSERT` whose checks are not deferred. The check remembers 8 MiB of unwritten keys; only the final write
-finds a duplicate of a further one. A row without its clustering parent is not stored meanwhile, so a statement that is bound to fail for it can send other notices than in PostgreSQL.
+finds a duplicate of a further one. [Rows without their parent](bug-routine-misses-row-without-parent.md) still differ.
 
 **Tests.** `SequenceDifferenceTest`, `teller-first-error.sql` and `teller-statement-effects.sql`.
