@@ -11,7 +11,7 @@
 | Open report | Cause |
 |---|---|
 | A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. |
-| `LATE_REFUSAL` of a stale read, after 7.1 s | It waits 3.4 s for a group, rejects its stale snapshot and opens a fresh one. Rounds that meet stuck prepares take 0.4 s each, so it passes 5 s and gets a new timeout. |
+| `LATE_REFUSAL` of a stale read, after 7.1 s | It waits 3.4 s for a group, rejects its stale snapshot and opens a fresh one. Rounds that meet stuck prepares take 0.4 s each, so it passes 5 s and gets a new timeout. Not tried: reusing the incomplete fresh snapshot that `SnapshotOpener.openStale` discards. |
 | 57P03 and 40003 without a fault | Seen once, while a build used the same cores. |
 | A stale read exceeds 20 s | Seen twice at 01402755 and before, and in none of the runs below. The cause is unknown. |
 
@@ -22,7 +22,7 @@ fault was too loose, as a reviewer showed; it counts from the first.
 ## Runs
 
 Unless noted, each had `--seconds 340`, all faults and all workloads, on six cores of a busy machine. Odd seeds use 5 sites of 1 node, and even ones 3 of 2.
-All but the first five and those of b5e29639 had a stack sampler in the nodes.
+All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in the nodes.
 
 | Build | Seeds | Result |
 |---|---|---|
@@ -37,3 +37,4 @@ All but the first five and those of b5e29639 had a stack sampler in the nodes.
 | 7a8c8104 before its rebase | 64, beside a build | 4 `LATE_REFUSAL`, 10 `UNJUSTIFIED_REFUSAL`, 2 audit timeouts |
 | The same | 811 | Passed |
 | The same | 61 | 1 `LATE_REFUSAL` of a stale read, 3 audit timeouts |
+| dd50a7aa | 61, 64 | Passed |

@@ -18,4 +18,15 @@ class ManySmallStatementsTest extends ClusterTestBase {
     }
     assertThat(executeSql("COMMIT", "SELECT count(*) FROM tokens")).containsExactly("500");
   }
+
+  @Test
+  void upsertOfWideKeysCommitsBeyondTheLimitOfLockedKeys() throws SQLException {
+    String upsert =
+        """
+        INSERT INTO pages SELECT md5(n::text) || repeat('x', 668), 1 FROM generate_series(1, 12000) n
+        ON CONFLICT (url) DO UPDATE SET hits = pages.hits + 1
+        """;
+    executeSql("CREATE TABLE pages (url text PRIMARY KEY, hits int)", upsert, upsert);
+    assertThat(executeSql("SELECT sum(hits) FROM pages")).containsExactly("24000");
+  }
 }

@@ -519,7 +519,7 @@ final class LockingSession {
     GroupId group = route.getGroupId();
 
     List<Span> coveringSpans =
-        hasManyReads()
+        (hasManyReads() || readSet.needsCoveringSpans(route.descriptor(), reads))
             ? KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads))
             : List.of();
     owner.getLockedGroups().add(group);

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -15,6 +16,7 @@ import dev.muro.txn.protocol.ReadStamp;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CallOptions;
+import dev.muro.txn.routing.KeyOwnership;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -72,6 +74,17 @@ final class ReadSet {
       sizeBytes -= computeSizeBytes(range);
     }
     readCount = reads.size();
+  }
+
+  /** Returns whether {@code requests} would fill half of the limit, and spans are smaller. */
+  boolean needsCoveringSpans(GroupDescriptor owner, List<ReadRequest> requests) {
+    if (requests.size() <= 2) {
+      return false;
+    }
+    List<KeyRange> ranges = KeyRange.ofReads(requests);
+    return sizeBytes + ranges.stream().mapToLong(ReadSet::computeSizeBytes).sum()
+            > MAX_SIZE_BYTES / 2
+        && 2 * KeyOwnership.coverRanges(owner, ranges).size() < ranges.size();
   }
 
   private static long computeSizeBytes(KeyRange range) {
