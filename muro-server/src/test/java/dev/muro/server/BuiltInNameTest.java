@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -23,11 +24,22 @@ class BuiltInNameTest extends ClusterTestBase {
   }
 
   @Test
-  void tableWithACatalogNameNeedsItsSchema() throws SQLException {
-    executeSql("CREATE TABLE pg_tables (id int)", "INSERT INTO public.pg_tables VALUES (1)");
+  @ExpectedFailure(bug = "built-in-names", message = "rows of pg_tables")
+  void catalogRelationHidesUserTable() throws SQLException {
+    assertThat(executeSql("CREATE TABLE pg_tables (id int)", "SELECT 1 FROM pg_tables"))
+        .as("rows of pg_tables")
+        .isNotEmpty();
+  }
 
-    assertSqlState("0A000", "DELETE FROM pg_tables");
-    assertSqlState("0A000", "SET search_path = public, pg_catalog; TABLE pg_tables");
-    assertThat(executeSql("TABLE public.pg_tables")).containsExactly("1");
+  @Test
+  @ExpectedFailure(bug = "built-in-names", message = "rows of generate_series")
+  void setFunctionFollowsSearchPath() throws SQLException {
+    executeSql(
+        "CREATE FUNCTION generate_series(int, int) RETURNS SETOF int LANGUAGE sql AS 'SELECT 42'",
+        "SET search_path = public, pg_catalog");
+
+    assertThat(executeSql("SELECT * FROM generate_series(1, 2)"))
+        .as("rows of generate_series")
+        .containsExactly("42");
   }
 }

@@ -3,6 +3,7 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Collections;
@@ -50,6 +51,21 @@ class PlainBeginTest extends ClusterTestBase {
       executeSql("ROLLBACK");
     }
     assertThat(executeSql("SELECT id FROM wallets WHERE id = 3")).hasSize(changedId == 0 ? 1 : 0);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "large-query-conflicts-with-table",
+      message = "could not serialize",
+      deterministic = false)
+  void largeReadDoesNotConflictWithAdjacentRow() throws SQLException {
+    createPostings(2000, 10_000);
+    executeSql("BEGIN", "SELECT sum(length(memo)) FROM postings WHERE id > 0");
+    try (Connection writer = cluster.connect(0)) {
+      TestCluster.executeSql(writer, "UPDATE postings SET memo = '' WHERE id = 0");
+    }
+    executeSql("INSERT INTO wallets VALUES (3, 0); COMMIT");
+    assertThat(executeSql("SELECT id FROM wallets WHERE id = 3")).hasSize(1);
   }
 
   @Test

@@ -302,15 +302,6 @@ final class BindContext {
     return view == null ? name : new QualifiedName(name.schema(), view.resolveName(name.name()));
   }
 
-  /**
-   * Returns whether the text is of a view from 0.3.0 or earlier that reads the user's {@code name}.
-   */
-  boolean isLegacyViewDependency(String name) {
-    return view != null
-        && !view.truncatesByBytes()
-        && view.dependencies().contains(view.resolveName(name));
-  }
-
   /** Returns {@link TableDescriptor#listColumnNames} as the text being bound knows them. */
   List<String> listColumnNames(TableDescriptor table) {
     return view == null ? table.listColumnNames() : view.listOriginalColumnNames(table);

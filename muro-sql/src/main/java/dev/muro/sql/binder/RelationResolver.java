@@ -65,12 +65,6 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
     if (findSystemView(name) != null) {
       throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + name + "\" is not a table");
     }
-    if (name.schema() == null
-        && SystemCatalogBinder.hasRelation(name.name())
-        && catalog.containsName(name.name())) {
-      throw SqlErrors.createUnsupported(
-          "a change of pg_catalog.%1$s, which hides public.%1$s,".formatted(name));
-    }
     TableDescriptor table =
         isInUserSchema(name) ? catalog.findTable(name.name()).orElse(null) : null;
     if (table != null) {

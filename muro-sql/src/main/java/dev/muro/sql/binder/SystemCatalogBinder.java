@@ -78,16 +78,11 @@ record SystemCatalogBinder(BindContext context) {
 
   /** Returns whether a routine that contains {@code word} may read the system catalog. */
   static boolean isCatalogName(String word) {
-    return hasRelation(word)
+    return VIEWS.containsKey("pg_catalog." + word)
         || FUNCTIONS.containsKey(word)
         || word.equals("information_schema")
         || word.equals("to_regclass")
         || word.equals("to_regtype");
-  }
-
-  /** Returns whether {@code pg_catalog} has the relation {@code name}, which hides a user's. */
-  static boolean hasRelation(String name) {
-    return VIEWS.containsKey("pg_catalog." + name);
   }
 
   /** Returns the query of the relation {@code name}, or null if the system catalog has none. */
@@ -101,7 +96,8 @@ record SystemCatalogBinder(BindContext context) {
     }
     ViewDescriptor view =
         VIEWS.get(name.schema() == null ? "pg_catalog." + name.name() : name.toString());
-    if (view == null || (name.schema() == null && context.isLegacyViewDependency(name.name()))) {
+    if (view == null
+        || (name.schema() == null && context.getRelations().catalog().containsName(name.name()))) {
       return null;
     }
     context.countViewReference();
@@ -110,21 +106,9 @@ record SystemCatalogBinder(BindContext context) {
             view,
             () ->
                 new QueryBinder(context).bindQuery(ViewBinder.parseQuery(view.sql()), Scope.EMPTY));
-    BlockPlanner planner = new BlockPlanner(context);
-    Relation rows = planner.planBlock(block);
-    if (name.schema() == null
-        && !context.isInViewText()
-        && context.getRelations().catalog().containsName(name.name())) {
-      rows =
-          planner.filter(
-              rows,
-              List.of(
-                  new RoutineCallBinder(context)
-                      .guardPrecedence(name.name(), Expression.Constant.TRUE)));
-    }
     return QueryBinder.selectAll(
         block.firstColumnId(),
-        rows,
+        new BlockPlanner(context).planBlock(block),
         FromBinder.applyColumnAliases(view.name(), block.getOutputNames(), view.columnNames()));
   }
 
