@@ -16,6 +16,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -85,19 +86,30 @@ public final class AnalyticReads {
   /**
    * Adds the keys on which all queries depend to the read set, including the rows that open cursors
    * have yet to return. It can be called again after a cancellation.
+   *
+   * @param statementTimeout unless zero, the replays end after a quarter of it
    */
-  public void addToReadSet(Runnable cancellationCheck) {
+  public void addToReadSet(Duration statementTimeout, Runnable cancellationCheck) {
     KvTransaction transaction = pendingTransaction;
     if (transaction == null) {
       return;
     }
     KvSnapshot snapshot = Futures.await(transaction.shareSnapshot(List.of()));
+    long deadlineNanos = System.nanoTime() + statementTimeout.toNanos() / 4;
+    Runnable deadlineCheck =
+        () -> {
+          cancellationCheck.run();
+          if (!statementTimeout.isZero() && System.nanoTime() - deadlineNanos >= 0) {
+            throw new MuroException(SqlState.PROGRAM_LIMIT_EXCEEDED, "the replay timed out");
+          }
+        };
     while (!replays.isEmpty()) {
       Replay replay = replays.element();
       try {
+        deadlineCheck.run();
+        EvaluationContext evaluation = EvaluationContext.decode(replay.evaluation());
         engine
-            .createExecution(
-                replay.plan(), EvaluationContext.decode(replay.evaluation()), cancellationCheck)
+            .createExecution(replay.plan(), evaluation, deadlineCheck)
             .drainOperator(replay.root(), recorder.wrapSnapshot(snapshot));
       } catch (MuroException failure) {
         cancellationCheck.run();

@@ -26,6 +26,11 @@ public interface StatementContext {
     return false;
   }
 
+  /** Returns the session's {@code statement_timeout}, or zero for none. */
+  default Duration getTimeout() {
+    return Duration.ZERO;
+  }
+
   /** Returns the session's {@code lock_timeout}, or zero for none. */
   default Duration getLockTimeout() {
     return Duration.ZERO;

@@ -376,6 +376,11 @@ final class PortalExecutor {
     }
 
     @Override
+    public Duration getTimeout() {
+      return Duration.ofMillis(transactions.getState().settings().getStatementTimeoutMillis());
+    }
+
+    @Override
     public Duration getLockTimeout() {
       return transactions.getState().settings().getLockTimeout();
     }

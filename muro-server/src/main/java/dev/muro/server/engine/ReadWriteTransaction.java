@@ -252,7 +252,7 @@ final class ReadWriteTransaction extends AbstractTransaction
 
   /** Completes the read set, which only a transaction that locks or writes needs. */
   private void beginLocking(StatementContext context) {
-    analyticReads.addToReadSet(context.getCancellation()::throwIfCancelled);
+    analyticReads.addToReadSet(context.getTimeout(), context.getCancellation()::throwIfCancelled);
     isLocking = true;
   }
 
