@@ -28,6 +28,8 @@
     <module>muro-planner</module>
     <module>muro-allocator</module>
     <module>muro-pgwire</module>
+    <module>muro-schema</module>
+    <module>muro-engine</module>
     <module>muro-server</module>
     <module>muro-wan</module>
     <module>muro-bench</module>
@@ -223,6 +225,16 @@
       <dependency>
         <groupId>dev.muro</groupId>
         <artifactId>muro-pgwire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.muro</groupId>
+        <artifactId>muro-schema</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.muro</groupId>
+        <artifactId>muro-engine</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

@@ -13,15 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>dev.muro</groupId>
-      <artifactId>muro-allocator</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.muro</groupId>
-      <artifactId>muro-pgwire</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>dev.muro</groupId>
-      <artifactId>muro-planner</artifactId>
+      <artifactId>muro-engine</artifactId>
     </dependency>
     <dependency>
       <groupId>com.fasterxml.jackson.core</groupId>

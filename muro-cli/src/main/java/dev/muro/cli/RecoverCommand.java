@@ -2,7 +2,7 @@ package dev.muro.cli;
 
 import dev.muro.server.DataDirectory;
 import dev.muro.server.NodeConfig;
-import dev.muro.server.status.RecoveryEndpoint;
+import dev.muro.server.http.RecoveryEndpoint;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;

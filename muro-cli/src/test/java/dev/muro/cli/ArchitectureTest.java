@@ -18,7 +18,7 @@ class ArchitectureTest {
   private static final List<List<String>> LAYERS =
       List.of(
           List.of("cli", "bench", "check", "wan"),
-          List.of("server", "pgwire"),
+          List.of("server", "engine", "schema", "pgwire"),
           List.of("allocator", "planner", "cost"),
           List.of("exec", "sql"),
           List.of("table", "catalog", "txn", "replica", "raft", "storage"),

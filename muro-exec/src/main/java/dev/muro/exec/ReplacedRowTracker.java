@@ -2,7 +2,7 @@ package dev.muro.exec;
 
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
-import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.ReplacedRowAccess;
 import java.util.ArrayList;

@@ -1,7 +1,7 @@
 package dev.muro.planner;
 
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.table.GuardedReader;
+import dev.muro.table.delta.GuardedReader;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvTransaction;
 import java.util.BitSet;

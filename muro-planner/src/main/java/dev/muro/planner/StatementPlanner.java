@@ -8,7 +8,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
-import dev.muro.table.DeferredUpdate;
+import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
 import org.jspecify.annotations.Nullable;
 

@@ -4,7 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.exec.plan.IndexAccess;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.table.DeferredUpdate;
+import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.types.expr.Expression;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -29,7 +29,7 @@ import dev.muro.replica.Layout;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.table.KeyHints;
+import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.EvaluationContext;
 import java.nio.file.Path;

@@ -2,7 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.server.schema.CatalogSizes;
+import dev.muro.schema.store.CatalogSizes;
 import java.sql.SQLException;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;

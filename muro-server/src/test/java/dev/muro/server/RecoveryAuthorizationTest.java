@@ -2,7 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.server.status.RecoveryEndpoint;
+import dev.muro.server.http.RecoveryEndpoint;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
 import java.net.URI;

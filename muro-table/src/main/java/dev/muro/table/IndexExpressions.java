@@ -12,29 +12,29 @@ import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Evaluates the keys and the predicate of an index for a row. */
-final class IndexExpressions {
+public final class IndexExpressions {
   private static final int MAX_CACHED_EVALUATOR_COUNT = 4096;
   private static final Map<Expression, Evaluator> EVALUATORS = new ConcurrentHashMap<>();
 
   private IndexExpressions() {}
 
-  static boolean hasEntry(IndexDescriptor index, @Nullable Object[] row) {
+  public static boolean hasEntry(IndexDescriptor index, @Nullable Object[] row) {
     return index.isValid() && satisfiesPredicate(index, row);
   }
 
-  static boolean satisfiesPredicate(IndexDescriptor index, @Nullable Object[] row) {
+  public static boolean satisfiesPredicate(IndexDescriptor index, @Nullable Object[] row) {
     return index.predicate() == null
         || getEvaluator(index.predicate()).isTrue(row, EvaluationContext.EMPTY);
   }
 
-  static List<@Nullable Object[]> selectIndexedRows(
+  public static List<@Nullable Object[]> selectIndexedRows(
       IndexDescriptor index, List<@Nullable Object[]> rows) {
     return (index.predicate() == null && index.isValid())
         ? rows
         : rows.stream().filter(row -> hasEntry(index, row)).toList();
   }
 
-  static List<@Nullable Object> computeKey(IndexDescriptor index, @Nullable Object[] row) {
+  public static List<@Nullable Object> computeKey(IndexDescriptor index, @Nullable Object[] row) {
     @Nullable Object[] values = new Object[index.columns().size()];
     int expressionIndex = 0;
     for (int position = 0; position < values.length; position++) {

@@ -6,6 +6,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
+import dev.muro.table.read.IndexRange;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -15,12 +16,12 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /** Encodes the keys and spans of indexes. */
-final class IndexKeys {
+public final class IndexKeys {
   private static final int TYPICAL_KEY_BYTES = 36;
 
   private IndexKeys() {}
 
-  static void generateKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
+  public static void generateKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
     TableDescriptor keyed =
         table.shadow() != null && table.shadow().table().hasGeneratedKey()
             ? table.shadow().table()
@@ -31,7 +32,7 @@ final class IndexKeys {
   }
 
   /** Returns the key prefix of {@code values}, the leading columns of {@code index}. */
-  static Bytes encodePrefix(IndexDescriptor index, Bytes parentSuffix, List<?> values) {
+  public static Bytes encodePrefix(IndexDescriptor index, Bytes parentSuffix, List<?> values) {
     BytesWriter writer = new BytesWriter(TYPICAL_KEY_BYTES).writeInt(index.keySpaceId());
     if (index.requiredEqualityColumns() > 0) {
       writer.writeRaw(parentSuffix);
@@ -43,7 +44,7 @@ final class IndexKeys {
   }
 
   /** Returns the key of {@code row} in {@code index}. */
-  static Bytes encodeEntry(
+  public static Bytes encodeEntry(
       TableDescriptor table, IndexDescriptor index, Bytes parentSuffix, @Nullable Object[] row) {
     List<@Nullable Object> values = IndexExpressions.computeKey(index, row);
     Bytes key = encodePrefix(index, parentSuffix, values);
@@ -54,7 +55,8 @@ final class IndexKeys {
   }
 
   /** Returns the keys of {@code range}, or null if there can be none. */
-  static @Nullable Span encodeRange(IndexDescriptor index, Bytes parentSuffix, IndexRange range) {
+  public static @Nullable Span encodeRange(
+      IndexDescriptor index, Bytes parentSuffix, IndexRange range) {
     Bytes prefix = encodePrefix(index, parentSuffix, range.values());
     if (range.lowerBound() == null && range.upperBound() == null) {
       return Span.ofPrefix(prefix);
@@ -77,7 +79,7 @@ final class IndexKeys {
     return start.compareTo(end) < 0 ? new Span(start, end) : null;
   }
 
-  static List<@Nullable Object> selectValues(@Nullable Object[] row, List<Integer> columns) {
+  public static List<@Nullable Object> selectValues(@Nullable Object[] row, List<Integer> columns) {
     List<@Nullable Object> values = new ArrayList<>(columns.size());
     for (int column : columns) {
       values.add(row[column]);
@@ -89,7 +91,7 @@ final class IndexKeys {
    * Returns those of {@code rows} without a counterpart in {@code others} that has their storage
    * key.
    */
-  static List<@Nullable Object[]> selectMoved(
+  public static List<@Nullable Object[]> selectMoved(
       List<@Nullable Object[]> rows, List<@Nullable Object[]> others) {
     if (others.isEmpty()) {
       return rows;
@@ -103,16 +105,16 @@ final class IndexKeys {
     return moved;
   }
 
-  static Bytes getStorageKey(@Nullable Object[] row) {
+  public static Bytes getStorageKey(@Nullable Object[] row) {
     return (Bytes) Objects.requireNonNull(row[row.length - 1], "storage key");
   }
 
-  static Bytes getSuffix(@Nullable Object[] row) {
+  public static Bytes getSuffix(@Nullable Object[] row) {
     return StorageKeys.getSuffix(getStorageKey(row));
   }
 
   /** Returns the suffixes of {@code row} and of its descendants. */
-  static Span getDescendantSuffixes(@Nullable Object[] row) {
+  public static Span getDescendantSuffixes(@Nullable Object[] row) {
     return Span.ofPrefix(getSuffix(row));
   }
 
@@ -124,7 +126,7 @@ final class IndexKeys {
     return writer.toBytes();
   }
 
-  static List<@Nullable Object[]> selectChanged(
+  public static List<@Nullable Object[]> selectChanged(
       List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<Integer> columns) {
     List<@Nullable Object[]> changed = new ArrayList<>();
     for (int position = 0; position < newRows.size(); position++) {

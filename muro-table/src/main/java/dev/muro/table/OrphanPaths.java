@@ -6,6 +6,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import dev.muro.table.write.ConstraintChecker;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -18,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * key, and NULL in all other columns of its own and of its ancestors. Every suffix contains its
  * row's primary key at fixed positions, so no row with another key has that suffix.
  */
-final class OrphanPaths {
+public final class OrphanPaths {
   private OrphanPaths() {}
 
   /**
    * Returns the orphan suffix of {@code keyValues}, in the order of {@code parent}'s primary key.
    */
-  static Bytes encodeSuffix(Catalog catalog, TableDescriptor parent, List<?> keyValues) {
+  public static Bytes encodeSuffix(Catalog catalog, TableDescriptor parent, List<?> keyValues) {
     @Nullable Object[] row = new Object[parent.columns().size()];
     for (int index = 0; index < keyValues.size(); index++) {
       row[parent.primaryKey().get(index)] = keyValues.get(index);
@@ -36,7 +37,7 @@ final class OrphanPaths {
   }
 
   /** Returns the orphan suffix of the values that {@code row} has in the columns of {@code key}. */
-  static Bytes encodeSuffix(Catalog catalog, ForeignKey key, @Nullable Object[] row) {
+  public static Bytes encodeSuffix(Catalog catalog, ForeignKey key, @Nullable Object[] row) {
     return encodeSuffix(
         catalog,
         catalog.getTable(key.referencedTableId()),
@@ -47,7 +48,7 @@ final class OrphanPaths {
    * Returns the suffixes of the orphans that get a parent when {@code newRows} replace {@code
    * oldRows}.
    */
-  static List<Span> listAdoptedSuffixes(
+  public static List<Span> listAdoptedSuffixes(
       Catalog catalog,
       TableDescriptor table,
       List<@Nullable Object[]> oldRows,

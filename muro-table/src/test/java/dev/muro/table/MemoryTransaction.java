@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * A transaction over a sorted map, without concurrency, deferred checks or reverse scans. It stores
  * a delta as if it were a value.
  */
-final class MemoryTransaction implements KvTransaction {
+public final class MemoryTransaction implements KvTransaction {
   private final NavigableMap<Bytes, Bytes> values = new TreeMap<>();
 
   /** The keys of all point reads. */
@@ -25,7 +25,7 @@ final class MemoryTransaction implements KvTransaction {
 
   CompletableFuture<Void> confirmation = CompletableFuture.completedFuture(null);
 
-  List<KeyValue> listEntries(Span span) {
+  public List<KeyValue> listEntries(Span span) {
     return values.subMap(span.start(), span.end()).entrySet().stream()
         .map(entry -> new KeyValue(entry.getKey(), entry.getValue()))
         .toList();

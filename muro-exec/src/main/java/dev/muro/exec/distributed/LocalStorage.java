@@ -1,7 +1,7 @@
 package dev.muro.exec.distributed;
 
 import dev.muro.exec.block.ColumnStore;
-import dev.muro.exec.operator.SpillExecutor;
+import dev.muro.exec.operator.spill.SpillExecutor;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 

@@ -3,7 +3,7 @@ package dev.muro.exec.distributed;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.exec.operator.SystemViewSource;
-import dev.muro.table.KeyHints;
+import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.KvClient;
 
 /** What query execution uses of the node that it runs on. */

@@ -10,7 +10,7 @@ import dev.muro.common.SqlState;
 import dev.muro.common.ThreadClass;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.exchange.Compression;
-import dev.muro.exec.operator.MemoryPool;
+import dev.muro.exec.operator.memory.MemoryPool;
 import dev.muro.exec.schedule.ChunkCutter;
 import dev.muro.exec.schedule.CopySource;
 import dev.muro.exec.schedule.NodeLoads;

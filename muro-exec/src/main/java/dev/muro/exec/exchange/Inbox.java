@@ -6,7 +6,7 @@ import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
-import dev.muro.exec.operator.MemoryPool;
+import dev.muro.exec.operator.memory.MemoryPool;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package dev.muro.exec.exchange;
 
 import dev.muro.common.Bytes;
-import dev.muro.exec.operator.MemoryPool;
-import dev.muro.exec.operator.TemporaryFile;
+import dev.muro.exec.operator.memory.MemoryPool;
+import dev.muro.exec.operator.spill.TemporaryFile;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -4,13 +4,13 @@ import dev.muro.exec.column.ColumnBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Outputs the rows of a large batch in smaller batches. */
-final class BatchSlicer implements ColumnOperator {
+public final class BatchSlicer implements ColumnOperator {
   private final ColumnBatch source;
   private final ColumnBatch output;
   private final int[] rows;
   private int position;
 
-  BatchSlicer(ColumnBatch source) {
+  public BatchSlicer(ColumnBatch source) {
     this(source, ColumnBatch.TARGET_ROW_COUNT);
   }
 

@@ -5,13 +5,13 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The rows of several inputs in turn. Each input is opened when the previous one has ended. */
-final class ConcatenationOperator implements ColumnOperator {
+public final class ConcatenationOperator implements ColumnOperator {
   private final int inputCount;
   private final IntFunction<ColumnOperator> inputs;
   private int nextInputIndex;
   private @Nullable ColumnOperator current;
 
-  ConcatenationOperator(int inputCount, IntFunction<ColumnOperator> inputs) {
+  public ConcatenationOperator(int inputCount, IntFunction<ColumnOperator> inputs) {
     this.inputCount = inputCount;
     this.inputs = inputs;
   }

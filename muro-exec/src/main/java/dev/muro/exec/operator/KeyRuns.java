@@ -9,7 +9,7 @@ import java.util.Arrays;
  * Looks adjacent equal keys up once. Scans in key order and joins with a parent produce them. Not
  * thread-safe.
  */
-final class KeyRuns {
+public final class KeyRuns {
   /** A batch whose first rows have short runs is not searched further. */
   private static final int SAMPLE_ROW_COUNT = 64;
 
@@ -23,12 +23,12 @@ final class KeyRuns {
   private int[] runStarts = {};
   private int[] rowKeyIndexes = {};
 
-  KeyRuns(int keyWidth) {
+  public KeyRuns(int keyWidth) {
     runKeys = new ColumnBatch(keyWidth);
   }
 
   /** Like {@link KeyTable#findKeys}, but the table's row hashes are undefined afterwards. */
-  int[] findKeys(KeyTable table, ColumnBatch keys, boolean addsKeys) {
+  public int[] findKeys(KeyTable table, ColumnBatch keys, boolean addsKeys) {
     int rowCount = keys.getRowCount();
     if (rowCount < SAMPLE_ROW_COUNT
         || findRuns(keys, SAMPLE_ROW_COUNT) > SAMPLE_ROW_COUNT / MIN_MEAN_RUN_LENGTH) {

@@ -7,8 +7,8 @@ import dev.muro.exec.column.VectorKind;
 import java.util.Arrays;
 
 /** A hash table that numbers distinct keys from 0. NULL equals NULL. Not thread-safe. */
-final class KeyTable {
-  static final int ABSENT = -1;
+public final class KeyTable {
+  public static final int ABSENT = -1;
 
   private final ColumnBatch keys;
 
@@ -25,12 +25,12 @@ final class KeyTable {
   private int[] rowKeyIndexes = {};
   private int[] pendingRows = {};
 
-  KeyTable(int width) {
+  public KeyTable(int width) {
     this(width, 0);
   }
 
   /** Creates a table that holds {@code keyCount} keys without growing. */
-  KeyTable(int width, int keyCount) {
+  public KeyTable(int width, int keyCount) {
     keys = new ColumnBatch(width);
     keyHashes = new long[Math.max(8, keyCount + 1)];
     slots = new long[computeSlotCount(keyHashes.length)];
@@ -41,20 +41,20 @@ final class KeyTable {
   }
 
   /** Returns the keys in the order of their indexes. */
-  ColumnBatch getKeys() {
+  public ColumnBatch getKeys() {
     return keys;
   }
 
-  int size() {
+  public int size() {
     return keys.getRowCount();
   }
 
   /** Returns the hashes of the rows of the last {@link #findKeys}. */
-  long[] getRowHashes() {
+  public long[] getRowHashes() {
     return rowHashes;
   }
 
-  long estimateHeapBytes() {
+  public long estimateHeapBytes() {
     return keys.estimateHeapBytes() + 8L * slots.length + 8L * keyHashes.length;
   }
 
@@ -62,7 +62,7 @@ final class KeyTable {
    * Returns the key index of each row of {@code input}, in an array that the next call reuses. An
    * unknown key is added if {@code addsKeys}, and is {@link #ABSENT} otherwise.
    */
-  int[] findKeys(ColumnBatch input, boolean addsKeys) {
+  public int[] findKeys(ColumnBatch input, boolean addsKeys) {
     int count = input.getRowCount();
     rowHashes = VectorHashes.hashRows(input, rowHashes);
     if (rowKeyIndexes.length < count) {

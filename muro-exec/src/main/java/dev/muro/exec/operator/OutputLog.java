@@ -2,6 +2,9 @@ package dev.muro.exec.operator;
 
 import dev.muro.common.BytesWriter;
 import dev.muro.common.MuroException;
+import dev.muro.exec.operator.memory.MemoryPool;
+import dev.muro.exec.operator.spill.RowSpool;
+import dev.muro.exec.operator.spill.TemporaryFile;
 import dev.muro.types.RowCodec;
 import java.nio.ByteBuffer;
 import java.security.MessageDigest;

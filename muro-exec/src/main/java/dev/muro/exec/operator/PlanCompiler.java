@@ -2,6 +2,16 @@ package dev.muro.exec.operator;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
+import dev.muro.exec.operator.aggregate.AggregationOperator;
+import dev.muro.exec.operator.aggregate.WindowOperator;
+import dev.muro.exec.operator.join.HashJoinOperator;
+import dev.muro.exec.operator.join.JoinMatcher;
+import dev.muro.exec.operator.join.LookupJoinOperator;
+import dev.muro.exec.operator.join.PathJoinOperator;
+import dev.muro.exec.operator.scan.CompiledAccess;
+import dev.muro.exec.operator.scan.CompiledRead;
+import dev.muro.exec.operator.scan.IndexSeekOperator;
+import dev.muro.exec.operator.scan.RangeScanOperator;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.types.EvaluationContext;

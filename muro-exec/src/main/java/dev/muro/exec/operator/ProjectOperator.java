@@ -1,6 +1,7 @@
 package dev.muro.exec.operator;
 
 import dev.muro.common.MuroException;
+import dev.muro.exec.operator.memory.MemoryAccount;
 import java.util.Collections;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;

@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryReservation;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import org.jspecify.annotations.Nullable;

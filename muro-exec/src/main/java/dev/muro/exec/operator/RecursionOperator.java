@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryReservation;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.types.SqlArray;
 import java.util.ArrayList;

@@ -4,11 +4,11 @@ import dev.muro.exec.column.ColumnBatch;
 import org.jspecify.annotations.Nullable;
 
 /** Converts the rows of an operator to column batches. */
-final class RowConverter implements ColumnOperator {
+public final class RowConverter implements ColumnOperator {
   private final Operator input;
   private @Nullable ColumnBatch output;
 
-  RowConverter(Operator input) {
+  public RowConverter(Operator input) {
     this.input = input;
   }
 

@@ -19,14 +19,14 @@ public final class RowFailures {
   }
 
   /** Returns {@code error} if it must follow {@code earlierRows}, and otherwise throws it. */
-  static MuroException postponeFailure(MuroException error, RowBatch earlierRows) {
+  public static MuroException postponeFailure(MuroException error, RowBatch earlierRows) {
     if (earlierRows.isEmpty() || !isCausedByRow(error)) {
       throw error;
     }
     return error;
   }
 
-  static void throwIfPresent(@Nullable MuroException failure) {
+  public static void throwIfPresent(@Nullable MuroException failure) {
     if (failure != null) {
       throw failure;
     }

@@ -37,7 +37,7 @@ public final class RowIterator {
   }
 
   /** Returns the current row. {@link #hasRow} must have returned true. */
-  @Nullable Object[] peekRow() {
+  public @Nullable Object[] peekRow() {
     return batch.get(position);
   }
 

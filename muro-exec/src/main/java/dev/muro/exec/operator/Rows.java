@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.spill.SpillingRowList;
 import dev.muro.types.Values;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -18,7 +20,7 @@ public final class Rows {
   private Rows() {}
 
   /** Returns a hash key that is equal for rows whose values are pairwise not distinct. */
-  static Object toGroupKey(@Nullable Object[] values) {
+  public static Object toGroupKey(@Nullable Object[] values) {
     if (values.length == 1) {
       return toKeyElement(values[0]);
     }
@@ -29,7 +31,7 @@ public final class Rows {
     return Arrays.asList(elements);
   }
 
-  static boolean containsNull(@Nullable Object[] values) {
+  public static boolean containsNull(@Nullable Object[] values) {
     for (Object value : values) {
       if (value == null) {
         return true;
@@ -38,7 +40,7 @@ public final class Rows {
     return false;
   }
 
-  static @Nullable Object[] selectColumns(@Nullable Object[] row, int[] columnIndexes) {
+  public static @Nullable Object[] selectColumns(@Nullable Object[] row, int[] columnIndexes) {
     @Nullable Object[] selected = new Object[columnIndexes.length];
     for (int index = 0; index < selected.length; index++) {
       selected[index] = row[columnIndexes[index]];
@@ -46,7 +48,7 @@ public final class Rows {
     return selected;
   }
 
-  static int[] toIntArray(List<Integer> indexes) {
+  public static int[] toIntArray(List<Integer> indexes) {
     return indexes.stream().mapToInt(Integer::intValue).toArray();
   }
 
@@ -63,7 +65,7 @@ public final class Rows {
   }
 
   /** Returns a batch of the rows of {@code source}, which ends with null; null if there is none. */
-  static @Nullable RowBatch fillBatch(Supplier<@Nullable Object @Nullable []> source) {
+  public static @Nullable RowBatch fillBatch(Supplier<@Nullable Object @Nullable []> source) {
     RowBatch batch = new RowBatch();
     long batchBytes = 0;
     while (!batch.isFull() && batchBytes < RowBatch.TARGET_BYTES) {
@@ -101,7 +103,7 @@ public final class Rows {
     return rows;
   }
 
-  static Object toKeyElement(@Nullable Object value) {
+  public static Object toKeyElement(@Nullable Object value) {
     return Objects.requireNonNullElse(Values.toEqualityKey(value), NULL_KEY);
   }
 }

@@ -3,6 +3,10 @@ package dev.muro.exec.operator;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryReservation;
+import dev.muro.exec.operator.spill.SpillFile;
+import dev.muro.exec.operator.spill.TemporaryFile;
 import dev.muro.exec.plan.PlanNode;
 import java.util.ArrayList;
 import java.util.List;

@@ -2,6 +2,9 @@ package dev.muro.exec.operator;
 
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryReservation;
+import dev.muro.exec.operator.spill.SpillFile;
 import dev.muro.exec.plan.OrderKey;
 import dev.muro.types.Values;
 import java.util.ArrayList;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * A stable sort that retains at most about twice {@code keptRowCount} rows. When they exceed its
  * memory it writes them as a sorted run, and merges the runs at the end.
  */
-final class SortOperator implements Operator {
+public final class SortOperator implements Operator {
   /** The merge holds one page of each run. */
   private static final long PAGE_BYTES = 16 * 1024;
 
@@ -52,7 +55,7 @@ final class SortOperator implements Operator {
     this.memory = new MemoryReservation(context.memory());
   }
 
-  static Comparator<@Nullable Object[]> createComparator(List<OrderKey> keys) {
+  public static Comparator<@Nullable Object[]> createComparator(List<OrderKey> keys) {
     OrderKey[] keyArray = keys.toArray(OrderKey[]::new);
     return (left, right) -> {
       for (OrderKey key : keyArray) {

@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.TaskResource;
 import dev.muro.types.EvaluationContext;
 import org.jspecify.annotations.Nullable;
 

@@ -1,6 +1,7 @@
 package dev.muro.exec.operator;
 
-import dev.muro.table.TableReader;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.table.read.TableReader;
 import dev.muro.types.EvaluationContext;
 import org.jspecify.annotations.Nullable;
 
@@ -32,7 +33,7 @@ public record TaskContext(
   }
 
   /** Called once per batch by every operator that produces rows without reading an input. */
-  void checkpoint() {
+  public void checkpoint() {
     host.checkCancellation();
     host.yieldCpu();
   }

@@ -1,7 +1,7 @@
 package dev.muro.exec.routine;
 
 import dev.muro.common.MuroException;
-import dev.muro.exec.operator.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
 import java.util.function.Predicate;

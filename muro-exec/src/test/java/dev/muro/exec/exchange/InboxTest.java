@@ -8,7 +8,7 @@ import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.exec.distributed.LocalStorage;
-import dev.muro.exec.operator.MemoryPool;
+import dev.muro.exec.operator.memory.MemoryPool;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;

@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
+import dev.muro.exec.operator.join.HashJoinOperator;
+import dev.muro.exec.operator.join.PathJoinOperator;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.exec.plan.PlanNode;

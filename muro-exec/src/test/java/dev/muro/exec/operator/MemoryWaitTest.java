@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryPool;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.ExecutorService;

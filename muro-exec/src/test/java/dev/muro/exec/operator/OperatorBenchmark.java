@@ -10,6 +10,8 @@ import dev.muro.common.resource.MemoryLedger;
 import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.BlockSource;
 import dev.muro.exec.block.ColumnStore;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryPool;
 import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;

@@ -3,6 +3,8 @@ package dev.muro.exec.operator;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.MemoryLedger;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryPool;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;

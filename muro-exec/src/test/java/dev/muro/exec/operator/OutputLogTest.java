@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.MemoryLedger;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.memory.MemoryPool;
 import dev.muro.types.EvaluationContext;
 import java.nio.file.Path;
 import java.util.Iterator;

@@ -3,6 +3,9 @@ package dev.muro.exec.operator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.MuroException;
+import dev.muro.exec.operator.aggregate.WindowOperator;
+import dev.muro.exec.operator.join.HashJoinOperator;
+import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.exec.plan.PlanNode;

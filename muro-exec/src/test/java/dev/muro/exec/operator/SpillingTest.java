@@ -7,6 +7,8 @@ import static dev.muro.exec.operator.OperatorFixture.readSortedRows;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.exec.operator.aggregate.AggregationOperator;
+import dev.muro.exec.operator.join.HashJoinOperator;
 import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;

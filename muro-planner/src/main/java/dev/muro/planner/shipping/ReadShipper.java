@@ -7,7 +7,7 @@ import dev.muro.common.NodeId;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
-import dev.muro.table.KeyHints;
+import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;

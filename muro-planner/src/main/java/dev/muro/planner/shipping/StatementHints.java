@@ -1,7 +1,7 @@
 package dev.muro.planner.shipping;
 
 import dev.muro.common.Bytes;
-import dev.muro.table.KeyHints;
+import dev.muro.table.hint.KeyHints;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

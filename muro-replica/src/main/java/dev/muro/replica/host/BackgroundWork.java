@@ -8,7 +8,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs blocking store calls off the node loop. Every future completes on the node loop. */
-final class BackgroundWork {
+public final class BackgroundWork {
   private static final Logger LOG = LoggerFactory.getLogger(BackgroundWork.class);
 
   private final EventLoop loop;
@@ -17,15 +17,15 @@ final class BackgroundWork {
     this.loop = loop;
   }
 
-  <T> CompletableFuture<T> call(Callable<T> work) {
+  public <T> CompletableFuture<T> call(Callable<T> work) {
     return loop.offload(WorkClass.REBALANCE, work);
   }
 
-  CompletableFuture<Void> run(Runnable work) {
+  public CompletableFuture<Void> run(Runnable work) {
     return run(WorkClass.REBALANCE, work);
   }
 
-  CompletableFuture<Void> run(WorkClass workClass, Runnable work) {
+  public CompletableFuture<Void> run(WorkClass workClass, Runnable work) {
     return loop.offload(
         workClass,
         () -> {
@@ -35,7 +35,7 @@ final class BackgroundWork {
   }
 
   /** Runs {@code cleanup} and only logs a failure, since leftovers are deleted after a restart. */
-  CompletableFuture<?> runCleanup(Runnable cleanup) {
+  public CompletableFuture<?> runCleanup(Runnable cleanup) {
     return run(cleanup)
         .exceptionally(
             failure -> {
@@ -48,7 +48,7 @@ final class BackgroundWork {
    * Runs {@code next} after {@code step}. A failure of either stops the node, because its memory no
    * longer agrees with its store; a restart recovers.
    */
-  void continueOrHalt(CompletableFuture<?> step, Runnable next) {
+  public void continueOrHalt(CompletableFuture<?> step, Runnable next) {
     loop.onComplete(
         step.thenRun(next),
         (_, failure) -> {

@@ -9,7 +9,7 @@ import dev.muro.replica.GroupDescriptor;
 import java.util.List;
 
 /** A log entry's content. A descriptor change is skipped unless its generation still matches. */
-sealed interface Command {
+public sealed interface Command {
 
   /** A command of the {@link dev.muro.replica.ReplicaStateMachine}. */
   record Application(Bytes payload) implements Command {}
@@ -48,7 +48,7 @@ sealed interface Command {
       @AddedField List<Span> addedSpans,
       @AddedField List<Span> releasedSpans)
       implements Command {
-    boolean releasesAllSpans(GroupDescriptor group) {
+    public boolean releasesAllSpans(GroupDescriptor group) {
       return addedSpans.isEmpty() && releasedSpans.equals(group.spans());
     }
   }

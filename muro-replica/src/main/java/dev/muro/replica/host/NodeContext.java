@@ -6,11 +6,14 @@ import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.NodeId;
 import dev.muro.replica.directory.GossipDirectory;
+import dev.muro.replica.host.admin.LoadPause;
+import dev.muro.replica.host.admin.SpanSizeCache;
+import dev.muro.replica.host.lifecycle.StoreFlusher;
 import dev.muro.storage.Store;
 import java.util.function.Supplier;
 
 /** The services of a node that most classes of this package share. */
-record NodeContext(
+public record NodeContext(
     Environment environment,
     ClusterTopology topology,
     Store store,
@@ -21,19 +24,19 @@ record NodeContext(
     SpanSizeCache spanSizes,
     Supplier<DiskSpace> diskSpace) {
 
-  NodeId self() {
+  public NodeId self() {
     return environment.nodeId();
   }
 
-  EventLoop loop() {
+  public EventLoop loop() {
     return environment.loop();
   }
 
-  long getNowNanos() {
+  public long getNowNanos() {
     return environment.clock().getMonotonicNanos();
   }
 
-  void schedule(long delayNanos, Runnable task) {
+  public void schedule(long delayNanos, Runnable task) {
     environment.loop().schedule(delayNanos, task);
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.raft.RaftGroup;
 import dev.muro.replica.BlockedGroup;
+import dev.muro.replica.host.lifecycle.HostedReplica;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
 import dev.muro.testing.ExpectedFailure;

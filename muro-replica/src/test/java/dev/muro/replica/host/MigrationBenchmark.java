@@ -18,6 +18,7 @@ import dev.muro.raft.ProposalOutcome;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Replica;
+import dev.muro.replica.host.lifecycle.HostedReplica;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.Mvcc;

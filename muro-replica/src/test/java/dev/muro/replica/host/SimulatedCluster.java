@@ -17,6 +17,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.GroupStatus;
 import dev.muro.replica.Layout;
 import dev.muro.replica.Replica;
+import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;

@@ -6,11 +6,12 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.MuroException;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
+import dev.muro.engine.ProcedureExecutor;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.replica.GroupDirectory;
-import dev.muro.server.schema.CatalogStore;
-import dev.muro.server.schema.PlacementStore;
+import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.PlacementStore;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.SystemProcedure;
 import java.util.LinkedHashMap;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** The procedures of the schema {@code muro}. Thread-safe. */
-public final class SystemProcedures {
+public final class SystemProcedures implements ProcedureExecutor {
   private final Map<SystemProcedure, ProcedureDefinition> definitions = new LinkedHashMap<>();
 
   public SystemProcedures(
@@ -45,14 +46,12 @@ public final class SystemProcedures {
         .forEach(definition -> definitions.put(definition.toSystemProcedure(), definition));
   }
 
-  /** Returns the procedures' signatures, for the binder. */
+  @Override
   public List<SystemProcedure> listProcedures() {
     return List.copyOf(definitions.keySet());
   }
 
-  /**
-   * Runs {@code call}. Its effect can't be rolled back, so it must be {@code aloneInTransaction}.
-   */
+  @Override
   public StatementResult callProcedure(
       BoundStatement.Call call, StatementContext context, boolean aloneInTransaction) {
     if (!aloneInTransaction) {

@@ -19,7 +19,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** Asks nodes for their {@link NodeStatus}, and answers for this one. Thread-safe. */
 public final class StatusService {
-  static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
+  public static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final NodeId self;
   private final Transport transport;
@@ -44,12 +44,12 @@ public final class StatusService {
     rpc.serve((_, request) -> CompletableFuture.completedFuture(describeNode(request)));
   }
 
-  NodeId getSelf() {
+  public NodeId getSelf() {
     return self;
   }
 
   /** Returns the status of {@code node}, or empty if it does not answer within a second. */
-  CompletableFuture<Optional<NodeStatus>> fetchStatus(NodeId node, boolean includesLinks) {
+  public CompletableFuture<Optional<NodeStatus>> fetchStatus(NodeId node, boolean includesLinks) {
     return rpc.call(node, new StatusRequest(includesLinks), TrafficClass.QUERY, TIMEOUT_NANOS)
         .handle((status, _) -> Optional.ofNullable(status));
   }

@@ -10,7 +10,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import dev.muro.server.schema.RewriteService;
+import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;

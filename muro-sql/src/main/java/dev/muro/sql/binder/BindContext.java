@@ -14,6 +14,16 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.binder.ddl.ViewColumnUsage;
+import dev.muro.sql.binder.ddl.ViewDefinition;
+import dev.muro.sql.binder.expression.DeferredValue;
+import dev.muro.sql.binder.expression.OuterReferences;
+import dev.muro.sql.binder.expression.TimeLiterals;
+import dev.muro.sql.binder.query.LockedRows;
+import dev.muro.sql.binder.query.QueryBlock;
+import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.binder.routine.RoutineUsage;
+import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
@@ -36,7 +46,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The mutable state of binding one statement: column ids, parameter types and work limits. */
-final class BindContext {
+public final class BindContext {
   /** BETWEEN, CASE and NULLIF repeat an operand, so nesting them grows a tree exponentially. */
   private static final int MAX_EXPRESSION_NODE_COUNT = 1_000_000;
 
@@ -59,7 +69,7 @@ final class BindContext {
    *
    * @param primaryKey the key columns of the same table; empty if it has none
    */
-  record ColumnOrigin(String tableAlias, String name, List<ColumnReference> primaryKey) {}
+  public record ColumnOrigin(String tableAlias, String name, List<ColumnReference> primaryKey) {}
 
   private final RelationResolver relations;
   private final List<SqlType> parameterTypes;
@@ -91,7 +101,7 @@ final class BindContext {
   private @Nullable VariableScope variables;
 
   /** Creates a context. {@code timeLiterals} is null unless the statement is a schema change. */
-  BindContext(
+  public BindContext(
       RelationResolver relations,
       List<SqlType> declaredTypes,
       @Nullable TimeLiterals timeLiterals) {
@@ -119,7 +129,7 @@ final class BindContext {
     return timeLiterals == null ? cast : timeLiterals.resolveLiteral(cast);
   }
 
-  Expression bindLiteral(Expr.StringLiteral literal) {
+  public Expression bindLiteral(Expr.StringLiteral literal) {
     addPlanHeapBytes(CONSTANT_COPY_COUNT * literal.value().length());
     Expression constant = Expression.Constant.of(literal.value(), SqlType.UNKNOWN);
     // The offsets of a literal in a referenced view belong to another text.
@@ -129,27 +139,27 @@ final class BindContext {
     return constant;
   }
 
-  boolean isSchemaChange() {
+  public boolean isSchemaChange() {
     return timeLiterals != null;
   }
 
-  boolean isInViewText() {
+  public boolean isInViewText() {
     return view != null;
   }
 
-  TimeLiterals getTimeLiterals() {
+  public TimeLiterals getTimeLiterals() {
     return requireNonNull(timeLiterals, "timeLiterals");
   }
 
-  RelationResolver getRelations() {
+  public RelationResolver getRelations() {
     return relations;
   }
 
-  ExpressionBuilder getBuilder() {
+  public ExpressionBuilder getBuilder() {
     return builder;
   }
 
-  Expression createParameter(int index) {
+  public Expression createParameter(int index) {
     if (variables != null && index >= parameterTypes.size()) {
       throw new MuroException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + (index + 1));
@@ -160,30 +170,30 @@ final class BindContext {
     return new Expression.Parameter(index, parameterTypes.get(index));
   }
 
-  List<SqlType> getParameterTypes() {
+  public List<SqlType> getParameterTypes() {
     return List.copyOf(parameterTypes);
   }
 
-  int getNextColumnId() {
+  public int getNextColumnId() {
     return nextColumnId;
   }
 
-  ColumnReference createColumn(SqlType type) {
+  public ColumnReference createColumn(SqlType type) {
     addPlanHeapBytes(NODE_HEAP_BYTES);
     return new ColumnReference(nextColumnId++, type);
   }
 
   /** Returns one new column for each of {@code values}, with that value's type. */
-  List<ColumnReference> createColumnsFor(List<? extends Expression> values) {
+  public List<ColumnReference> createColumnsFor(List<? extends Expression> values) {
     return values.stream().map(value -> createColumn(value.type())).toList();
   }
 
   /** Returns {@code leaf}, an operator without inputs, with new column ids. */
-  Relation createRelation(LogicalPlan leaf) {
+  public Relation createRelation(LogicalPlan leaf) {
     return new Relation(leaf, leaf.outputTypes().stream().map(this::createColumn).toList(), 1);
   }
 
-  ColumnReference defer(DeferredValue value, SqlType type) {
+  public ColumnReference defer(DeferredValue value, SqlType type) {
     ColumnReference column = createColumn(type);
     deferredValues.put(column, value);
     setCallCount += value instanceof DeferredValue.Element ? 1 : 0;
@@ -191,20 +201,20 @@ final class BindContext {
   }
 
   /** Returns how many calls of set-returning functions outside FROM were bound so far. */
-  int getSetCallCount() {
+  public int getSetCallCount() {
     return setCallCount;
   }
 
-  @Nullable DeferredValue findDeferredValue(Expression expression) {
+  public @Nullable DeferredValue findDeferredValue(Expression expression) {
     return expression instanceof ColumnReference column ? deferredValues.get(column) : null;
   }
 
-  boolean hasDeferredValue(Expression expression) {
+  public boolean hasDeferredValue(Expression expression) {
     return collectColumns(List.of(expression)).stream().anyMatch(deferredValues::containsKey);
   }
 
   /** Returns the window functions and set elements of {@code expressions}, outside subqueries. */
-  List<ColumnReference> collectRowSetValues(List<Expression> expressions) {
+  public List<ColumnReference> collectRowSetValues(List<Expression> expressions) {
     List<ColumnReference> found = new ArrayList<>();
     for (ColumnReference column : collectColumns(expressions)) {
       switch (deferredValues.get(column)) {
@@ -223,7 +233,7 @@ final class BindContext {
   }
 
   /** Returns the columns that appear in {@code expressions}, without entering deferred values. */
-  static Set<ColumnReference> collectColumns(List<Expression> expressions) {
+  public static Set<ColumnReference> collectColumns(List<Expression> expressions) {
     Set<ColumnReference> columns = new LinkedHashSet<>();
     for (Expression expression : expressions) {
       Expressions.visit(
@@ -238,7 +248,7 @@ final class BindContext {
   }
 
   /** Returns the columns that {@code expressions} depend on, through deferred values too. */
-  List<ColumnReference> collectInputColumns(List<Expression> expressions) {
+  public List<ColumnReference> collectInputColumns(List<Expression> expressions) {
     Set<ColumnReference> inputs = new LinkedHashSet<>();
     for (ColumnReference column : collectColumns(expressions)) {
       inputs.addAll(
@@ -257,7 +267,7 @@ final class BindContext {
   }
 
   /** Returns the columns of enclosing queries that {@code query} refers to. */
-  List<ColumnReference> collectOuterColumns(QueryBlock query) {
+  public List<ColumnReference> collectOuterColumns(QueryBlock query) {
     List<Expression> expressions = new ArrayList<>(query.where());
     expressions.addAll(query.getExpressionsAfterWhere());
     expressions.addAll(OuterReferences.collectUnbound(query.from().plan()));
@@ -266,11 +276,11 @@ final class BindContext {
         .toList();
   }
 
-  void setOrigin(ColumnReference column, ColumnOrigin origin) {
+  public void setOrigin(ColumnReference column, ColumnOrigin origin) {
     origins.put(column, origin);
   }
 
-  @Nullable ColumnOrigin findOrigin(ColumnReference column) {
+  public @Nullable ColumnOrigin findOrigin(ColumnReference column) {
     return origins.get(column);
   }
 
@@ -278,7 +288,7 @@ final class BindContext {
    * Runs {@code binder} one level deeper. The parser's limit is not enough: it reads a left operand
    * before it knows how long the chain above it is.
    */
-  <T> T bindNested(Supplier<T> binder) {
+  public <T> T bindNested(Supplier<T> binder) {
     if (++nestingDepth > SqlParser.MAX_NESTING_DEPTH) {
       throw SqlErrors.createTooComplex(
           "statement is nested more than " + SqlParser.MAX_NESTING_DEPTH + " levels deep");
@@ -289,7 +299,7 @@ final class BindContext {
   }
 
   /** Runs {@code binder}, which binds the text of a referenced view. */
-  <T> T bindViewText(ViewDescriptor referenced, Supplier<T> binder) {
+  public <T> T bindViewText(ViewDescriptor referenced, Supplier<T> binder) {
     ViewDescriptor outer = view;
     view = referenced;
     T result = bindNested(binder);
@@ -298,30 +308,30 @@ final class BindContext {
   }
 
   /** Returns the present name of the relation that the text being bound calls {@code name}. */
-  QualifiedName resolveRelationName(QualifiedName name) {
+  public QualifiedName resolveRelationName(QualifiedName name) {
     return view == null ? name : new QualifiedName(name.schema(), view.resolveName(name.name()));
   }
 
   /** Returns {@link TableDescriptor#listColumnNames} as the text being bound knows them. */
-  List<String> listColumnNames(TableDescriptor table) {
+  public List<String> listColumnNames(TableDescriptor table) {
     return view == null ? table.listColumnNames() : view.listOriginalColumnNames(table);
   }
 
   /** Returns the overloads of {@code name}. A view sees only those that it was created with. */
-  List<RoutineDescriptor> listRoutines(String name) {
+  public List<RoutineDescriptor> listRoutines(String name) {
     return relations.catalog().listRoutines(name).stream()
         .filter(routine -> view == null || view.dependencies().contains(routine.getSignature()))
         .toList();
   }
 
-  void setViewDefinition(ViewDefinition definition) {
+  public void setViewDefinition(ViewDefinition definition) {
     viewDefinition = definition;
   }
 
   /**
    * Passes the definition that is being formatted to {@code editor}, if its text is being bound.
    */
-  void editViewDefinition(Consumer<ViewDefinition> editor) {
+  public void editViewDefinition(Consumer<ViewDefinition> editor) {
     if (viewDefinition != null && viewDefinition.getView().equals(view)) {
       editor.accept(viewDefinition);
     }
@@ -330,7 +340,7 @@ final class BindContext {
   /**
    * Returns {@code literal}, the operand of a cast to regclass, with its relation's present name.
    */
-  Expr.StringLiteral resolveRelationLiteral(Expr.StringLiteral literal) {
+  public Expr.StringLiteral resolveRelationLiteral(Expr.StringLiteral literal) {
     if (view == null && timeLiterals == null) {
       return literal;
     }
@@ -350,23 +360,23 @@ final class BindContext {
   }
 
   /** Declares that {@code item} has the rows of {@code table}. */
-  void recordFromItem(FromItem item, FromItem.Alias alias, TableDescriptor table) {
+  public void recordFromItem(FromItem item, FromItem.Alias alias, TableDescriptor table) {
     editViewDefinition(definition -> definition.recordItem(item, alias, table));
   }
 
-  void setColumnUsage(ViewColumnUsage usage) {
+  public void setColumnUsage(ViewColumnUsage usage) {
     columnUsage = usage;
   }
 
   /** Declares that {@code reference} stands for the column {@code index} of {@code table}. */
-  void recordColumnSource(Expression reference, TableDescriptor table, int index) {
+  public void recordColumnSource(Expression reference, TableDescriptor table, int index) {
     if (columnUsage != null) {
       columnUsage.recordSource(reference, table, index);
     }
   }
 
   /** Returns the {@link NamedValue#useListener} of {@code column}. */
-  Runnable getUseListener(Expression column) {
+  public Runnable getUseListener(Expression column) {
     ViewColumnUsage usage = columnUsage;
     return usage == null ? NamedValue.NO_LISTENER : () -> usage.recordUse(column);
   }
@@ -376,7 +386,7 @@ final class BindContext {
   }
 
   /** Counts an expression of the catalog, which each plan compiles for itself. */
-  void countStoredExpression(Expression expression) {
+  public void countStoredExpression(Expression expression) {
     Expressions.visit(
         expression,
         node ->
@@ -395,7 +405,7 @@ final class BindContext {
     }
   }
 
-  void countExpressionNode() {
+  public void countExpressionNode() {
     addPlanHeapBytes(NODE_HEAP_BYTES);
     if (++expressionNodeCount > MAX_EXPRESSION_NODE_COUNT) {
       throw SqlErrors.createTooComplex(
@@ -404,13 +414,13 @@ final class BindContext {
   }
 
   /** Returns whether the statement has room for operators that it can do without. */
-  boolean tryAddOptionalOperators(int operatorCount) {
+  public boolean tryAddOptionalOperators(int operatorCount) {
     boolean hasRoom = optionalOperatorCount + operatorCount <= MAX_OPTIONAL_OPERATOR_COUNT;
     optionalOperatorCount += hasRoom ? operatorCount : 0;
     return hasRoom;
   }
 
-  void countViewReference() {
+  public void countViewReference() {
     if (++viewReferenceCount > MAX_VIEW_REFERENCE_COUNT) {
       throw SqlErrors.createTooComplex(
           "statement reads views more than " + MAX_VIEW_REFERENCE_COUNT + " times");
@@ -420,19 +430,19 @@ final class BindContext {
   /**
    * Returns the mutable set of the relations and the routines' signatures that the statement names.
    */
-  Set<String> getNamedRelations() {
+  public Set<String> getNamedRelations() {
     return namedRelations;
   }
 
   /** Returns {@code relation} in a form that has the same rows wherever a plan repeats it. */
-  Relation makeRepeatable(Relation relation) {
+  public Relation makeRepeatable(Relation relation) {
     return relation.plan() instanceof LogicalPlan.Shared
             || LogicalPlans.isRepeatable(relation.plan())
         ? relation
         : shareRows(relation, false);
   }
 
-  Relation shareRows(Relation relation, boolean isMaterialized) {
+  public Relation shareRows(Relation relation, boolean isMaterialized) {
     int parameterIndex = OuterReferences.toParameter(createColumn(SqlType.RECORD)).index();
     return relation.wrap(new LogicalPlan.Shared(relation.plan(), parameterIndex, isMaterialized));
   }
@@ -441,7 +451,7 @@ final class BindContext {
    * Returns whether {@code query} or a subquery of it has a volatile call or a correlated shared
    * result, which one evaluation cannot provide for several outer rows.
    */
-  boolean hasStatePerEvaluation(QueryBlock query) {
+  public boolean hasStatePerEvaluation(QueryBlock query) {
     LogicalPlan from = query.from().plan();
     return LogicalPlans.isVolatile(from)
         || LogicalPlans.streamOperators(from)
@@ -454,7 +464,7 @@ final class BindContext {
             Relation.concatenate(query.where(), query.getExpressionsAfterWhere()));
   }
 
-  boolean hasStatePerEvaluation(List<Expression> expressions) {
+  public boolean hasStatePerEvaluation(List<Expression> expressions) {
     return expressions.stream().anyMatch(Expressions::isVolatile)
         || collectColumns(expressions).stream()
             .anyMatch(
@@ -473,16 +483,16 @@ final class BindContext {
                     });
   }
 
-  void recordRowLocking(boolean exclusive) {
+  public void recordRowLocking(boolean exclusive) {
     locksRows = true;
     routineUsage.recordLockingClause(exclusive);
   }
 
-  ColumnSources getColumnSources() {
+  public ColumnSources getColumnSources() {
     return columnSources;
   }
 
-  LockedRows getLockedRows() {
+  public LockedRows getLockedRows() {
     return lockedRows;
   }
 
@@ -491,15 +501,15 @@ final class BindContext {
     isCursor = newIsCursor;
   }
 
-  boolean isCursor() {
+  public boolean isCursor() {
     return isCursor;
   }
 
-  boolean locksRows() {
+  public boolean locksRows() {
     return locksRows || routineUsage.writesRows();
   }
 
-  RoutineUsage getRoutineUsage() {
+  public RoutineUsage getRoutineUsage() {
     return routineUsage;
   }
 
@@ -508,7 +518,7 @@ final class BindContext {
   }
 
   /** Returns the variables of the enclosing routine, which the text of a view does not see. */
-  @Nullable VariableScope getVariables() {
+  public @Nullable VariableScope getVariables() {
     return view == null ? variables : null;
   }
 }

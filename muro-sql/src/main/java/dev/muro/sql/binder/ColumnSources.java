@@ -9,18 +9,18 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The columns of tables and views that a statement's columns repeat unchanged. */
-final class ColumnSources {
+public final class ColumnSources {
   private final Map<ColumnReference, ResultColumn.Source> sources = new HashMap<>();
 
   /** Declares that {@code columns} are those of the relation {@code relationName}, in its order. */
-  void addRelation(String relationName, List<ColumnReference> columns) {
+  public void addRelation(String relationName, List<ColumnReference> columns) {
     for (int index = 0; index < columns.size(); index++) {
       sources.put(columns.get(index), new ResultColumn.Source(relationName, index + 1));
     }
   }
 
   /** Declares that {@code columns} have the corresponding {@code values}. */
-  void addProjection(List<? extends Expression> values, List<ColumnReference> columns) {
+  public void addProjection(List<? extends Expression> values, List<ColumnReference> columns) {
     for (int index = 0; index < values.size(); index++) {
       ResultColumn.Source source = findSource(values.get(index));
       if (source != null) {
@@ -29,7 +29,7 @@ final class ColumnSources {
     }
   }
 
-  ResultColumn describeColumn(String name, Expression value) {
+  public ResultColumn describeColumn(String name, Expression value) {
     return new ResultColumn(name, value.type(), findSource(value));
   }
 

@@ -7,10 +7,10 @@ import dev.muro.types.expr.Expression;
  *
  * @param useListener runs when a name or {@code *} selects the column
  */
-record NamedValue(String name, Expression value, Runnable useListener) {
+public record NamedValue(String name, Expression value, Runnable useListener) {
   static final Runnable NO_LISTENER = () -> {};
 
-  NamedValue(String name, Expression value) {
+  public NamedValue(String name, Expression value) {
     this(name, value, NO_LISTENER);
   }
 }

@@ -11,6 +11,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TypeName;
+import dev.muro.sql.binder.ddl.ObjectBinder;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.SqlType;
 import java.util.List;
@@ -18,10 +19,10 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves relation names. User tables are in the schema {@code public}. */
-record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
+public record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
   private static final String USER_SCHEMA = "public";
 
-  @Nullable SystemView findSystemView(QualifiedName name) {
+  public @Nullable SystemView findSystemView(QualifiedName name) {
     String schema = Objects.requireNonNullElse(name.schema(), "pg_catalog");
     return systemViews.stream()
         .filter(view -> view.schema().equals(schema) && view.name().equals(name.name()))
@@ -29,11 +30,11 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
         .orElse(null);
   }
 
-  @Nullable ViewDescriptor findView(QualifiedName name) {
+  public @Nullable ViewDescriptor findView(QualifiedName name) {
     return isInUserSchema(name) ? catalog.views().get(name.name()) : null;
   }
 
-  SqlType resolveType(TypeName type) {
+  public SqlType resolveType(TypeName type) {
     if (type.name().endsWith("[]")) {
       return resolveType(
               new TypeName(type.name().substring(0, type.name().length() - 2), type.modifiers()))
@@ -58,7 +59,7 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
                     ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, type.toString()));
   }
 
-  TableDescriptor resolveTable(QualifiedName name) {
+  public TableDescriptor resolveTable(QualifiedName name) {
     if (findView(name) != null) {
       throw SqlErrors.createUnsupported("use of view " + name + " as a table");
     }
@@ -77,7 +78,7 @@ record RelationResolver(Catalog catalog, List<SystemView> systemViews) {
   }
 
   /** Returns the unqualified name of a table or index that a schema change creates or drops. */
-  static String getUserObjectName(QualifiedName name) {
+  public static String getUserObjectName(QualifiedName name) {
     if (!isInUserSchema(name)) {
       throw SqlErrors.createUnsupported("schema change outside the schema " + USER_SCHEMA);
     }

@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.binder.query.CommonTable;
 import dev.muro.types.expr.Expression;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -17,38 +18,38 @@ import org.jspecify.annotations.Nullable;
  * @param columns the columns for unqualified names and {@code *}; USING merges its columns here
  * @param tables the columns of each table alias
  */
-record Scope(
+public record Scope(
     @Nullable Scope parent,
     List<NamedValue> columns,
     Map<String, List<NamedValue>> tables,
     Map<String, Supplier<CommonTable>> commonTables) {
-  static final Scope EMPTY = new Scope(null, List.of(), Map.of(), Map.of());
+  public static final Scope EMPTY = new Scope(null, List.of(), Map.of(), Map.of());
 
-  Scope createChild(List<NamedValue> childColumns) {
+  public Scope createChild(List<NamedValue> childColumns) {
     return new Scope(this, childColumns, Map.of(), Map.of());
   }
 
   /** Returns a child level with one table. */
-  Scope createChild(String alias, List<NamedValue> tableColumns) {
+  public Scope createChild(String alias, List<NamedValue> tableColumns) {
     return new Scope(this, tableColumns, Map.of(alias, tableColumns), Map.of());
   }
 
-  Scope addCommonTable(String name, CommonTable table) {
+  public Scope addCommonTable(String name, CommonTable table) {
     return addCommonTables(Map.of(name, () -> table));
   }
 
   /** Adds common tables that are bound, or rejected, when a query refers to them. */
-  Scope addCommonTables(Map<String, Supplier<CommonTable>> suppliers) {
+  public Scope addCommonTables(Map<String, Supplier<CommonTable>> suppliers) {
     return new Scope(this, List.of(), Map.of(), suppliers);
   }
 
   /** Returns this level's tables as a child of {@code newParent}. */
-  Scope withParent(Scope newParent) {
+  public Scope withParent(Scope newParent) {
     return new Scope(newParent, columns, tables, commonTables);
   }
 
   /** Returns the level that has the tables of this level and of its sibling {@code right}. */
-  Scope merge(Scope right, List<NamedValue> mergedColumns) {
+  public Scope merge(Scope right, List<NamedValue> mergedColumns) {
     Map<String, List<NamedValue>> mergedTables = new LinkedHashMap<>(tables);
     right.tables.forEach(
         (alias, tableColumns) -> {
@@ -60,14 +61,14 @@ record Scope(
     return new Scope(parent, mergedColumns, mergedTables, Map.of());
   }
 
-  @Nullable CommonTable findCommonTable(String name) {
+  public @Nullable CommonTable findCommonTable(String name) {
     if (commonTables.containsKey(name)) {
       return commonTables.get(name).get();
     }
     return parent == null ? null : parent.findCommonTable(name);
   }
 
-  List<NamedValue> getTableColumns(String alias) {
+  public List<NamedValue> getTableColumns(String alias) {
     for (Scope level = this; level != null; level = level.parent) {
       List<NamedValue> tableColumns = level.tables.get(alias);
       if (tableColumns != null) {
@@ -78,12 +79,12 @@ record Scope(
         SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
   }
 
-  boolean hasColumn(@Nullable String table, String name) {
+  public boolean hasColumn(@Nullable String table, String name) {
     return findColumn(table == null ? columns : tables.getOrDefault(table, List.of()), name) != null
         || (parent != null && parent.hasColumn(table, name));
   }
 
-  Expression resolveColumn(@Nullable String table, String name) {
+  public Expression resolveColumn(@Nullable String table, String name) {
     if (table != null) {
       NamedValue column = findColumn(getTableColumns(table), name);
       if (column == null) {
@@ -112,7 +113,7 @@ record Scope(
   }
 
   /** Returns the one column called {@code name}, or null; several are an error. */
-  static @Nullable NamedValue findColumn(List<NamedValue> candidates, String name) {
+  public static @Nullable NamedValue findColumn(List<NamedValue> candidates, String name) {
     NamedValue match = null;
     for (NamedValue candidate : candidates) {
       if (candidate.name().equals(name)) {

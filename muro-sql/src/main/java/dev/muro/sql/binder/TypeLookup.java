@@ -5,6 +5,8 @@ import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.expression.SyntaxEquality;
+import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.types.EnumType;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.NamedOid;

@@ -5,17 +5,17 @@ import dev.muro.txn.protocol.Timeouts;
 import java.util.function.Consumer;
 
 /** A request in progress. Only its first reply is sent. */
-final class Call {
+public final class Call {
   private final Consumer<Response> sender;
   private final long holdDeadlineNanos;
   private boolean answered;
 
-  Call(Consumer<Response> sender, long nowNanos) {
+  public Call(Consumer<Response> sender, long nowNanos) {
     this.sender = sender;
     this.holdDeadlineNanos = nowNanos + Timeouts.HOLD_NANOS;
   }
 
-  void sendReply(Response response) {
+  public void sendReply(Response response) {
     if (!answered) {
       answered = true;
       sender.accept(response);
@@ -23,11 +23,11 @@ final class Call {
   }
 
   /** Returns how much longer the request may be held before it is answered with Waiting. */
-  long getRemainingHoldNanos(long nowNanos) {
+  public long getRemainingHoldNanos(long nowNanos) {
     return Math.max(0, holdDeadlineNanos - nowNanos);
   }
 
-  boolean isAnswered() {
+  public boolean isAnswered() {
     return answered;
   }
 }

@@ -12,6 +12,7 @@ import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CommitResolver;
 import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.server.read.DirectReads;
 import dev.muro.txn.state.GroupLimits;
 import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.SortedWrites;
@@ -22,7 +23,7 @@ import java.util.List;
 import java.util.Map;
 
 /** What the components of one replica share. */
-record GroupContext(
+public record GroupContext(
     NodeServices node,
     Replica replica,
     GroupState state,
@@ -33,16 +34,16 @@ record GroupContext(
     DirectReads directReads,
     ValueTransformer transformer) {
 
-  GroupId getGroupId() {
+  public GroupId getGroupId() {
     return replica.getGroupId();
   }
 
-  GroupLimits getLimits() {
+  public GroupLimits getLimits() {
     return state.getLimits();
   }
 
   /** Returns the applied prepares with a timestamp up to {@code timestamp} that write there. */
-  List<UnresolvedPrepare> findPrepares(List<KeyRange> ranges, long timestamp) {
+  public List<UnresolvedPrepare> findPrepares(List<KeyRange> ranges, long timestamp) {
     List<UnresolvedPrepare> found = new ArrayList<>(0);
     for (UnresolvedPrepare prepare : state.findCandidatePrepares(ranges)) {
       if (prepare.getCommand().timestamp() <= timestamp
@@ -58,7 +59,7 @@ record GroupContext(
    * Counts the staged chunks of {@code prepare} in each of {@code ranges}, up to {@code limit} in
    * all.
    */
-  int countChunkReads(UnresolvedPrepare prepare, List<KeyRange> ranges, int limit) {
+  public int countChunkReads(UnresolvedPrepare prepare, List<KeyRange> ranges, int limit) {
     return prepare.getCommand().hasStagedWrites()
         ? state
             .getStagedWrites()
@@ -77,11 +78,11 @@ record GroupContext(
     return lowest;
   }
 
-  List<KeyRange> listOwnedRanges() {
+  public List<KeyRange> listOwnedRanges() {
     return KeyRange.ofSpans(replica.getDescriptor().spans());
   }
 
-  Response createNotLeader() {
+  public Response createNotLeader() {
     NodeId leader = replica.getLeaderHint();
     GroupRoute known = node.getLayout().findGroup(getGroupId());
     if (leader != null) {
@@ -105,7 +106,7 @@ record GroupContext(
   }
 
   /** The system group may use the reserve, so that an operator can still drop a table. */
-  boolean hasDiskSpace() {
+  public boolean hasDiskSpace() {
     boolean system = getGroupId().equals(GroupDescriptor.SYSTEM_GROUP);
     return replica.getQuorumDiskSpace().isAtLeast(system ? DiskSpace.LOW : DiskSpace.AVAILABLE);
   }

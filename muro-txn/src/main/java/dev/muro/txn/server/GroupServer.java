@@ -11,6 +11,8 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
+import dev.muro.txn.server.read.FollowerSnapshots;
+import dev.muro.txn.server.read.LocalCopy;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +22,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The transaction service of one replica: it applies the log and dispatches requests by role. */
-final class GroupServer implements ReplicaStateMachine {
+public final class GroupServer implements ReplicaStateMachine {
   private final GroupContext group;
   private final LocalCopy copy;
   private final FollowerSnapshots followerSnapshots;
@@ -39,11 +41,11 @@ final class GroupServer implements ReplicaStateMachine {
     followerSnapshots = new FollowerSnapshots(group, copy);
   }
 
-  GroupContext getContext() {
+  public GroupContext getContext() {
     return group;
   }
 
-  LocalCopy getCopy() {
+  public LocalCopy getCopy() {
     return copy;
   }
 

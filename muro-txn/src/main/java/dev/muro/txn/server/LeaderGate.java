@@ -9,6 +9,8 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.routing.KeyOwnership;
+import dev.muro.txn.server.commit.PendingWrites;
+import dev.muro.txn.server.read.DirectReadPermit;
 import dev.muro.txn.state.SchemaFences;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +20,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decides whether a leader may serve a request now: lease, ownership, schema fence and splits. */
-final class LeaderGate {
+public final class LeaderGate {
   private final GroupContext group;
   private final CeilingWait ceilingWait;
   private final PendingWrites pendingWrites;
@@ -49,16 +51,16 @@ final class LeaderGate {
     leaseCheck = group.replica().createLeaseCheck();
   }
 
-  PendingWrites getPendingWrites() {
+  public PendingWrites getPendingWrites() {
     return pendingWrites;
   }
 
-  DirectReadPermit.@Nullable Terms getPermitTerms() {
+  public DirectReadPermit.@Nullable Terms getPermitTerms() {
     return permit.getTerms();
   }
 
   /** Lets other threads read at {@code readTimestamp}, if this leader may serve all its keys. */
-  void updatePermit(long readTimestamp) {
+  public void updatePermit(long readTimestamp) {
     if (closed || drained || !group.replica().isLeader()) {
       permit.revokeTerms();
     } else {
@@ -73,16 +75,16 @@ final class LeaderGate {
   }
 
   /** Returns whether this leader's term goes on and it holds the lease. */
-  boolean hasLease() {
+  public boolean hasLease() {
     return !closed && group.replica().hasLease();
   }
 
   /** Returns whether the clock is above every read of earlier terms, as each write needs. */
-  boolean coversEarlierReads() {
+  public boolean coversEarlierReads() {
     return ceilingWait.hasEnded();
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 
@@ -92,7 +94,7 @@ final class LeaderGate {
   }
 
   /** Returns why a request for {@code ranges} can't be served here, or null if it can. */
-  @Nullable Response findRejection(List<KeyRange> ranges, long schemaVersion) {
+  public @Nullable Response findRejection(List<KeyRange> ranges, long schemaVersion) {
     if (!hasLease()) {
       return group.createNotLeader();
     }
@@ -106,7 +108,7 @@ final class LeaderGate {
    * Returns whether a read of {@code ranges} may go ahead. If not, {@code call} was rejected, or
    * {@code retry} will run when the split in progress ends.
    */
-  boolean admitRead(List<KeyRange> ranges, long schemaVersion, Call call, Runnable retry) {
+  public boolean admitRead(List<KeyRange> ranges, long schemaVersion, Call call, Runnable retry) {
     Response rejection = findRejection(ranges, schemaVersion);
     if (rejection != null) {
       call.sendReply(rejection);
@@ -120,7 +122,7 @@ final class LeaderGate {
   }
 
   /** Returns the version with which to admit {@code read}: any, if the fences exempt it. */
-  long getAdmissionVersion(Request.SnapshotRead read, SnapshotMode mode) {
+  public long getAdmissionVersion(Request.SnapshotRead read, SnapshotMode mode) {
     return mode == SnapshotMode.EXACT && appendedFences.findRejection(read, mode) == null
         ? KvClient.ANY_SCHEMA_VERSION
         : read.schemaVersion();
@@ -136,11 +138,11 @@ final class LeaderGate {
    * Returns a number that rises whenever keys may change despite their locks: with each split and
    * merge, and with each fence, behind which a schema change replaces rows that it has not locked.
    */
-  long getLockGeneration() {
+  public long getLockGeneration() {
     return group.replica().getDescriptor().generation() + fenceCount;
   }
 
-  boolean isDraining() {
+  public boolean isDraining() {
     return !drainingSpans.isEmpty();
   }
 
@@ -148,7 +150,7 @@ final class LeaderGate {
     return drained;
   }
 
-  boolean overlapsDrain(List<KeyRange> ranges) {
+  public boolean overlapsDrain(List<KeyRange> ranges) {
     if (drainingSpans.isEmpty()) {
       return false;
     }

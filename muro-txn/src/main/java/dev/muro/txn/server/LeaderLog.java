@@ -13,6 +13,8 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
+import dev.muro.txn.server.commit.PendingWrites;
+import dev.muro.txn.server.read.LocalCopy;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.SortedWrites;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * The entries that a leader has appended in its term and not yet applied. Locks pass on at the
  * append, so locked reads must see these writes, and snapshot reads must stay below or await them.
  */
-final class LeaderLog {
+public final class LeaderLog {
   /** Further commits wait while this much is unapplied, which bounds memory if followers stall. */
   private static final long MAX_UNAPPLIED_BYTES = 32 << 20;
 
@@ -48,7 +50,7 @@ final class LeaderLog {
    * @param index the highest log index among them, or 0
    * @param timestamp the highest timestamp among them, or 0
    */
-  record Overlay(List<Write> writes, long index, long timestamp) {
+  public record Overlay(List<Write> writes, long index, long timestamp) {
     static final Overlay EMPTY = new Overlay(List.of(), 0, 0);
   }
 
@@ -99,14 +101,14 @@ final class LeaderLog {
    *
    * @param results the writes of {@code commit}, with the new values in place of deltas
    */
-  boolean appendCommit(Command.Commit commit, List<Write> results, Call call) {
+  public boolean appendCommit(Command.Commit commit, List<Write> results, Call call) {
     checkNotClosed(commit.timestamp());
     Response reply = new Response.Committed(commit.timestamp());
     return append(commit, commit.timestamp(), results, call, reply);
   }
 
   /** Appends a prepare and answers {@code call} when it is applied. Returns false if rejected. */
-  boolean appendPrepare(Command.Prepare prepare, Call call) {
+  public boolean appendPrepare(Command.Prepare prepare, Call call) {
     checkNotClosed(prepare.timestamp());
     Response reply = new Response.Prepared(prepare.timestamp());
     return append(prepare, prepare.timestamp(), prepare.writes(), call, reply);
@@ -116,7 +118,7 @@ final class LeaderLog {
    * Appends the outcome of the prepare that has {@code writes}. The results become visible at once.
    * An abort has results too: it may let queued deltas into the store, which lacks them until then.
    */
-  boolean appendResolve(Command.Resolve resolve, List<Write> writes, Call call) {
+  public boolean appendResolve(Command.Resolve resolve, List<Write> writes, Call call) {
     boolean committed = resolve.timestamp() != Request.Resolve.ABORTED;
     long timestamp = resolve.timestamp();
     if (writes instanceof PackedWrites) {
@@ -143,7 +145,7 @@ final class LeaderLog {
   }
 
   /** Returns the value of {@code key} after every commit whose outcome is in the log. */
-  @Nullable Bytes readLatestValue(Bytes key) {
+  public @Nullable Bytes readLatestValue(Bytes key) {
     Overlay overlay = findOverlay(KeyRange.ofKey(key));
     if (!overlay.writes().isEmpty()) {
       return overlay.writes().getFirst().value();
@@ -156,7 +158,7 @@ final class LeaderLog {
    * Returns the indexes of {@code run} whose keys have an unapplied write that a lock holder must
    * see.
    */
-  BitSet findOverwrittenIndexes(PackedWrites run) {
+  public BitSet findOverwrittenIndexes(PackedWrites run) {
     BitSet indexes = new BitSet();
     KeyRange range = KeyRange.ofSpan(run.getCoveringSpan());
     for (Entry entry : entries) {
@@ -181,7 +183,7 @@ final class LeaderLog {
   /**
    * Appends a chunk, and sends {@code reply} when it is applied. Returns false if it was rejected.
    */
-  boolean appendStage(Command.Stage stage, Call call, Response reply) {
+  public boolean appendStage(Command.Stage stage, Call call, Response reply) {
     return append(stage, 0, List.of(), call, reply);
   }
 
@@ -189,7 +191,7 @@ final class LeaderLog {
    * Appends a command that no reader must see before it is applied. Returns false if it was
    * rejected.
    */
-  boolean appendCommand(Command command) {
+  public boolean appendCommand(Command command) {
     return append(command, 0, List.of(), null, null);
   }
 
@@ -242,11 +244,11 @@ final class LeaderLog {
   }
 
   /** Returns the index of the last entry appended here, or 0. */
-  long getLastIndex() {
+  public long getLastIndex() {
     return lastIndex;
   }
 
-  boolean isApplied(long index) {
+  public boolean isApplied(long index) {
     return group.replica().getAppliedIndex() >= index;
   }
 
@@ -255,7 +257,7 @@ final class LeaderLog {
   }
 
   /** As above, and a large entry with {@code writes} also waits for a slow voter. */
-  boolean hasCapacity(List<Write> writes) {
+  public boolean hasCapacity(List<Write> writes) {
     long sizeBytes = SortedWrites.computeSizeBytes(writes);
     if (sizeBytes <= RaftGroup.BULK_COMMAND_BYTES
         || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES && group.replica().hasBulkCapacity())) {
@@ -266,7 +268,7 @@ final class LeaderLog {
   }
 
   /** Wakes the waiters soon, since no event reports the end of a pause or a voter's progress. */
-  void scheduleCapacityPoll() {
+  public void scheduleCapacityPoll() {
     if (!capacityPollScheduled) {
       capacityPollScheduled = true;
       group
@@ -320,7 +322,7 @@ final class LeaderLog {
   }
 
   /** Returns whether an unapplied commit or prepare up to {@code timestamp} writes there. */
-  boolean hasUnacknowledgedWrite(List<KeyRange> ranges, long timestamp) {
+  public boolean hasUnacknowledgedWrite(List<KeyRange> ranges, long timestamp) {
     // This spares a read of a hot key its candidates, since most reads are below all of them.
     return timestamp >= findLowestUnacknowledgedTimestamp()
         && (hasUnacknowledgedWrite(visibleKeys, ranges, timestamp)
@@ -345,7 +347,7 @@ final class LeaderLog {
   }
 
   /** Returns the unapplied writes in {@code range} that a lock holder must see. */
-  Overlay findOverlay(KeyRange range) {
+  public Overlay findOverlay(KeyRange range) {
     NavigableMap<Bytes, Write> newest = null;
     long index = 0;
     long timestamp = 0;

@@ -2,13 +2,16 @@ package dev.muro.txn.server;
 
 import dev.muro.txn.clock.HybridClock;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.server.commit.OutcomeExpiry;
+import dev.muro.txn.server.lease.ReadLeaseGranter;
+import dev.muro.txn.server.read.LocalCopy;
 import dev.muro.txn.state.Command;
 import dev.muro.txn.state.GroupLimits;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a leader's replicated {@link GroupLimits} moving, on idle groups too. */
-final class LimitAdvancer {
+public final class LimitAdvancer {
   /**
    * How far the ceiling is set ahead of physical time. A new leader starts above the ceiling, so a
    * longer lead means fewer log entries and a longer {@link CeilingWait}.
@@ -56,7 +59,7 @@ final class LimitAdvancer {
   }
 
   /** Returns the timestamp below which no commit may start, counting unapplied entries. */
-  long getOutcomeHorizon() {
+  public long getOutcomeHorizon() {
     return appendedHorizon;
   }
 
@@ -66,7 +69,7 @@ final class LimitAdvancer {
   }
 
   /** Raises the clock to {@code timestamp}, and starts to raise the ceiling if it is lower. */
-  void requestCeiling(long timestamp) {
+  public void requestCeiling(long timestamp) {
     group.node().getClock().observeTimestamp(timestamp);
     if (timestamp > appendedCeiling) {
       appendAdvance();
@@ -90,7 +93,7 @@ final class LimitAdvancer {
   }
 
   /** Returns the highest timestamp that is below every unapplied commit and can be served. */
-  long pickReadTimestamp() {
+  public long pickReadTimestamp() {
     GroupLimits limits = group.getLimits();
     long highest = Math.min(group.node().getClock().getTimestamp(), limits.ceiling());
     return Math.max(

@@ -12,7 +12,7 @@ import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The requests of one replica that wait for a condition, each at most for the hold time. */
-final class WaitList {
+public final class WaitList {
   private static final class Waiter {
     final Call call;
     final BooleanSupplier condition;
@@ -29,17 +29,17 @@ final class WaitList {
   private final NodeServices node;
   private final Set<Waiter> waiters = new LinkedHashSet<>();
 
-  WaitList(NodeServices node) {
+  public WaitList(NodeServices node) {
     this.node = node;
   }
 
   /** Runs {@code continuation} once {@code condition} holds, which may be at once. */
-  void waitUntil(Call call, BooleanSupplier condition, Runnable continuation) {
+  public void waitUntil(Call call, BooleanSupplier condition, Runnable continuation) {
     waitUntil(call, condition, () -> false, continuation);
   }
 
   /** As above; {@code stuck} supplies the flag of the Waiting answer if the hold time runs out. */
-  void waitUntil(
+  public void waitUntil(
       Call call, BooleanSupplier condition, BooleanSupplier stuck, Runnable continuation) {
     if (condition.getAsBoolean()) {
       continuation.run();
@@ -58,7 +58,7 @@ final class WaitList {
   }
 
   /** Continues every waiter whose condition holds now. */
-  void wakeWaiters() {
+  public void wakeWaiters() {
     if (waiters.isEmpty()) {
       return;
     }

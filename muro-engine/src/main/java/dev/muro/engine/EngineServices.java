@@ -1,0 +1,33 @@
+package dev.muro.engine;
+
+import dev.muro.common.Clock;
+import dev.muro.common.resource.ResourceControls;
+import dev.muro.pgwire.engine.SessionDirectory;
+import dev.muro.planner.QueryEngine;
+import dev.muro.planner.statistics.StatisticsService;
+import dev.muro.planner.workload.StatementRegistry;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.schema.SchemaChanger;
+import dev.muro.schema.rewrite.RewriteService;
+import dev.muro.schema.store.CatalogStore;
+import dev.muro.sql.plan.SystemView;
+import dev.muro.table.hint.KeyHints;
+import dev.muro.txn.api.KvClient;
+import java.util.List;
+
+/** The parts of a node that statements use. */
+public record EngineServices(
+    Clock clock,
+    ResourceControls controls,
+    KvClient client,
+    GroupDirectory directory,
+    CatalogStore catalogStore,
+    SchemaChanger schemaChanger,
+    RewriteService rewrites,
+    QueryEngine queries,
+    StatementRegistry statements,
+    StatisticsService statistics,
+    KeyHints hints,
+    ProcedureExecutor procedures,
+    SessionDirectory sessions,
+    List<SystemView> systemViews) {}

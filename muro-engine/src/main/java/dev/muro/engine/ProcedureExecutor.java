@@ -1,0 +1,19 @@
+package dev.muro.engine;
+
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.pgwire.engine.StatementResult;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.SystemProcedure;
+import java.util.List;
+
+/** Runs the procedures of the schema {@code muro}. Thread-safe. */
+public interface ProcedureExecutor {
+  /** Returns the procedures' signatures, for the binder. */
+  List<SystemProcedure> listProcedures();
+
+  /**
+   * Runs {@code call}. Its effect can't be rolled back, so it must be {@code aloneInTransaction}.
+   */
+  StatementResult callProcedure(
+      BoundStatement.Call call, StatementContext context, boolean aloneInTransaction);
+}

@@ -1,0 +1,152 @@
+package dev.muro.engine;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.MemoryUse;
+import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.engine.statement.StatementFile;
+import dev.muro.engine.transaction.ReadOnlyTransaction;
+import dev.muro.engine.transaction.ReadWriteTransaction;
+import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.pgwire.engine.Engine;
+import dev.muro.pgwire.engine.EngineTransaction;
+import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.SessionDirectory;
+import dev.muro.pgwire.engine.SpilledText;
+import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the statements of sessions and begins their transactions. */
+public final class SqlEngine implements Engine {
+  /** The SQLSTATE class of names and types that do not resolve. */
+  private static final String SEMANTIC_ERROR_CLASS = "42";
+
+  private static final String CLASS_LOADING_QUERY =
+      """
+      SELECT a % 2, count(*), sum(b * 1.5) FROM generate_series(1, 9) a
+      JOIN generate_series(1, 9) b ON a = b WHERE a > 1 GROUP BY 1 ORDER BY 1
+      """;
+
+  private final EngineServices services;
+
+  public SqlEngine(EngineServices services) {
+    this.services = services;
+  }
+
+  /**
+   * Loads the classes that parse, bind and plan. Otherwise the first statements of all sessions
+   * wait for that, and neither a cancellation nor their deadline for 57P03 ends the wait.
+   */
+  public void loadStatementClasses() {
+    SourceStatement query = SqlParser.parseWithText(CLASS_LOADING_QUERY).getFirst();
+    var _ =
+        new CompiledStatement(services, query, List.of(), StoredCatalog.EMPTY)
+            .getPlan(false, EvaluationContext.EMPTY);
+  }
+
+  @Override
+  public PreparedStatement prepare(
+      SourceStatement statement, List<SqlType> declaredParameterTypes) {
+    StoredCatalog cached = services.catalogStore().getCache().getCurrent();
+    try {
+      return new CompiledStatement(services, statement, declaredParameterTypes, cached);
+    } catch (MuroException e) {
+      if (!dependsOnCatalog(e, statement, declaredParameterTypes)) {
+        throw e;
+      }
+      // Another node may have just created what the statement names.
+      try {
+        services.catalogStore().refreshCache();
+      } catch (GroupUnavailableException unavailable) {
+        // The cache may be old, or empty after the loss of the disk, so it proves no name absent.
+
+        throw new MuroException(
+            unavailable.getSqlState(),
+            unavailable.getMessage()
+                + ", which belong to the catalog; in the cached catalog, "
+                + e.getMessage(),
+            unavailable);
+      }
+      StoredCatalog refreshed = services.catalogStore().getCache().getCurrent();
+      Catalog catalog = refreshed.catalog();
+      if (catalog.version() == cached.catalog().version()) {
+        throw e;
+      }
+      return new CompiledStatement(services, statement, declaredParameterTypes, refreshed);
+    }
+  }
+
+  /** Returns whether another catalog may bind {@code statement} without {@code error}. */
+  private boolean dependsOnCatalog(
+      MuroException error, SourceStatement statement, List<SqlType> declaredTypes) {
+    String code = error.getSqlState().getCode();
+    if (code.startsWith("53") || code.startsWith("57")) {
+      return false;
+    }
+    if (code.startsWith(SEMANTIC_ERROR_CLASS) && error.getSqlState() != SqlState.SYNTAX_ERROR) {
+      return true;
+    }
+    try {
+      var _ = new CompiledStatement(services, statement, declaredTypes, StoredCatalog.EMPTY);
+      return true;
+    } catch (MuroException withoutCatalog) {
+      return !Objects.equals(withoutCatalog.getMessage(), error.getMessage());
+    }
+  }
+
+  @Override
+  public @Nullable SpilledText trySpillText(String text) {
+    MemoryLedger ledger = services.controls().memory();
+    return ledger.getReservedBytes(MemoryUse.SESSIONS) < ledger.getUseLimitBytes() / 4
+        ? null
+        : StatementFile.tryWrite(services.queries().getTaskService().getMemoryPool(), text);
+  }
+
+  @Override
+  public UnaryOperator<String> createIdentifierResolver() {
+    return new LongNames(services.catalogStore().getCache().getCatalog())::resolveIdentifier;
+  }
+
+  @Override
+  public void awaitCurrentSchema() {
+    Futures.await(
+        services
+            .client()
+            .applyDeadline(services.rewrites().getCatalogLease().findRequiredVersion()));
+  }
+
+  @Override
+  public void startBatch(Cancellation cancellation) {
+    services.client().startStatement(cancellation);
+  }
+
+  @Override
+  public long getSchemaVersion() {
+    return services.catalogStore().getCache().getCatalog().version();
+  }
+
+  @Override
+  public EngineTransaction begin(TransactionOptions options) {
+    return options.readOnly()
+        ? new ReadOnlyTransaction(services, options)
+        : new ReadWriteTransaction(services, options);
+  }
+
+  @Override
+  public SessionDirectory getSessionDirectory() {
+    return services.sessions();
+  }
+}

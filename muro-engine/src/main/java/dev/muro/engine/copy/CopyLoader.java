@@ -1,0 +1,127 @@
+package dev.muro.engine.copy;
+
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.common.resource.LedgerAccount;
+import dev.muro.pgwire.engine.CopySink;
+import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.schema.BulkLoad;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.table.write.TableWriter;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.Values;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.ExpressionCompiler;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Inserts the rows of COPY FROM in batches, so that a batch's checks share their round trips. */
+public final class CopyLoader implements CopySink {
+  private static final long BATCH_HEAP_BYTES = 4 << 20;
+
+  /** The size of a batch while memory is short. */
+  private static final long MIN_BATCH_HEAP_BYTES = 128 << 10;
+
+  private final BoundStatement.CopyFrom copy;
+  private final TableDescriptor table;
+  private final TableWriter writer;
+  private final EvaluationContext evaluation;
+  private final UnaryOperator<MuroException> errorTranslator;
+  private final Evaluator[] defaults;
+
+  /** A row of such a table may reference a later row, so all rows form one batch. */
+  private final boolean isSelfReferencing;
+
+  private final List<@Nullable Object[]> batch = new ArrayList<>();
+  private final LedgerAccount memory;
+  private long batchHeapBytes;
+
+  /** Asked once, when the first batch is full. */
+  private @Nullable Function<TableDescriptor, @Nullable BulkLoad> bulkLoads;
+
+  private @Nullable BulkLoad bulkLoad;
+
+  public CopyLoader(
+      BoundStatement.CopyFrom copy,
+      TableWriter writer,
+      EvaluationContext evaluation,
+      LedgerAccount memory,
+      Function<TableDescriptor, @Nullable BulkLoad> bulkLoads,
+      UnaryOperator<MuroException> errorTranslator) {
+    this.bulkLoads = bulkLoads;
+    this.copy = copy;
+    this.memory = memory;
+    this.table = copy.table();
+    this.writer = writer;
+    this.evaluation = evaluation;
+    this.errorTranslator = errorTranslator;
+    this.defaults =
+        ExpressionCompiler.compileAll(
+            copy.defaults().stream().map(BoundStatement.Assignment::value).toList());
+    this.isSelfReferencing = table.isSelfReferencing();
+  }
+
+  @Override
+  public List<ResultColumn> getColumns() {
+    return copy.columnIndexes().stream()
+        .map(table.columns()::get)
+        .map((ColumnDescriptor column) -> new ResultColumn(column.name(), column.type()))
+        .toList();
+  }
+
+  @Override
+  public void addRow(@Nullable Object[] values) {
+    @Nullable Object[] row = new Object[table.columns().size() + 1];
+    for (int index = 0; index < values.length; index++) {
+      row[copy.columnIndexes().get(index)] = values[index];
+    }
+    for (int index = 0; index < defaults.length; index++) {
+      row[copy.defaults().get(index).columnIndex()] = defaults[index].evaluate(row, evaluation);
+    }
+    writer.checkRow(table, row);
+    batch.add(row);
+    for (Object value : row) {
+      batchHeapBytes += Long.BYTES + Values.estimateHeapBytes(value);
+    }
+    // The writer holds as much again, in encoded entries.
+    boolean isFull =
+        batchHeapBytes >= BATCH_HEAP_BYTES
+            || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
+    if (!isSelfReferencing && isFull) {
+      if (bulkLoads != null) {
+        bulkLoad = bulkLoads.apply(table);
+        bulkLoads = null;
+      }
+      finish();
+    } else if (batchHeapBytes > KvTransaction.MAX_WRITE_BYTES) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "COPY into the self-referencing table \"%s\" exceeds %d bytes"
+              .formatted(table.name(), KvTransaction.MAX_WRITE_BYTES));
+    } else {
+      memory.growTo(2 * batchHeapBytes);
+    }
+  }
+
+  @Override
+  public void finish() {
+    try {
+
+      if (bulkLoad == null) {
+        writer.insertCheckedRows(table, batch);
+      } else {
+        bulkLoad.insertRows(batch, evaluation);
+      }
+    } catch (MuroException e) {
+      throw errorTranslator.apply(e);
+    }
+    batch.clear();
+    batchHeapBytes = 0;
+  }
+}

@@ -1,0 +1,365 @@
+package dev.muro.engine.statement;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
+import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.common.MuroException;
+import dev.muro.common.resource.Timing;
+import dev.muro.engine.EngineServices;
+import dev.muro.engine.transaction.AbstractTransaction;
+import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.planner.StatementPlan;
+import dev.muro.planner.workload.StatementRegistry;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.Binder;
+import dev.muro.sql.binder.routine.CallBinder;
+import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SqlType;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A statement that is bound to one catalog version, with its cached plans. Thread-safe. */
+public final class CompiledStatement implements PreparedStatement {
+
+  private final EngineServices services;
+  private final SourceStatement source;
+  private final List<SqlType> declaredTypes;
+  private final StoredCatalog schema;
+  private final BoundStatement bound;
+  private final Optional<List<ResultColumn>> resultColumns;
+  private final List<ViewDescriptor> views;
+  private final boolean needsAdmission;
+  private final boolean hasUnfencedObjects;
+  private volatile @Nullable StatementPlan snapshotPlan;
+  private volatile @Nullable StatementPlan lockingPlan;
+  private volatile @Nullable CompiledStatement cursorForm;
+  private volatile StatementRegistry.@Nullable Entry statistics;
+
+  public CompiledStatement(
+      EngineServices services,
+      SourceStatement source,
+      List<SqlType> declaredTypes,
+      StoredCatalog schema) {
+    this(services, source, declaredTypes, schema, false);
+  }
+
+  private CompiledStatement(
+      EngineServices services,
+      SourceStatement source,
+      List<SqlType> declaredTypes,
+      StoredCatalog schema,
+      boolean isCursor) {
+    this.services = services;
+    this.source = source;
+    this.declaredTypes = declaredTypes;
+    this.schema = schema;
+    this.bound =
+        source.syntax() instanceof Statement.Call call && "muro".equals(call.name().schema())
+            ? CallBinder.bindCall(call, services.procedures().listProcedures(), declaredTypes)
+            : Binder.bind(
+                source.resolveSyntax(schema.catalog()),
+                schema.catalog(),
+                services.systemViews(),
+                declaredTypes,
+                isCursor);
+    ObjectIdentifiers oids =
+        new ObjectIdentifiers(bound.returnsRows() ? schema.catalog() : Catalog.EMPTY);
+    List<ResultColumn> columns =
+        bound.resultColumns().stream()
+            .map(
+                column ->
+                    column.source() == null
+                        ? new ResultColumn(column.name(), column.type())
+                        : new ResultColumn(
+                            column.name(),
+                            column.type(),
+                            (int) oids.getRelationOid(column.source().relationName()),
+                            schema
+                                .catalog()
+                                .computeColumnNumber(
+                                    column.source().relationName(),
+                                    column.source().columnNumber() - 1)))
+            .toList();
+    this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
+    this.views =
+        Views.listViews(
+            schema.catalog(),
+            Stream.concat(bound.relationNames().stream(), bound.effects().viewNames().stream())
+                .toList());
+    this.hasUnfencedObjects =
+        bound.effects().readsCatalog()
+            || Stream.concat(
+                    bound.relationNames().stream(),
+                    views.stream().flatMap(view -> view.dependencies().stream()))
+                .anyMatch(name -> schema.catalog().findSequence(name).isPresent())
+            || (bound.relationNames().isEmpty()
+                && columns.stream().anyMatch(column -> column.type().enumType() != null));
+    // Connection checks, system views and an operator's remedies must work during an overload.
+    this.needsAdmission =
+        switch (bound.action()) {
+          case BoundStatement.Call _, BoundStatement.SchemaChange _ -> false;
+          default ->
+              !isReadOnly()
+                  || bound.relationNames().stream().anyMatch(schema.catalog()::containsName);
+        };
+  }
+
+  @Override
+  public long estimateHeapBytes() {
+    return bound.planHeapBytes();
+  }
+
+  @Override
+  public boolean needsAdmission() {
+    return needsAdmission;
+  }
+
+  @Override
+  public List<SqlType> getParameterTypes() {
+    return bound.parameterTypes();
+  }
+
+  @Override
+  public Optional<List<ResultColumn>> getResultColumns() {
+    return resultColumns;
+  }
+
+  @Override
+  public boolean isQuery() {
+    return bound.action() instanceof BoundStatement.Query;
+  }
+
+  @Override
+  public boolean isRoutineCall() {
+    return bound.action() instanceof BoundStatement.RoutineCall;
+  }
+
+  @Override
+  public boolean writesWhenFetched() {
+    return isQuery() && bound.effects().writesRows();
+  }
+
+  @Override
+  public boolean isReadOnly() {
+    return isReadOnly(bound.action());
+  }
+
+  private static boolean isReadOnly(BoundStatement.Action action) {
+    return switch (action) {
+      case BoundStatement.Query query -> !query.locksRows();
+      case BoundStatement.RoutineCall call -> !call.writesRows();
+      case BoundStatement.Explain explain -> !explain.analyze() || isReadOnly(explain.target());
+      default -> false;
+    };
+  }
+
+  @Override
+  public boolean isCurrent() {
+    // Not by version: the private catalog of a transaction has none of its own.
+    return isBoundTo(services.catalogStore().getCache().getCurrent());
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A node has one instance of each catalog.
+  private boolean isBoundTo(StoredCatalog candidate) {
+    return schema == candidate;
+  }
+
+  /** Binds this statement to {@code otherSchema}, or fails as the binder does. */
+  CompiledStatement bindTo(StoredCatalog otherSchema) {
+    return new CompiledStatement(services, source, declaredTypes, otherSchema);
+  }
+
+  /** Returns the form for a cursor, between whose fetches its transaction can write. */
+  public CompiledStatement getCursorForm() {
+    if (!isQuery() || !bound.effects().hasLockingClause()) {
+      return this;
+    }
+    CompiledStatement form = cursorForm;
+    if (form == null) {
+      form = new CompiledStatement(services, source, declaredTypes, schema, true);
+      cursorForm = form;
+    }
+    return form;
+  }
+
+  /** Binds this schema change to {@code lockedSchema}, for its execution in {@code session}. */
+  public BoundStatement.SchemaChange bindChange(
+      StoredCatalog lockedSchema, EvaluationContext session) {
+    return Binder.bindSchemaChange(
+        (Statement.SchemaStatement) source.resolveSyntax(lockedSchema.catalog()),
+        lockedSchema.catalog(),
+        services.systemViews(),
+        session);
+  }
+
+  /** Returns whether one of its functions uses the session, a sequence or a routine. */
+  public boolean needsGateway() {
+    return bound.effects().needsGateway();
+  }
+
+  /** Fails {@code transaction} if a forced recovery has invalidated this statement's indexes. */
+  public void checkNoDataLoss(AbstractTransaction transaction) {
+    if (services.catalogStore().precedesDataLoss(schema) && mayUseTables()) {
+      // The refresh needs the catalog's lock, which the transaction may hold.
+      transaction.rollback();
+      services.catalogStore().refreshCache();
+      throw new RetryTransactionException("a forced recovery has invalidated the indexes");
+    }
+  }
+
+  private boolean mayUseTables() {
+    return needsAdmission
+        || bound.effects().callsRoutines()
+        || isRoutineCall()
+        || bound.action() instanceof BoundStatement.SchemaChange;
+  }
+
+  public Collection<String> getRelationNames() {
+    return bound.relationNames();
+  }
+
+  public int getTextLength() {
+    return source.text().sql().length();
+  }
+
+  Statement getSyntax() {
+    return source.syntax();
+  }
+
+  /** Returns whether it is a query of the system catalog alone, without side effects. */
+  public boolean readsOnlyCatalog() {
+    return !bound.effects().catalogTables().isEmpty()
+        && isQuery()
+        && bound.relationNames().isEmpty()
+        && !bound.effects().callsRoutines()
+        && !bound.effects().hasSideEffects();
+  }
+
+  /** Returns whether it reads {@code pg_type}, and no other relation that changes or routine. */
+  public boolean readsOnlyTypes() {
+    Set<BaseTable> tables = bound.effects().catalogTables();
+    return tables.size() == 1
+        && tables.contains(BaseTable.TYPES)
+        && bound.relationNames().isEmpty()
+        && !bound.effects().callsRoutines();
+  }
+
+  /** Returns the views that it or its routines may read. */
+  public List<ViewDescriptor> getViews() {
+    return views;
+  }
+
+  public StoredCatalog getSchema() {
+    return schema;
+  }
+
+  public BoundStatement.Action getAction() {
+    return bound.action();
+  }
+
+  /** Returns this statement for a transaction that began with {@code transactionSchema}. */
+  public CompiledStatement rebind(StoredCatalog transactionSchema) {
+    if (isBoundTo(transactionSchema)) {
+      return this;
+    }
+    String message = "the schema changed during the transaction";
+    CompiledStatement rebound;
+    try {
+      rebound = bindTo(transactionSchema);
+    } catch (MuroException e) {
+      throw new RetryTransactionException(message + ": " + e.getMessage());
+    }
+    if (!rebound.listNamesAndTypes().equals(listNamesAndTypes())
+        || !rebound.getParameterTypes().equals(getParameterTypes())) {
+      throw new RetryTransactionException(message);
+    }
+    return rebound;
+  }
+
+  private Optional<List<ResultColumn>> listNamesAndTypes() {
+    return resultColumns.map(columns -> columns.stream().map(ResultColumn::withoutTable).toList());
+  }
+
+  /** Returns the plan, which is made again after the layout, statistics or settings change. */
+  public StatementPlan getPlan(boolean inReadWriteTransaction, EvaluationContext evaluation) {
+    StatementPlan plan = inReadWriteTransaction ? lockingPlan : snapshotPlan;
+    if (plan == null || !services.queries().isCurrent(plan, evaluation)) {
+      plan = services.queries().plan(bound, schema.catalog(), inReadWriteTransaction, evaluation);
+      getStatistics().recordPlan(source.text(), bound.parameterTypes(), plan);
+      getStatistics().recordFirstExecution(source.text(), bound.parameterTypes(), evaluation);
+      if (inReadWriteTransaction) {
+        lockingPlan = plan;
+      } else {
+        snapshotPlan = plan;
+      }
+    }
+    return plan;
+  }
+
+  /**
+   * Returns whether no fence reports the change of a routine, sequence or other definition that it
+   * uses.
+   */
+  public boolean hasUnfencedObjects() {
+    return hasUnfencedObjects;
+  }
+
+  /** Returns whether {@code plan} reads no table of a view, whose change no fence then reports. */
+  public boolean hasUnfencedViews(StatementPlan plan) {
+    return !views.isEmpty() && !views.stream().allMatch(view -> readsTableOf(plan, view));
+  }
+
+  /** Returns whether {@code other} defines the statement's views as its own catalog does. */
+  public boolean hasViewsOf(StoredCatalog other) {
+    return other.catalog().views().values().containsAll(views);
+  }
+
+  private boolean readsTableOf(StatementPlan plan, ViewDescriptor view) {
+    return Views.listSpans(schema.catalog(), view).stream()
+        .anyMatch(span -> plan.getReadSpans().stream().anyMatch(span::overlaps));
+  }
+
+  /** Counts an execution in the metrics and in {@code muro.statements}. */
+  public void recordExecution(
+      long elapsedNanos, long rowCount, @Nullable CompletableFuture<Long> wideAreaBytes) {
+    services
+        .controls()
+        .metrics()
+        .recordDuration(
+            isReadOnly() ? Timing.READ_STATEMENT : Timing.WRITE_STATEMENT, elapsedNanos);
+    getStatistics().recordExecution(elapsedNanos, rowCount, wideAreaBytes);
+  }
+
+  private StatementRegistry.Entry getStatistics() {
+    StatementRegistry.Entry entry = statistics;
+    if (entry == null || entry.isEvicted()) {
+      entry = services.statements().register(source.text(), entry);
+      statistics = entry;
+    }
+    return entry;
+  }
+
+  /** Returns the command tag. The session appends the row count of a query. */
+  public String formatCommandTag(long affectedRowCount) {
+    return switch (bound.getMainAction()) {
+      case BoundStatement.Insert _ -> "INSERT 0 " + affectedRowCount;
+      case BoundStatement.Update _ -> "UPDATE " + affectedRowCount;
+      case BoundStatement.Delete _ -> "DELETE " + affectedRowCount;
+      case BoundStatement.Explain _ -> "EXPLAIN";
+      case BoundStatement.RoutineCall call -> call.commandTag();
+      default -> "SELECT";
+    };
+  }
+}

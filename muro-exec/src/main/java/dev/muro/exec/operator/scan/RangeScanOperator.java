@@ -1,0 +1,168 @@
+package dev.muro.exec.operator.scan;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.exec.block.BlockScan;
+import dev.muro.exec.block.BlockSource;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.operator.ColumnOperator;
+import dev.muro.exec.operator.ConcatenationOperator;
+import dev.muro.exec.operator.RowBatch;
+import dev.muro.exec.operator.RowConverter;
+import dev.muro.exec.operator.RowFailures;
+import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.operator.memory.MemoryReservation;
+import dev.muro.exec.operator.memory.TaskResource;
+import dev.muro.exec.plan.TableRead;
+import dev.muro.table.read.TableCursor;
+import dev.muro.table.read.TableScan;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads a table's rows in ascending suffix ranges: from column blocks where this node has a copy,
+ * and through the table layer elsewhere. They are in storage key order if that key is an output.
+ */
+public final class RangeScanOperator implements ColumnOperator, TaskResource {
+  private static final int REQUEST_ROWS = 4096;
+
+  private final TaskContext context;
+  private final TableRead tableRead;
+  private final CompiledRead read;
+  private final TableScan scan;
+  private final Iterator<Span> ranges;
+  private final MemoryReservation memory;
+
+  /** One per slice; empty if blocks can't serve this scan. */
+  private final List<SliceScan> slices = new ArrayList<>();
+
+  private final ColumnOperator rows = new RowConverter(this::readRows);
+  private @Nullable TableCursor cursor;
+  private Bytes cursorEnd = Bytes.EMPTY;
+  private int roundCount;
+  private @Nullable MuroException failure;
+  private Bytes minSuffix = Bytes.EMPTY;
+
+  /** The part of the current range that has one source, and what follows it in that range. */
+  private ColumnOperator segment = rows;
+
+  private Span remainder = new Span(Bytes.EMPTY, Bytes.EMPTY);
+
+  public RangeScanOperator(
+      TaskContext context, TableRead tableRead, CompiledRead read, Iterator<Span> ranges) {
+    this.context = context;
+    this.tableRead = tableRead;
+    this.read = read;
+    scan = read.getScan(context.evaluation());
+    this.ranges = ranges;
+    memory = new MemoryReservation(context.memory());
+    BlockSource source = context.host().getBlockSource();
+    TableLayout layout = tableRead.table().layout();
+    if (source != null) {
+
+      context.memory().addResource(this);
+      for (int slice = 0; slice < layout.slices().size(); slice++) {
+        if (scan.slices().containsSlice(slice)) {
+          slices.add(new SliceScan(context, source, tableRead, slice));
+        }
+      }
+    }
+  }
+
+  @Override
+  public @Nullable ColumnBatch nextColumns() {
+    ColumnBatch batch = segment.nextColumns();
+    while (batch == null && (!remainder.isEmpty() || ranges.hasNext())) {
+      Span range = remainder.isEmpty() ? ranges.next() : remainder;
+      remainder =
+          new Span(Bytes.min(range.end(), Bytes.max(range.start(), minSuffix)), range.end());
+      if (!remainder.isEmpty()) {
+        segment = openSegment(remainder);
+        batch = segment.nextColumns();
+      }
+    }
+    if (batch == null) {
+      close();
+    }
+    return batch;
+  }
+
+  @Override
+  public void allowSkipTo(Bytes suffix) {
+    minSuffix = suffix;
+    slices.forEach(slice -> slice.allowSkipTo(suffix));
+  }
+
+  @Override
+  public void close() {
+    context.memory().removeResource(this);
+    slices.forEach(SliceScan::close);
+    slices.clear();
+    segment = rows;
+    memory.resize(0);
+  }
+
+  private ColumnOperator openSegment(Span range) {
+    long bufferBytes = slices.stream().mapToLong(SliceScan::estimateHeapBytes).sum();
+    // The buffers grow while the segment is read, most of all if it builds blocks of wide rows.
+    if (!memory.tryResize(slices.isEmpty() ? 0 : bufferBytes + BlockScan.BUILD_HEAP_BYTES)) {
+      // Rows are slower, but need no buffers for each slice.
+      close();
+    }
+    Bytes end = findLocalEnd(range);
+    remainder = new Span(end == null ? range.end() : end, range.end());
+    if (end == null) {
+      cursor = context.tableReader().scanSuffixes(scan, range);
+      cursorEnd = range.end();
+      roundCount = 0;
+      return rows;
+    }
+    Span suffixes = new Span(range.start(), end);
+    List<ColumnOperator> inputs = slices.stream().map(slice -> slice.openRange(suffixes)).toList();
+    TableDescriptor table = tableRead.table();
+    return table.layout().isSliced() && tableRead.outputColumns().contains(table.columns().size())
+        ? new SliceMerger(inputs, tableRead)
+        : new ConcatenationOperator(inputs.size(), inputs::get);
+  }
+
+  private @Nullable Bytes findLocalEnd(Span range) {
+    Bytes end = slices.isEmpty() || range.isEmpty() ? null : range.end();
+    for (int index = 0; index < slices.size() && end != null; index++) {
+      end = slices.get(index).findLocalEnd(new Span(range.start(), end));
+    }
+    return end;
+  }
+
+  private @Nullable RowBatch readRows() {
+    RowFailures.throwIfPresent(failure);
+    context.checkpoint();
+    List<TableCursor.Match> matches = cursor == null ? null : cursor.readNext(REQUEST_ROWS);
+    if (matches == null) {
+      cursor = null;
+      return null;
+    }
+    // A copy that lagged or waited for a prepare at the start can usually serve blocks soon after.
+    if (Integer.bitCount(++roundCount) == 1
+        && !matches.isEmpty()
+        && cursor != null
+        && !cursor.isFinished()) {
+      @Nullable Object[] lastRow = matches.getLast().getRow();
+      Bytes lastKey = (Bytes) Objects.requireNonNull(lastRow[lastRow.length - 1]);
+      Span unread = new Span(StorageKeys.getSuffix(lastKey).successor(), cursorEnd);
+      if (findLocalEnd(unread) != null) {
+        remainder = unread;
+        cursor = null;
+      }
+    }
+    RowBatch output = new RowBatch();
+    failure = read.addOutputRows(matches, context.evaluation(), output);
+    return output;
+  }
+}

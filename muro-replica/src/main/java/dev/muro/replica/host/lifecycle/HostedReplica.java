@@ -1,0 +1,602 @@
+package dev.muro.replica.host.lifecycle;
+
+import dev.muro.common.BufferedEncoder;
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.CorruptDataException;
+import dev.muro.common.DiskSpace;
+import dev.muro.common.GroupId;
+import dev.muro.common.Invariants;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.raft.Configuration;
+import dev.muro.raft.Proposal;
+import dev.muro.raft.RaftGroup;
+import dev.muro.raft.Role;
+import dev.muro.raft.SnapshotMetadata;
+import dev.muro.raft.StateMachine;
+import dev.muro.raft.Urgency;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Replica;
+import dev.muro.replica.ReplicaStateMachine;
+import dev.muro.replica.directory.PendingMove;
+import dev.muro.replica.host.Command;
+import dev.muro.replica.host.NodeContext;
+import dev.muro.replica.host.admin.AdminProtocol;
+import dev.muro.replica.host.lifecycle.StoredReplica.AppliedPosition;
+import dev.muro.replica.host.recovery.MoveWitnesses;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.WriteBatch;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One local replica: applies its Raft group's entries to the store, one batch per entry.
+ *
+ * <p>It is <em>active</em> while it has a {@link ReplicaStateMachine}, and suspended while a
+ * snapshot replaces its state or it is being removed.
+ */
+public final class HostedReplica implements Replica, StateMachine {
+
+  /** What a replica needs from the node that hosts it. */
+  interface Host {
+    /** Starts {@code child}, whose state {@code parent} has just written at {@code splitIndex}. */
+    void openChild(HostedReplica parent, long splitIndex, StoredReplica child);
+
+    /** Returns whether this node has a replica of {@code groupId}, or a transition for it. */
+    boolean isPresent(GroupId groupId);
+
+    CompletableFuture<?> sendSnapshot(HostedReplica replica, NodeId destination);
+
+    /** Returns whether the local replica of {@code source} has exactly that descriptor. */
+    boolean holdsReplica(GroupDescriptor source);
+
+    /** Returns a local group that overlaps {@code descriptor} and is no part of it, or null. */
+    @Nullable GroupId findConflict(GroupDescriptor descriptor);
+
+    /** Closes the replica of {@code sourceId}, whose state a merge is taking over in this turn. */
+    void closeMergedReplica(GroupId sourceId);
+
+    /** Ends the merge of the frozen {@code leader}, which may have {@code inherited} the freeze. */
+    void finishMerge(HostedReplica leader, boolean inherited);
+  }
+
+  private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
+
+  private final NodeContext context;
+
+  private final Host host;
+  private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
+  private final Bytes positionKey;
+  private GroupDescriptor descriptor;
+  private Configuration appliedConfiguration;
+
+  /** The index whose batch was written last. It lags Raft's applied index inside an apply call. */
+  private long writtenIndex;
+
+  private long durableIndex;
+  private List<NodeId> awaitedWitnesses = List.of();
+  private @Nullable RaftGroup raftGroup;
+  private @Nullable ReplicaStateMachine stateMachine;
+
+  /** Whether {@code stateMachine} has been told that it leads. */
+  private boolean leading;
+
+  /** The index of a freeze that this replica proposed in its current leadership, or 0. */
+  private long freezeIndex;
+
+  /** The voters that need not confirm the freeze at {@code freezeIndex}. */
+  private List<NodeId> freezeAbsentVoters = List.of();
+
+  /** For other threads: true whenever {@link #isFrozen} is, at a leader. */
+  private volatile boolean mayBeFrozen;
+
+  /** Whether another group leads keys of this one, which then serves nothing. */
+  private volatile boolean contested;
+
+  /** The source of the merge at the next index, if this node does not have it. */
+  private @Nullable GroupDescriptor missingSource;
+
+  /** Creates a replica from {@code stored}, which must be durable. */
+  HostedReplica(NodeContext context, Host host, StoredReplica stored) {
+    this.context = context;
+    this.host = host;
+    positionKey = StoreKeys.encodeAppliedPositionKey(stored.descriptor().groupId());
+    descriptor = stored.descriptor();
+    appliedConfiguration = stored.metadata().configuration();
+    writtenIndex = stored.metadata().index();
+    durableIndex = writtenIndex;
+  }
+
+  /** Attaches the Raft group that {@code opener} opens on this replica. */
+  void openRaftGroup(Function<StateMachine, RaftGroup> opener) {
+    raftGroup = opener.apply(this);
+  }
+
+  void activate(ReplicaStateMachine.Factory factory) {
+    stateMachine = factory.create(this);
+  }
+
+  /** Stops applying and closes the state machine. Raft still appends and votes. */
+  public void suspend() {
+    getRaftGroup().suspendApply();
+    onLeadershipLost();
+    ReplicaStateMachine closing = stateMachine;
+    stateMachine = null;
+    if (closing != null) {
+      closing.close();
+    }
+  }
+
+  /** Adopts the durably ingested {@code snapshot}. {@link #activate} must follow. */
+  void installSnapshot(StoredReplica snapshot) {
+    missingSource = null;
+    descriptor = snapshot.descriptor();
+    appliedConfiguration = snapshot.metadata().configuration();
+    writtenIndex = snapshot.metadata().index();
+    durableIndex = writtenIndex;
+    getRaftGroup().installSnapshot(snapshot.metadata());
+  }
+
+  public AdminProtocol.ReplicaState describeState() {
+    GroupRoute route = context.directory().findNewestRoute(getGroupId());
+    return new AdminProtocol.ReplicaState(
+        descriptor, hasUnfrozenLease(), route != null && route.descriptor().equals(descriptor));
+  }
+
+  /** Describes the state that the store holds now. */
+  public StoredReplica describeAppliedState() {
+    SnapshotMetadata metadata = getRaftGroup().getAppliedMetadata();
+    Invariants.check(metadata.index() == writtenIndex, "snapshot inside an apply call");
+    return new StoredReplica(descriptor, metadata);
+  }
+
+  @Override
+  public void apply(long index, long term, Bytes encoded) {
+    WriteBatch batch = context.store().createBatch();
+    switch (COMMAND_CODEC.decode(encoded)) {
+      case Command.Application application -> {
+        getStateMachine().apply(index, application.payload(), batch);
+        finishEntry(index, term, batch, descriptor);
+      }
+      case Command.Split split -> applySplit(index, term, split, batch);
+      case Command.SetReadLeaseHolders(long generation, List<NodeId> holders) ->
+          finishEntry(
+              index,
+              term,
+              batch,
+              isChangeable(generation) ? descriptor.withReadLeaseHolders(holders) : descriptor);
+      case Command.AdvanceGeneration(long generation) ->
+          finishEntry(
+              index,
+              term,
+              batch,
+              isChangeable(generation) ? descriptor.withFreeze(null) : descriptor);
+      case Command.Freeze freeze -> applyFreeze(index, term, freeze, batch);
+      case Command.Unfreeze(long generation) ->
+          finishEntry(
+              index,
+              term,
+              batch,
+              generation == descriptor.generation() ? descriptor.withFreeze(null) : descriptor);
+      case Command.Merge merge -> applyMerge(index, term, merge, batch);
+      case Command.ReclaimSpans reclaim -> applyReclaim(index, term, reclaim, batch);
+    }
+  }
+
+  @Override
+  public boolean canApply(int entryBytes) {
+    return context.store().hasCapacity(entryBytes)
+        && getStateMachine().mayApply(getAppliedIndex() + 1);
+  }
+
+  private boolean isChangeable(long expectedGeneration) {
+    return expectedGeneration == descriptor.generation() && descriptor.freeze() == null;
+  }
+
+  /** A learner may lack the other group of a merge, so none may exist during one. */
+  private boolean hasOnlyVoters() {
+    return !appliedConfiguration.isJoint() && appliedConfiguration.learners().isEmpty();
+  }
+
+  private void applyFreeze(long index, long term, Command.Freeze command, WriteBatch batch) {
+    boolean valid = isChangeable(command.expectedGeneration()) && hasOnlyVoters();
+    finishEntry(index, term, batch, valid ? descriptor.withFreeze(command.freeze()) : descriptor);
+    if (valid && leading) {
+      host.finishMerge(this, /* inherited= */ false);
+    }
+  }
+
+  private void applyReclaim(long index, long term, Command.ReclaimSpans reclaim, WriteBatch batch) {
+    if (!isChangeable(reclaim.expectedGeneration())) {
+      finishEntry(index, term, batch, descriptor);
+      return;
+    }
+    List<Span> spans =
+        SpanSets.union(
+            SpanSets.subtract(descriptor.spans(), reclaim.releasedSpans()), reclaim.addedSpans());
+    GroupId conflict = host.findConflict(descriptor.withSpans(spans));
+    if (conflict != null) {
+      throw new UncheckedIOException(
+          new CorruptDataException(
+              "a forced recovery gave %s the keys of %s, whose copy on %s may be the only one"
+                  .formatted(getGroupId(), conflict, context.self())));
+    }
+    StoredReplica.getStoreRanges(List.of(), reclaim.releasedSpans()).forEach(batch::deleteRange);
+    finishEntry(index, term, batch, descriptor.withAbandonedGroups(reclaim.groups(), spans));
+  }
+
+  private void applyMerge(long index, long term, Command.Merge merge, WriteBatch batch) {
+    GroupDescriptor source = merge.source();
+    if (!isChangeable(merge.expectedGeneration())) {
+      finishEntry(index, term, batch, descriptor);
+    } else if (!hasOnlyVoters()) {
+      // The new generation tells the source that its merge has failed.
+      finishEntry(index, term, batch, descriptor.withFreeze(null));
+    } else if (hasRows() && host.holdsReplica(source)) {
+      host.closeMergedReplica(source.groupId());
+      batch.deleteRange(StoreKeys.getReplicaRange(source.groupId()));
+      long handoffTimestamp = Objects.requireNonNull(source.freeze()).handoffTimestamp();
+      getStateMachine().applyMerge(source.groupId(), handoffTimestamp, batch);
+      finishEntry(index, term, batch, descriptor.withMergedGroup(source));
+    } else {
+      // This disk was wiped or rolled back, or this node was away or no voter at the time.
+      missingSource = source;
+      getRaftGroup().postponeEntry();
+    }
+  }
+
+  /** Returns the source of the next entry, if that is a merge that waits for a snapshot. */
+  @Nullable GroupDescriptor getMissingSource() {
+    return missingSource;
+  }
+
+  /**
+   * Deletes the rows of a suspended replica that is stopped at a merge. It then needs a snapshot.
+   */
+  void discardRows() {
+    WriteBatch batch = context.store().createBatch();
+    StoredReplica.getStoreRanges(List.of(), descriptor.spans()).forEach(batch::deleteRange);
+    descriptor = descriptor.withoutSpans();
+    StoredReplica.writeDefinition(batch, descriptor, appliedConfiguration);
+    context.store().write(batch);
+  }
+
+  /** Returns false from {@link #discardRows} until the next snapshot, also after a restart. */
+  public boolean hasRows() {
+    return !descriptor.spans().isEmpty();
+  }
+
+  /** Applies the postponed merge if the local replica of its source has caught up meanwhile. */
+  void retryPostponedMerge() {
+    if (missingSource != null && hasRows() && host.holdsReplica(missingSource)) {
+      missingSource = null;
+      getRaftGroup().resumeApply();
+    }
+  }
+
+  private void applySplit(long index, long term, Command.Split split, WriteBatch batch) {
+    if (!isChangeable(split.expectedGeneration()) || appliedConfiguration.isJoint()) {
+      finishEntry(index, term, batch, descriptor);
+      return;
+    }
+    GroupDescriptor remainder =
+        descriptor.withSpans(SpanSets.subtract(descriptor.spans(), split.movedSpans()));
+    GroupDescriptor child =
+        descriptor.createChild(split.newGroupId(), split.movedSpans(), split.provisional());
+    if (child.voters().contains(context.self())
+        && !context.directory().isMerged(child.groupId())
+        && !host.isPresent(child.groupId())) {
+      getStateMachine().applySplit(child, batch);
+      StoredReplica storedChild = StoredReplica.createInitial(child);
+      storedChild.write(batch);
+      host.openChild(this, index, storedChild);
+    } else {
+      // A learner, or a former voter that is catching up, is no member of the new group. If the
+      // group no longer exists, its records may already belong to another local replica. If it is
+      // present, a snapshot has brought a later state, which no longer owns these spans.
+      StoredReplica.getStoreRanges(List.of(), child.spans()).forEach(batch::deleteRange);
+    }
+    finishEntry(index, term, batch, remainder, child);
+  }
+
+  @Override
+  public void applyConfiguration(long index, long term, Configuration configuration) {
+    appliedConfiguration = configuration;
+    boolean votersChanged =
+        !configuration.isJoint() && !configuration.voters().equals(descriptor.voters());
+    WriteBatch batch = context.store().createBatch();
+    StoredReplica.writeDefinition(batch, descriptor, configuration);
+    finishEntry(
+        index,
+        term,
+        batch,
+        votersChanged ? descriptor.withVoters(configuration.voters()) : descriptor);
+  }
+
+  @Override
+  public void applyNoOp(long index, long term) {
+    finishEntry(index, term, context.store().createBatch(), descriptor);
+  }
+
+  /** Writes the batch of the entry at {@code index}, after which the group is {@code next}. */
+  private void finishEntry(
+      long index, long term, WriteBatch batch, GroupDescriptor next, GroupDescriptor... children) {
+    GroupDescriptor previous = descriptor;
+    boolean changed = next.generation() != previous.generation();
+    if (changed) {
+      StoredReplica.writeDefinition(batch, next, appliedConfiguration);
+    }
+    StoredReplica.writePosition(batch, positionKey, new AppliedPosition(index, term));
+    context.store().write(batch);
+    writtenIndex = index;
+    descriptor = next;
+    mayBeFrozen = isFrozen();
+    if (changed) {
+      // The directory goes first, so that the state machine's rejections carry the new routes.
+      publishRoutes(children);
+      getStateMachine().onDescriptorChanged(previous, next);
+    }
+    getStateMachine().onApplied(index);
+  }
+
+  /** Tells the local directory about this group and {@code children}; a leader tells all nodes. */
+  void publishRoutes(GroupDescriptor... children) {
+    if (!hasRows()) {
+      return;
+    }
+    NodeId hint = getLeaderHint();
+    NodeId leader = hint == null ? descriptor.voters().getFirst() : hint;
+    List<GroupRoute> routes = new ArrayList<>();
+    // An entry proves that the group has had a leader, which a crash can erase from every
+    // directory.
+    boolean hasEntries = getLastIndex() > SnapshotMetadata.INITIAL_INDEX;
+    long termWithoutHint = hasEntries ? SnapshotMetadata.INITIAL_TERM : 0;
+    routes.add(new GroupRoute(descriptor, leader, hint == null ? termWithoutHint : getTerm()));
+    for (GroupDescriptor child : children) {
+      routes.add(new GroupRoute(child, leader, SnapshotMetadata.INITIAL_TERM));
+    }
+    if (leading) {
+      context.directory().announceRoutes(routes);
+    } else {
+      context.directory().mergeRoutes(routes);
+    }
+  }
+
+  @Override
+  public void onLeadershipGained(long term) {
+    if (stateMachine != null) {
+      leading = true;
+      stateMachine.onLeadershipGained(term);
+      publishRoutes();
+      if (descriptor.freeze() != null) {
+        host.finishMerge(this, /* inherited= */ true);
+      }
+    }
+  }
+
+  @Override
+  public void onLeadershipLost() {
+    if (leading) {
+      leading = false;
+      freezeIndex = 0;
+      getStateMachine().onLeadershipLost();
+    }
+  }
+
+  @Override
+  public long getDurableIndex() {
+    return durableIndex;
+  }
+
+  /** Returns an action to run once everything that is written now has been flushed. */
+  Runnable captureDurableIndex() {
+    long index = writtenIndex;
+    return () -> durableIndex = Math.max(durableIndex, index);
+  }
+
+  @Override
+  public @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
+    awaitedWitnesses = MoveWitnesses.findAwaited(context, descriptor);
+    GroupRoute newest = context.directory().findNewestRoute(getGroupId());
+    return newest == null || !awaitedWitnesses.isEmpty()
+        ? null
+        : MoveWitnesses.listPossibleVoters(context, this, newest);
+  }
+
+  /** Returns the members that the log names, or null if the descriptor shows them. */
+  @Nullable PendingMove findPendingMove() {
+    Configuration latest = getRaftGroup().getConfiguration();
+    return hasOnlyVoters() && latest.equals(appliedConfiguration)
+        ? null
+        : new PendingMove(
+            getGroupId(),
+            getLastIndex(),
+            Stream.concat(latest.voters().stream(), latest.learners().stream()).toList());
+  }
+
+  /** Returns the nodes whose silence blocks the recovery of this replica. */
+  public List<NodeId> getAwaitedNodes() {
+    List<NodeId> voters = getRaftGroup().getAwaitedVoters();
+    return voters.isEmpty() && getRaftGroup().isRecovering() ? awaitedWitnesses : voters;
+  }
+
+  @Override
+  public void requestFlush() {
+    context.flusher().scheduleFlush();
+  }
+
+  @Override
+  public CompletableFuture<?> sendSnapshot(NodeId follower) {
+    return host.sendSnapshot(this, follower);
+  }
+
+  @Override
+  public Proposal propose(Bytes command) {
+    return isFrozen()
+        ? new Proposal.Rejected(Proposal.Reason.NOT_LEADER)
+        : proposeCommand(new Command.Application(command));
+  }
+
+  @Override
+  public long appendCommand(Bytes command, Urgency urgency) {
+    return isFrozen()
+        ? 0
+        : getRaftGroup().appendCommand(encoder.encode(new Command.Application(command)), urgency);
+  }
+
+  /** Proposes {@code command}, and serves nothing from now on unless it turns out to be void. */
+  public Proposal proposeFreeze(Command.Freeze command, List<NodeId> absentVoters) {
+    Proposal proposal = proposeCommand(command);
+    if (proposal instanceof Proposal.Accepted accepted) {
+      freezeIndex = accepted.index();
+      freezeAbsentVoters = absentVoters;
+      mayBeFrozen = true;
+    }
+    return proposal;
+  }
+
+  public List<NodeId> listFreezeConfirmers() {
+    return descriptor.voters().stream()
+        .filter(voter -> !freezeAbsentVoters.contains(voter))
+        .toList();
+  }
+
+  public boolean isFrozen() {
+    return descriptor.freeze() != null || writtenIndex < freezeIndex;
+  }
+
+  /** Like {@link #hasLease}, but also true for a frozen group. */
+  public boolean hasRaftLease() {
+    return leading && getRaftGroup().hasLease();
+  }
+
+  /** Like {@link #hasLease}, but also true for a contested group. */
+  public boolean hasUnfrozenLease() {
+    return !isFrozen() && hasRaftLease();
+  }
+
+  public boolean isContested() {
+    return contested;
+  }
+
+  public void setContested(boolean contested) {
+    this.contested = contested;
+  }
+
+  public Proposal proposeCommand(Command command) {
+    return getRaftGroup().propose(encoder.encode(command));
+  }
+
+  /** Unlike {@link #isLeader}, also true for a new leader and during a leadership transfer. */
+  public boolean isLeaderRole() {
+    return getRaftGroup().getRole() == Role.LEADER;
+  }
+
+  public boolean isActive() {
+    return stateMachine != null;
+  }
+
+  public RaftGroup getRaftGroup() {
+    return Objects.requireNonNull(raftGroup, "the Raft group is not open");
+  }
+
+  public ReplicaStateMachine getStateMachine() {
+    return Objects.requireNonNull(stateMachine, "the replica is suspended");
+  }
+
+  public Configuration getAppliedConfiguration() {
+    return appliedConfiguration;
+  }
+
+  @Override
+  public GroupId getGroupId() {
+    return descriptor.groupId();
+  }
+
+  @Override
+  public GroupDescriptor getDescriptor() {
+    return descriptor;
+  }
+
+  @Override
+  public Store getStore() {
+    return context.store();
+  }
+
+  @Override
+  public boolean isLeader() {
+    return leading && !isFrozen() && getRaftGroup().isLeader();
+  }
+
+  @Override
+  public boolean hasLease() {
+    return !contested && hasUnfrozenLease();
+  }
+
+  @Override
+  public BooleanSupplier createLeaseCheck() {
+    BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
+    return () -> !mayBeFrozen && !contested && raftLease.getAsBoolean();
+  }
+
+  @Override
+  public boolean reserveLease(long untilNanos) {
+    return getRaftGroup().reserveLease(untilNanos) && !contested;
+  }
+
+  @Override
+  public boolean isLogBlocked() {
+    return getRaftGroup().isLogBlocked();
+  }
+
+  @Override
+  public DiskSpace getQuorumDiskSpace() {
+    return getRaftGroup().getQuorumDiskSpace();
+  }
+
+  @Override
+  public boolean hasBulkCapacity() {
+    return getRaftGroup().hasBulkCapacity();
+  }
+
+  @Override
+  public boolean areLoadsPaused() {
+    return context.loadPause().isPaused(getGroupId());
+  }
+
+  @Override
+  public boolean areAllLoadsPaused() {
+    return context.loadPause().isNodePaused();
+  }
+
+  @Override
+  public long getTerm() {
+    return getRaftGroup().getTerm();
+  }
+
+  @Override
+  public @Nullable NodeId getLeaderHint() {
+    return getRaftGroup().getLeaderHint();
+  }
+
+  @Override
+  public long getAppliedIndex() {
+    return getRaftGroup().getAppliedIndex();
+  }
+
+  @Override
+  public long getLastIndex() {
+    return getRaftGroup().getLastIndex();
+  }
+}

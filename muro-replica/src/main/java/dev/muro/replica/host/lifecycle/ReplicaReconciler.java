@@ -1,0 +1,342 @@
+package dev.muro.replica.host.lifecycle;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.net.Rpc;
+import dev.muro.net.TrafficClass;
+import dev.muro.raft.SnapshotMetadata;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.host.NodeContext;
+import dev.muro.replica.host.admin.AdminClient;
+import dev.muro.replica.host.admin.AdminProtocol;
+import dev.muro.replica.host.recovery.AbandonedRoutes;
+import dev.muro.replica.host.recovery.LastCopyGuard;
+import dev.muro.replica.host.snapshot.SnapshotProtocol;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Request;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Response;
+import dev.muro.replica.host.snapshot.SnapshotReceiver;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Compares the local replicas with the directory: removes surplus ones, and gets missing ones. */
+public final class ReplicaReconciler {
+  /** A leader sends a missing replica sooner than this. */
+  private static final long SOLICIT_DELAY_NANOS = SECONDS.toNanos(4);
+
+  private static final long SOLICIT_TIMEOUT_NANOS = SECONDS.toNanos(2);
+
+  /** Bounded, because the snapshot of the newest copy can be refused every time. */
+  private static final int MAX_ATTEMPTS_AT_NEWEST_COPY = 5;
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private final AdminClient admin;
+  private final SnapshotReceiver receiver;
+  private final Rpc<Request, Response> snapshotRpc;
+  private final LastCopyGuard lastCopies;
+  private final Set<GroupId> runningChecks = new LinkedHashSet<>();
+
+  /** The missing replicas that no leader has started to send in time. */
+  private final Map<GroupId, GroupDescriptor> overdueGroups = new LinkedHashMap<>();
+
+  /** The missing replicas whose recovery an operator has forced. */
+  private final Set<GroupId> forcedGroups = new LinkedHashSet<>();
+
+  /** How often each missing replica has been solicited. */
+  private final Map<GroupId, Integer> attemptCounts = new LinkedHashMap<>();
+
+  private Map<GroupId, Long> missingSinceNanos = new LinkedHashMap<>();
+
+  public ReplicaReconciler(
+      NodeContext context,
+      ReplicaSet replicas,
+      AdminClient admin,
+      SnapshotReceiver receiver,
+      Rpc<Request, Response> snapshotRpc,
+      LastCopyGuard lastCopies) {
+    this.lastCopies = lastCopies;
+    this.context = context;
+    this.replicas = replicas;
+    this.admin = admin;
+    this.receiver = receiver;
+    this.snapshotRpc = snapshotRpc;
+  }
+
+  /**
+   * Removes the replicas that have left their groups. Neither the directory nor the replica's own
+   * log can prove that, since the node may have been added again; only the lease holder can. The
+   * same holds for a merge, which a forced recovery may have abandoned.
+   */
+  public void removeSurplusReplicas() {
+    for (HostedReplica replica : replicas.getActiveReplicas()) {
+      GroupId groupId = replica.getGroupId();
+      GroupRoute owner = context.directory().findNewestOrSuccessor(groupId);
+      if (owner == null) {
+        if (replica.hasRows()) {
+          relistGroup(replica.getDescriptor());
+        }
+        continue;
+      }
+      replica.getRaftGroup().checkFork(owner.descriptor().findMergedFork(groupId));
+      if (isListedAsVoter(groupId)
+          || isAwaitedByTarget(replica.getDescriptor())
+          || !runningChecks.add(groupId)) {
+        continue;
+      }
+      long lastIndex = replica.getLastIndex();
+      context
+          .loop()
+          .onComplete(
+              admin.checkMembership(owner.getGroupId()),
+              // A separate task, because a future would swallow the exception that stops the node.
+              (membership, failure) ->
+                  context
+                      .loop()
+                      .execute(
+                          () -> {
+                            runningChecks.remove(groupId);
+                            if (failure == null
+                                && replica.equals(replicas.findActiveReplica(groupId))) {
+                              removeIfSurplus(replica, lastIndex, membership);
+                            }
+                          }));
+    }
+  }
+
+  /**
+   * Lists a group whose merge a forced recovery has abandoned. If other listed groups own keys of
+   * {@code local}, it has missed a split. The route omits those keys, so that {@link
+   * AbandonedRoutes} treats this copy as the older one.
+   */
+  private void relistGroup(GroupDescriptor local) {
+    List<Span> spans = local.spans();
+    for (GroupRoute other : context.directory().listNewestRoutes()) {
+      spans = SpanSets.subtract(spans, other.descriptor().spans());
+    }
+    GroupDescriptor listed = spans.equals(local.spans()) ? local : local.withSpans(spans);
+    context
+        .directory()
+        .announceRoutes(
+            List.of(new GroupRoute(listed, context.self(), SnapshotMetadata.INITIAL_TERM)));
+  }
+
+  private void removeIfSurplus(
+      HostedReplica replica, long lastIndexAtRequest, AdminProtocol.Membership answer) {
+    GroupId groupId = replica.getGroupId();
+    GroupDescriptor owner = answer.descriptor();
+    if (owner.mergedGroups().contains(groupId) && context.directory().isMerged(groupId)) {
+      replica.getRaftGroup().checkFork(owner.findMergedFork(groupId));
+    } else if (owner.groupId().equals(groupId)
+        && !answer.member()
+        // To become a voter again since that answer, its log would have had to grow.
+        && replica.getLastIndex() == lastIndexAtRequest
+        && !isListedAsVoter(groupId)) {
+      replica.getRaftGroup().checkFork(answer.fork());
+    } else {
+      return;
+    }
+    if (lastCopies.mayDeleteKeys(replica.getDescriptor(), owner)) {
+      replicas.removeReplica(replica);
+    }
+  }
+
+  /** Returns whether a local replica has yet to apply the merge of {@code source}. */
+  private boolean isAwaitedByTarget(GroupDescriptor source) {
+    GroupDescriptor.Freeze freeze = source.freeze();
+    if (freeze == null
+        || !context.directory().isMerged(source.groupId())
+        || !replicas.isPresent(freeze.targetId())) {
+      return false;
+    }
+    HostedReplica target = replicas.findActiveReplica(freeze.targetId());
+    return target == null || target.getDescriptor().generation() <= freeze.targetGeneration();
+  }
+
+  /**
+   * Asks for a snapshot of each group whose replica is stopped at a merge. Without a leader, it
+   * also asks for the source, since the other voters may never get to apply the merge.
+   */
+  public void repairPostponedMerges() {
+    for (HostedReplica replica : replicas.getActiveReplicas()) {
+      replica.retryPostponedMerge();
+      GroupRoute route = context.directory().findNewestRoute(replica.getGroupId());
+      GroupDescriptor source = replica.getMissingSource();
+      if (source != null && route != null && !receiver.isReceiving(route.getGroupId())) {
+        List<NodeId> voters = route.descriptor().voters();
+        NodeId voter = voters.get(context.environment().random().nextInt(voters.size()));
+        snapshotRpc.send(
+            voter,
+            new SnapshotProtocol.Solicit(route.getGroupId(), replica.getAppliedIndex() + 1),
+            TrafficClass.BULK);
+        if (replica.getLeaderHint() == null
+            && replica.hasRows()
+            && !receiver.isReceiving(source.groupId())) {
+          snapshotRpc.send(
+              voter,
+              new SnapshotProtocol.Solicit(source.groupId(), SnapshotMetadata.INITIAL_INDEX),
+              TrafficClass.BULK);
+        }
+      }
+    }
+  }
+
+  /**
+   * Asks for a snapshot of each group that lists this node as a voter and has no replica here.
+   *
+   * <p>This matters when the group has no leader: voters that skipped the split by a snapshot of
+   * the parent have no replica of the child, so they cannot vote, and no leader would send them
+   * one.
+   */
+  public void solicitMissingReplicas() {
+    Map<GroupId, Long> sinceNanos = new LinkedHashMap<>();
+    long nowNanos = context.getNowNanos();
+    for (GroupRoute route : context.directory().listNewestRoutes()) {
+      GroupId groupId = route.getGroupId();
+      if (InitialLayout.hasStarted(route) && isMissing(groupId)) {
+        long missingNanos = missingSinceNanos.getOrDefault(groupId, nowNanos);
+        boolean due = nowNanos - missingNanos >= SOLICIT_DELAY_NANOS;
+        sinceNanos.put(groupId, due ? nowNanos : missingNanos);
+        if (due) {
+          overdueGroups.put(groupId, route.descriptor());
+        }
+        if (forcedGroups.contains(groupId)) {
+          solicitFromNextVoter(route.descriptor());
+        } else if (due) {
+          solicitIfCurrent(route.descriptor());
+        }
+      }
+    }
+    missingSinceNanos = sinceNanos;
+    attemptCounts.keySet().retainAll(sinceNanos.keySet());
+    overdueGroups.keySet().retainAll(sinceNanos.keySet());
+    forcedGroups.removeIf(groupId -> !isListedAsVoter(groupId) || tryForceRecovery(groupId));
+  }
+
+  public List<GroupDescriptor> getOverdueGroups() {
+    return List.copyOf(overdueGroups.values());
+  }
+
+  /** Forces the recovery of the local replica. A missing one is first copied from any voter. */
+  public void forceRecovery(GroupId groupId) {
+    if (!tryForceRecovery(groupId)) {
+      forcedGroups.add(groupId);
+    }
+  }
+
+  private boolean tryForceRecovery(GroupId groupId) {
+    HostedReplica replica = replicas.findActiveReplica(groupId);
+    if (replica != null) {
+      replica.getRaftGroup().forceRecovery();
+    }
+    return replica != null;
+  }
+
+  /**
+   * First makes sure that {@code descriptor} is current. Otherwise a replica that missed its own
+   * removal could recreate its former peers, and the group would exist twice.
+   */
+  private void solicitIfCurrent(GroupDescriptor descriptor) {
+    GroupId groupId = descriptor.groupId();
+    GroupRoute system = context.directory().findNewestRoute(GroupDescriptor.SYSTEM_GROUP);
+    List<NodeId> witnesses = system == null ? List.of() : system.descriptor().voters();
+    context
+        .loop()
+        .detach(
+            context
+                .directory()
+                .fetchFromAll(descriptor.voters())
+                .thenAcceptBoth(
+                    context.directory().fetchFromAll(witnesses),
+                    (voterCount, witnessCount) -> {
+                      GroupRoute newest = context.directory().findNewestRoute(groupId);
+                      if (voterCount == descriptor.voters().size()
+                          && witnessCount > witnesses.size() / 2
+                          && newest != null
+                          && newest.descriptor().equals(descriptor)) {
+                        solicitFromNextVoter(descriptor);
+                      }
+                    }));
+  }
+
+  /**
+   * Begins each attempt at another voter. One that missed a split accepts, but its snapshot
+   * overlaps the local replica of the new group and is refused every time. The first attempts
+   * prefer the highest generation, since {@link LastCopyGuard} may never let an older copy be
+   * replaced.
+   */
+  private void solicitFromNextVoter(GroupDescriptor descriptor) {
+    List<NodeId> candidates = new ArrayList<>(descriptor.voters());
+    GroupId groupId = descriptor.groupId();
+    int attemptCount = attemptCounts.merge(groupId, 1, Integer::sum);
+    Collections.rotate(candidates, 1 - attemptCount);
+    if (attemptCount > MAX_ATTEMPTS_AT_NEWEST_COPY) {
+      solicit(groupId, candidates);
+      return;
+    }
+    context
+        .loop()
+        .onComplete(
+            admin.fetchReplicas(groupId, descriptor.voters()),
+            (replicasByNode, _) -> {
+              candidates.sort(
+                  Comparator.comparingLong(
+                      voter ->
+                          -findGeneration(replicasByNode.getOrDefault(voter, List.of()), groupId)));
+              solicit(groupId, candidates);
+            });
+  }
+
+  /** Returns -1 if {@code states} has no replica of {@code groupId}. */
+  private static long findGeneration(List<AdminProtocol.ReplicaState> states, GroupId groupId) {
+    return states.stream()
+        .map(AdminProtocol.ReplicaState::descriptor)
+        .filter(descriptor -> descriptor.groupId().equals(groupId))
+        .mapToLong(GroupDescriptor::generation)
+        .findFirst()
+        .orElse(-1);
+  }
+
+  private void solicit(GroupId groupId, List<NodeId> candidates) {
+    if (candidates.isEmpty() || !isMissing(groupId)) {
+      return;
+    }
+    CompletableFuture<Response> response =
+        snapshotRpc.call(
+            candidates.getFirst(),
+            new SnapshotProtocol.Solicit(groupId, 0),
+            TrafficClass.BULK,
+            SOLICIT_TIMEOUT_NANOS);
+    context
+        .loop()
+        .onComplete(
+            response,
+            (answer, _) -> {
+              if (!(answer instanceof SnapshotProtocol.Accepted)) {
+                solicit(groupId, candidates.subList(1, candidates.size()));
+              }
+            });
+  }
+
+  private boolean isMissing(GroupId groupId) {
+    return isListedAsVoter(groupId)
+        && !replicas.isPresent(groupId)
+        && !receiver.isReceiving(groupId);
+  }
+
+  private boolean isListedAsVoter(GroupId groupId) {
+    GroupRoute route = context.directory().findNewestRoute(groupId);
+    return route != null && route.descriptor().voters().contains(context.self());
+  }
+}

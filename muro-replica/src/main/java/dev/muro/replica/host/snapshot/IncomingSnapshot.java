@@ -1,0 +1,203 @@
+package dev.muro.replica.host.snapshot;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.DiskSpace;
+import dev.muro.replica.host.NodeContext;
+import dev.muro.replica.host.lifecycle.ReplicaSet;
+import dev.muro.replica.host.lifecycle.StoredReplica;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Accepted;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Chunk;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.ChunkKind;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Refused;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Response;
+import dev.muro.storage.RangeImport;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** The receiver's side of one snapshot transfer: orders the chunks, stages them and ingests. */
+final class IncomingSnapshot {
+  /** Above this, acknowledgements wait for the disk, which slows the sender down. */
+  private static final long SOFT_BACKLOG_BYTES = 2 << 20;
+
+  /** A sender that respects its window never reaches this. */
+  private static final long MAX_BACKLOG_BYTES = 3L * OutgoingSnapshot.WINDOW_BYTES;
+
+  /** Amortizes the thread hop of a write. */
+  private static final long MIN_WRITE_BYTES = 256 << 10;
+
+  private final NodeContext context;
+  private final StoredReplica snapshot;
+  private final RangeImport staging;
+  private final NavigableMap<Long, Chunk> pendingChunks = new TreeMap<>();
+  private final List<CompletableFuture<Response>> delayedResponses = new ArrayList<>();
+
+  /** The last step on {@code staging}. Each step starts when the previous one has completed. */
+  private CompletableFuture<?> lastStep;
+
+  /** The received part of the current patch. Confined to the steps. */
+  private final ByteArrayOutputStream patchBytes = new ByteArrayOutputStream();
+
+  private long nextSequenceNumber;
+  private long pendingBytes;
+  private long writingBytes;
+  private long lastRequestNanos;
+  private boolean finishing;
+
+  /** {@code released} completes when no earlier transfer uses the group's staging area. */
+  IncomingSnapshot(NodeContext context, StoredReplica snapshot, CompletableFuture<?> released) {
+    lastStep = released;
+    this.context = context;
+    this.snapshot = snapshot;
+    staging = context.store().openImport(snapshot.descriptor().groupId().value());
+    lastRequestNanos = context.getNowNanos();
+  }
+
+  CompletableFuture<Response> listParts() {
+    return readStaging(() -> new SnapshotProtocol.Staged(staging.listParts()));
+  }
+
+  CompletableFuture<Response> describePart(int part) {
+    return readStaging(
+        () -> new SnapshotProtocol.Described(PartPatches.computeSignature(staging.readPart(part))));
+  }
+
+  private CompletableFuture<Response> readStaging(Callable<Response> read) {
+    lastRequestNanos = context.getNowNanos();
+    return awaitResponse(() -> context.background().call(read));
+  }
+
+  private CompletableFuture<Response> awaitResponse(Supplier<CompletableFuture<Response>> step) {
+    CompletableFuture<Response> result = appendStep(step);
+    lastStep = result;
+    return result.exceptionally(failure -> new Refused("staging failed: " + failure));
+  }
+
+  CompletableFuture<Response> receiveChunk(Chunk chunk) {
+    lastRequestNanos = context.getNowNanos();
+    if (lastStep.isCompletedExceptionally()) {
+      return respond(new Refused("staging failed: " + lastStep.exceptionNow()));
+    }
+    if (context.diskSpace().get() != DiskSpace.AVAILABLE) {
+      return respond(new Refused("the receiver's disk is full"));
+    }
+    if (chunk.sequenceNumber() < nextSequenceNumber
+        || pendingChunks.containsKey(chunk.sequenceNumber())) {
+      return respond(new Accepted());
+    }
+    if (pendingBytes + writingBytes > MAX_BACKLOG_BYTES) {
+      return respond(new Refused("the backlog exceeds " + MAX_BACKLOG_BYTES + " bytes"));
+    }
+    pendingChunks.put(chunk.sequenceNumber(), chunk);
+    pendingBytes += chunk.data().length();
+    if (pendingBytes >= MIN_WRITE_BYTES || chunk.kind() == ChunkKind.END_OF_PATCH) {
+      writeOrderedChunks();
+    }
+    if (pendingBytes + writingBytes <= SOFT_BACKLOG_BYTES) {
+      return respond(new Accepted());
+    }
+    delayedResponses.add(new CompletableFuture<>());
+    return delayedResponses.getLast();
+  }
+
+  private void writeOrderedChunks() {
+    List<Chunk> chunks = new ArrayList<>();
+    while (pendingChunks.containsKey(nextSequenceNumber)) {
+      chunks.add(pendingChunks.remove(nextSequenceNumber++));
+    }
+    if (chunks.isEmpty()) {
+      return;
+    }
+    long byteCount = chunks.stream().mapToLong(chunk -> chunk.data().length()).sum();
+    pendingBytes -= byteCount;
+    writingBytes += byteCount;
+    lastStep =
+        appendStep(() -> runBlocking(() -> chunks.forEach(this::stageChunk)))
+            .whenComplete(
+                (_, _) -> {
+                  writingBytes -= byteCount;
+                  if (pendingBytes + writingBytes <= SOFT_BACKLOG_BYTES) {
+                    List<CompletableFuture<Response>> responses = List.copyOf(delayedResponses);
+                    delayedResponses.clear();
+                    responses.forEach(response -> response.complete(new Accepted()));
+                  }
+                });
+  }
+
+  private void stageChunk(Chunk chunk) {
+    if (chunk.kind() == ChunkKind.EXPORT) {
+      staging.appendChunk(chunk.data());
+      return;
+    }
+    patchBytes.writeBytes(chunk.data().unwrap());
+    if (chunk.kind() == ChunkKind.END_OF_PATCH) {
+      PartPatches.applyPatch(
+          PartPatches.CODEC.decode(Bytes.wrap(patchBytes.toByteArray())), staging);
+      patchBytes.reset();
+    }
+  }
+
+  /** Ingests the snapshot into {@code replicas}, if nothing has come to prevent that. */
+  CompletableFuture<Response> finish(ReplicaSet replicas) {
+    if (finishing) {
+      return respond(new Refused("the transfer is already finishing"));
+    }
+    finishing = true;
+    writeOrderedChunks();
+    if (!pendingChunks.isEmpty()) {
+      return respond(new Refused("chunk " + nextSequenceNumber + " is missing"));
+    }
+    lastStep = appendStep(() -> runBlocking(staging::finishStaging));
+    return awaitResponse(() -> ingest(replicas));
+  }
+
+  private CompletableFuture<Response> ingest(ReplicaSet replicas) {
+    String obstacle = replicas.findSnapshotObstacle(snapshot);
+    if (obstacle != null) {
+      return respond(new Refused(obstacle));
+    }
+    return replicas.ingestSnapshot(snapshot, staging).thenApply(_ -> new Accepted());
+  }
+
+  /**
+   * Keeps the complete parts unless a step has failed. The future completes when they are released.
+   */
+  CompletableFuture<?> close() {
+    delayedResponses.forEach(response -> response.complete(new Refused("the transfer has ended")));
+    if (!finishing) {
+      writeOrderedChunks();
+    }
+    return lastStep
+        .<Runnable>handle((_, failure) -> failure == null ? staging::close : staging::discard)
+        .thenCompose(context.background()::runCleanup);
+  }
+
+  private <T> CompletableFuture<T> appendStep(Supplier<CompletableFuture<T>> step) {
+    return lastStep.thenCompose(_ -> step.get());
+  }
+
+  private CompletableFuture<Void> runBlocking(Runnable work) {
+    return context.background().run(work);
+  }
+
+  private static CompletableFuture<Response> respond(Response response) {
+    return CompletableFuture.completedFuture(response);
+  }
+
+  StoredReplica getSnapshot() {
+    return snapshot;
+  }
+
+  boolean isFinishing() {
+    return finishing;
+  }
+
+  long getIdleNanos() {
+    return finishing ? 0 : context.getNowNanos() - lastRequestNanos;
+  }
+}

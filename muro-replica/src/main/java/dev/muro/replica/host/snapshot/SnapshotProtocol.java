@@ -1,0 +1,79 @@
+package dev.muro.replica.host.snapshot;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.replica.host.lifecycle.StoredReplica;
+import java.util.List;
+
+/**
+ * The messages of a snapshot transfer: one {@link Offer}, a window of {@link Chunk}s that may be
+ * reordered or repeated, and one {@link Finish} or {@link Cancel}. If an earlier transfer has left
+ * parts, the first chunks are their {@link PartPatches patches}.
+ */
+public final class SnapshotProtocol {
+  private SnapshotProtocol() {}
+
+  public sealed interface Request {}
+
+  public record Offer(long transferId, StoredReplica snapshot) implements Request {}
+
+  /** Chunks are numbered from 0. The receiver delays its response when its disk falls behind. */
+  record Chunk(long transferId, long sequenceNumber, ChunkKind kind, Bytes data)
+      implements Request {}
+
+  enum ChunkKind {
+    EXPORT,
+    PATCH,
+    END_OF_PATCH
+  }
+
+  /** Asks for the signature of a part that the offer's answer has named. */
+  record DescribePart(long transferId, int part) implements Request {}
+
+  /** Sent when all chunks are acknowledged. The response follows the ingestion. */
+  record Finish(long transferId) implements Request {}
+
+  record Cancel(long transferId) implements Request {}
+
+  /**
+   * Asks any replica to send a snapshot to the caller.
+   *
+   * @param mergeIndex the index of a merge that the caller cannot apply; or 0 if the caller is a
+   *     voter without a replica, which the group's leader would serve if it had one
+   */
+  public record Solicit(GroupId groupId, long mergeIndex) implements Request {}
+
+  /** Asks a voter for the {@link SendCost} of a snapshot to {@code destination}. */
+  record EstimateSendCost(NodeId destination) implements Request {}
+
+  /**
+   * Asks a voter to send its state, once it has applied {@code minIndex}, to {@code destination}.
+   * The leader repeats it for as long as it needs the transfer.
+   */
+  record Delegate(long delegationId, GroupId groupId, NodeId destination, long minIndex)
+      implements Request {}
+
+  public sealed interface Response {}
+
+  /** The round trip to the destination, multiplied by the transfers that would share the node. */
+  record SendCost(long nanos) implements Response {}
+
+  record DelegationProgress(long sentBytes, DelegationState state) implements Response {}
+
+  enum DelegationState {
+    WAITING,
+    SENDING,
+    SUCCEEDED,
+    FAILED
+  }
+
+  public record Accepted() implements Response {}
+
+  public record Refused(String reason) implements Response {}
+
+  /** Accepts an offer, and names the parts that earlier transfers of the group have staged. */
+  record Staged(List<Integer> parts) implements Response {}
+
+  record Described(PartPatches.Signature signature) implements Response {}
+}

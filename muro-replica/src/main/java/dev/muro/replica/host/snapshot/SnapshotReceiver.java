@@ -1,0 +1,189 @@
+package dev.muro.replica.host.snapshot;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.host.NodeContext;
+import dev.muro.replica.host.admin.AdminClient;
+import dev.muro.replica.host.lifecycle.HostedReplica;
+import dev.muro.replica.host.lifecycle.ReplicaSet;
+import dev.muro.replica.host.lifecycle.StoredReplica;
+import dev.muro.replica.host.recovery.LastCopyGuard;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Accepted;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Cancel;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Chunk;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Finish;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Offer;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Refused;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Request;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Response;
+import dev.muro.replica.host.snapshot.SnapshotProtocol.Solicit;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** Answers snapshot requests: admits at most one transfer per group, and a few in all. */
+public final class SnapshotReceiver {
+  /** Bounds buffer memory and staged data on disk. */
+  private static final int MAX_TRANSFERS = 4;
+
+  /** Longer than all attempts of a chunk. */
+  private static final long IDLE_TIMEOUT_NANOS = SECONDS.toNanos(10);
+
+  private final NodeContext context;
+  private final ReplicaSet replicas;
+  private final SnapshotSender sender;
+  private final SnapshotDelegate delegate;
+  private final LastCopyGuard lastCopies;
+  private final SuspendedImports suspendedImports;
+  private final Map<Long, IncomingSnapshot> transfers = new LinkedHashMap<>();
+
+  public SnapshotReceiver(
+      NodeContext context,
+      ReplicaSet replicas,
+      SnapshotSender sender,
+      SnapshotDelegate delegate,
+      LastCopyGuard lastCopies) {
+    this.lastCopies = lastCopies;
+    this.delegate = delegate;
+    this.context = context;
+    this.replicas = replicas;
+    this.sender = sender;
+    suspendedImports = new SuspendedImports(context);
+  }
+
+  public CompletableFuture<Response> handleRequest(NodeId source, Request request) {
+    return switch (request) {
+      case Offer offer -> handleOffer(offer);
+      case SnapshotProtocol.DescribePart(long transferId, int part) -> {
+        IncomingSnapshot transfer = transfers.get(transferId);
+        yield transfer == null || transfer.isFinishing()
+            ? refuseUnknown(transferId)
+            : transfer.describePart(part);
+      }
+      case Solicit solicit -> CompletableFuture.completedFuture(handleSolicit(source, solicit));
+      case SnapshotProtocol.EstimateSendCost(NodeId destination) ->
+          CompletableFuture.completedFuture(
+              new SnapshotProtocol.SendCost(delegate.estimateCostNanos(destination)));
+      case SnapshotProtocol.Delegate poll ->
+          CompletableFuture.completedFuture(
+              delegate.pollDelegation(poll, replicas.findActiveReplica(poll.groupId())));
+      case Chunk chunk -> {
+        IncomingSnapshot transfer = transfers.get(chunk.transferId());
+        yield transfer == null ? refuseUnknown(chunk.transferId()) : transfer.receiveChunk(chunk);
+      }
+      case Finish(long transferId) -> {
+        IncomingSnapshot transfer = transfers.get(transferId);
+        yield transfer == null
+            ? refuseUnknown(transferId)
+            : transfer
+                .finish(replicas)
+                .whenComplete((response, _) -> finishTransfer(transferId, response));
+      }
+      case Cancel(long transferId) -> {
+        closeTransfer(transferId);
+        yield CompletableFuture.completedFuture(new Accepted());
+      }
+    };
+  }
+
+  private CompletableFuture<Response> handleOffer(Offer offer) {
+    String obstacle = replicas.findSnapshotObstacle(offer.snapshot());
+    if (obstacle != null) {
+      return refuse(obstacle);
+    }
+    GroupDescriptor offered = offer.snapshot().descriptor();
+    for (GroupId groupId : StoredReplica.listRecordOwners(offered)) {
+      HostedReplica replaced = replicas.findActiveReplica(groupId);
+      if (replaced != null && !lastCopies.mayDeleteKeys(replaced.getDescriptor(), offered)) {
+        return refuse("the replica of " + groupId + " may have the last copy of other keys");
+      }
+    }
+    Map.Entry<Long, IncomingSnapshot> previous =
+        findTransfer(offer.snapshot().descriptor().groupId());
+    if (previous != null) {
+      IncomingSnapshot transfer = previous.getValue();
+      long previousTerm = transfer.getSnapshot().metadata().term();
+      if (transfer.isFinishing() || previousTerm > offer.snapshot().metadata().term()) {
+        return refuse("another snapshot of the group is in transfer");
+      }
+      closeTransfer(previous.getKey());
+    }
+    if (transfers.size() >= MAX_TRANSFERS) {
+      return refuse("the receiver has " + MAX_TRANSFERS + " transfers running");
+    }
+    IncomingSnapshot transfer =
+        new IncomingSnapshot(
+            context,
+            offer.snapshot(),
+            suspendedImports.takeArea(offer.snapshot().descriptor().groupId()));
+    transfers.put(offer.transferId(), transfer);
+    return transfer.listParts();
+  }
+
+  private void finishTransfer(long transferId, Response response) {
+    if (response instanceof Accepted) {
+      // The ingestion has emptied the staging area.
+      transfers.remove(transferId);
+    } else {
+      closeTransfer(transferId);
+    }
+  }
+
+  private Response handleSolicit(NodeId source, Solicit solicit) {
+    HostedReplica replica = replicas.findActiveReplica(solicit.groupId());
+    boolean postponedMerge = solicit.mergeIndex() > 0;
+    if (replica == null
+        || replica.getAppliedIndex() < solicit.mergeIndex()
+        || (!postponedMerge && replica.getLeaderHint() != null)) {
+      return new Refused("this node has no suitable replica of " + solicit.groupId());
+    }
+    // Applied state is committed, so any replica may send it.
+    context
+        .loop()
+        .detach(
+            sender.send(replica, source, () -> postponedMerge || replica.getLeaderHint() == null));
+    return new Accepted();
+  }
+
+  /** Suspends the transfers whose senders have disappeared, and deletes unneeded staged data. */
+  public void closeIdleTransfers(AdminClient admin) {
+    suspendedImports.discardUnneeded(admin);
+    for (Long transferId : List.copyOf(transfers.keySet())) {
+      IncomingSnapshot transfer = transfers.get(transferId);
+      if (transfer != null && transfer.getIdleNanos() > IDLE_TIMEOUT_NANOS) {
+        closeTransfer(transferId);
+      }
+    }
+  }
+
+  public boolean isReceiving(GroupId groupId) {
+    return findTransfer(groupId) != null;
+  }
+
+  private Map.@Nullable Entry<Long, IncomingSnapshot> findTransfer(GroupId groupId) {
+    return transfers.entrySet().stream()
+        .filter(entry -> entry.getValue().getSnapshot().descriptor().groupId().equals(groupId))
+        .findFirst()
+        .orElse(null);
+  }
+
+  private void closeTransfer(long transferId) {
+    IncomingSnapshot transfer = transfers.remove(transferId);
+    if (transfer != null) {
+      suspendedImports.addArea(transfer.getSnapshot().descriptor().groupId(), transfer.close());
+    }
+  }
+
+  private static CompletableFuture<Response> refuseUnknown(long transferId) {
+    return refuse("unknown transfer " + transferId);
+  }
+
+  private static CompletableFuture<Response> refuse(String reason) {
+    return CompletableFuture.completedFuture(new Refused(reason));
+  }
+}

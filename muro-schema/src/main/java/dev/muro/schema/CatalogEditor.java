@@ -1,0 +1,166 @@
+package dev.muro.schema;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.IndexDefinition;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.RewriteTarget;
+import dev.muro.catalog.RowTypes;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.Notice;
+import dev.muro.sql.plan.CatalogEdit;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+import org.jspecify.annotations.Nullable;
+
+/** Computes the catalog that a schema statement leads to. It touches no data. */
+record CatalogEditor(
+    Catalog catalog, ToDoubleFunction<TableDescriptor> tableSizes, Consumer<Notice> notices) {
+
+  RewriteTarget applyChange(BoundStatement.SchemaChange change) {
+    return new RewriteTarget(
+        editCatalog(change),
+        change instanceof BoundStatement.AlterTable alter ? alter.fillValues() : Map.of());
+  }
+
+  private Catalog editCatalog(BoundStatement.SchemaChange change) {
+    return switch (change) {
+      case BoundStatement.CreateTable(
+              TableDefinition definition,
+              boolean ifNotExists,
+              var sequenceEdits) ->
+          ifNotExists && reportIfExisting(definition.name())
+              ? catalog
+              : applyEdits(catalog.createTable(definition, tableSizes), sequenceEdits);
+      case BoundStatement.ObjectChange objectChange -> applyEdits(catalog, objectChange.edits());
+      case BoundStatement.CreateIndex(IndexDefinition definition, boolean ifNotExists) -> {
+        // An index that is being built may still fail, and so does not count as existing.
+        catalog.getIdleTable(definition.tableName());
+        yield ifNotExists && reportIfExisting(definition.name())
+            ? catalog
+            : catalog.createIndex(definition);
+      }
+      case BoundStatement.AlterTable alter -> {
+        alter.notices().forEach(notices);
+        Catalog result = catalog.alterTable(alter.alteration(), tableSizes);
+        reportCascades(alter.alteration().tableName(), result);
+        yield applyEdits(result, alter.sequenceEdits());
+      }
+      case BoundStatement.SetLayout(LayoutChange layoutChange, _) ->
+          catalog.applyLayoutChange(layoutChange);
+      case BoundStatement.Truncate truncate -> {
+        Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());
+        yield truncate.restartsIdentity()
+            ? SchemaObjects.restartIdentities(catalog, result)
+            : result;
+      }
+      case BoundStatement.DropTable drop -> {
+        List<TableDescriptor> tables =
+            resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists());
+        List<String> names = tables.stream().map(TableDescriptor::name).toList();
+        Catalog result =
+            Views.dropViews(
+                RowTypes.dropRoutines(catalog, tables, drop.cascade()), names, drop.cascade());
+        yield SchemaObjects.dropOwnedSequences(
+            result.dropTables(tables, drop.cascade()), names, drop.cascade());
+      }
+      case BoundStatement.CreateView(var view, var replace) ->
+          Views.createView(catalog, view, replace);
+      case BoundStatement.DropView drop ->
+          Views.dropViews(
+              catalog,
+              resolveNames(
+                  "view",
+                  drop.viewNames(),
+                  name -> Optional.ofNullable(catalog.views().get(name)).map(ViewDescriptor::name),
+                  drop.ifExists()),
+              drop.cascade());
+      case BoundStatement.DropIndex drop -> {
+        Catalog result = catalog;
+        for (IndexDescriptor index :
+            resolveNames("index", drop.indexNames(), catalog::findIndex, drop.ifExists())) {
+          result = result.dropIndex(index);
+        }
+        yield result;
+      }
+      case BoundStatement.Maintenance _ -> catalog;
+    };
+  }
+
+  /**
+   * Sends one notice for the foreign keys that tables other than {@code tableName} lack in {@code
+   * result}.
+   */
+  private void reportCascades(String tableName, Catalog result) {
+    List<String> dropped = new ArrayList<>();
+    for (TableDescriptor table : catalog.tables().values()) {
+      if (!table.name().equals(tableName)) {
+        List<String> kept =
+            result.getTable(table.name()).foreignKeys().stream().map(ForeignKey::name).toList();
+        table.foreignKeys().stream()
+            .filter(key -> !kept.contains(key.name()))
+            .forEach(key -> dropped.add("constraint " + key.name() + " on table " + table.name()));
+      }
+    }
+    if (!dropped.isEmpty()) {
+      notices.accept(
+          new Notice(
+              SqlState.SUCCESSFUL_COMPLETION, "drop cascades to " + String.join(", ", dropped)));
+    }
+  }
+
+  /**
+   * Returns whether a relation is called {@code name}, and sends the notice of IF NOT EXISTS if so.
+   */
+  private boolean reportIfExisting(@Nullable String name) {
+    boolean exists = name != null && catalog.containsSettledName(name);
+    if (exists) {
+      notices.accept(
+          new Notice(
+              SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists, skipping"));
+    }
+    return exists;
+  }
+
+  private Catalog applyEdits(Catalog original, List<CatalogEdit> edits) {
+    Catalog result = original;
+    for (CatalogEdit edit : edits) {
+      result = edit.applyTo(result, notices);
+    }
+    return result;
+  }
+
+  private <T> List<T> resolveNames(
+      String kind, List<String> names, Function<String, Optional<T>> finder, boolean ifExists) {
+    List<T> found = new ArrayList<>();
+    for (String name : names) {
+      Optional<T> match = finder.apply(name);
+      String message = kind + " \"" + name + "\" does not exist";
+      if (match.isPresent()) {
+        found.add(match.get());
+      } else if (catalog.containsSettledName(name)) {
+        throw new MuroException(
+            SqlState.WRONG_OBJECT_TYPE, "relation \"" + name + "\" is not of the kind " + kind);
+      } else if (ifExists) {
+        notices.accept(new Notice(SqlState.SUCCESSFUL_COMPLETION, message + ", skipping"));
+      } else {
+        throw new MuroException(
+            kind.equals("index") ? SqlState.UNDEFINED_OBJECT : SqlState.UNDEFINED_TABLE, message);
+      }
+    }
+    return found;
+  }
+}

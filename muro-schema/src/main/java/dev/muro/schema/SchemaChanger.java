@@ -1,0 +1,92 @@
+package dev.muro.schema;
+
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.CancellationScope;
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.schema.rewrite.RewriteService;
+import dev.muro.schema.sequence.SequenceAllocator;
+import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.Notice;
+import dev.muro.txn.api.KvTransaction;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.ToDoubleFunction;
+
+/**
+ * Runs the schema changes of clients: within their transactions, or on their own as online
+ * rewrites.
+ */
+public final class SchemaChanger {
+  private static final Duration UNDO_LOCK_TIMEOUT = Duration.ofSeconds(3);
+
+  private final CatalogStore store;
+  private final RewriteService rewrites;
+  private final SequenceAllocator sequences;
+  private final ToDoubleFunction<TableDescriptor> tableSizes;
+
+  /**
+   * Creates a changer that clusters a new table under its parent with the highest {@code
+   * tableSizes}.
+   */
+  public SchemaChanger(
+      CatalogStore store,
+      RewriteService rewrites,
+      SequenceAllocator sequences,
+      ToDoubleFunction<TableDescriptor> tableSizes) {
+    this.sequences = sequences;
+    this.store = store;
+    this.rewrites = rewrites;
+    this.tableSizes = tableSizes;
+  }
+
+  /** Locks the catalog for the schema changes of {@code transaction}. */
+  public SchemaTransaction beginChanges(KvTransaction transaction) {
+    return new SchemaTransaction(store, rewrites, transaction, sequences, tableSizes);
+  }
+
+  /** Returns whether {@link #changeOnline} can run {@code change}. */
+  public static boolean canRunOnline(BoundStatement.SchemaChange change) {
+    return change instanceof BoundStatement.TableRewrite
+        && !(change instanceof BoundStatement.AlterTable alter
+            && (alter.alteration().needsTwoSteps() || alter.needsSession()));
+  }
+
+  /**
+   * Changes tables of any size in many transactions, while they stay readable and writable.
+   *
+   * @param binder binds the statement to a catalog; it may be called several times
+   */
+  public void changeOnline(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder,
+      String commandTag,
+      StatementContext context) {
+    List<Notice> notices = new ArrayList<>();
+    AtomicReference<BoundStatement.SchemaChange> statement = new AtomicReference<>();
+    Optional<Long> rewriteId =
+        rewrites.startJob(
+            stored -> {
+              notices.clear();
+              BoundStatement.SchemaChange change = binder.apply(stored);
+              statement.set(change);
+              return new CatalogEditor(stored.catalog(), tableSizes, notices::add)
+                  .applyChange(change);
+            },
+            statement::get,
+            context.getEvaluationContext(),
+            commandTag,
+            false);
+    notices.forEach(notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()));
+    // The job has started, so a cancellation must undo it. Without the catalog's lock, that gives
+    // 40003.
+    CancellationScope undoScope = new CancellationScope(() -> {}, () -> UNDO_LOCK_TIMEOUT);
+    rewriteId.ifPresent(
+        id -> undoScope.runCancellable(() -> rewrites.awaitOwnJob(id, context.getCancellation())));
+    rewrites.awaitPropagation();
+  }
+}

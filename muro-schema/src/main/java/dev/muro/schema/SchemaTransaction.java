@@ -1,0 +1,348 @@
+package dev.muro.schema;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.RewriteTarget;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
+import dev.muro.common.Futures;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.schema.rewrite.AllowedSitePlacer;
+import dev.muro.schema.rewrite.PostponedRewrites;
+import dev.muro.schema.rewrite.RewriteService;
+import dev.muro.schema.sequence.SequenceAllocator;
+import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.DroppedSpanCollector;
+import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.table.hint.KeyHints;
+import dev.muro.table.read.TableCursor;
+import dev.muro.table.read.TableReader;
+import dev.muro.table.read.TableScan;
+import dev.muro.table.rewrite.RowChecksums;
+import dev.muro.table.rewrite.TableBackfill;
+import dev.muro.txn.api.KvTransaction;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The schema changes of one transaction, which take effect atomically with its writes.
+ *
+ * <p>It locks the catalog, and applies each change to a private copy that the transaction's later
+ * statements are bound to. Rows that a change validates or indexes stay share-locked, so no writer
+ * with the old schema can commit to them before the fence that precedes the commit.
+ */
+public final class SchemaTransaction {
+  private static final int FILL_BATCH_ROWS = 8192;
+
+  private final CatalogStore store;
+  private final RewriteService rewrites;
+  private final KvTransaction transaction;
+  private final ToDoubleFunction<TableDescriptor> tableSizes;
+  private final SequenceAllocator sequences;
+  private final StoredCatalog original;
+
+  /** The key spaces of all catalogs since {@code original}. */
+  private final Set<Span> usedSpans = new LinkedHashSet<>();
+
+  /** The keys that bulk loads have committed, until the transaction itself may have. */
+  private volatile List<Span> loadedSpans = List.of();
+
+  private StoredCatalog current;
+
+  SchemaTransaction(
+      CatalogStore store,
+      RewriteService rewrites,
+      KvTransaction transaction,
+      SequenceAllocator sequences,
+      ToDoubleFunction<TableDescriptor> tableSizes) {
+    this.sequences = sequences;
+    this.store = store;
+    this.rewrites = rewrites;
+    this.transaction = transaction;
+    this.tableSizes = tableSizes;
+    original = store.lockCatalog(transaction);
+    // The lock can be lost without notice, so the fences of a concurrent change must still apply.
+    transaction.setSchemaVersion(original.catalog().version());
+    current = original;
+  }
+
+  /** Returns the catalog with this transaction's changes. Its version identifies nothing. */
+  public StoredCatalog getSchema() {
+    return current;
+  }
+
+  /**
+   * Returns to {@code earlier}, a result of {@link #getSchema}, or to the locked catalog if that is
+   * null. The caller undoes the writes. The undone key spaces stay allocated, since the commit
+   * clears them.
+   */
+  public void restoreSchema(@Nullable StoredCatalog earlier) {
+    setCatalog(
+        (earlier == null ? original : earlier)
+            .catalog()
+            .raiseNextKeySpaceId(current.catalog().nextKeySpaceId()));
+  }
+
+  /** Applies {@code change}, which is bound to {@link #getSchema}. */
+  public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
+    if (change
+            instanceof
+            BoundStatement.AlterTable(
+                var alteration,
+                var fillValues,
+                var notices,
+                var sequenceEdits,
+                var needsSession)
+        && alteration.needsTwoSteps()) {
+      applyChange(
+          new BoundStatement.AlterTable(
+              alteration.withoutForeignKeys(), fillValues, notices, sequenceEdits, needsSession),
+          context);
+      applyChange(
+          new BoundStatement.AlterTable(
+              alteration.selectForeignKeys(current.catalog()),
+              Map.of(),
+              List.of(),
+              List.of(),
+              false),
+          context);
+      return;
+    }
+    if (change instanceof BoundStatement.DropTable || change instanceof BoundStatement.Truncate) {
+      detachInferredChildren(change, context);
+    }
+    RewriteTarget target =
+        new CatalogEditor(
+                current.catalog(),
+                tableSizes,
+                notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()))
+            .applyChange(change);
+    PostponedRewrites.checkNoConflict(
+        current,
+        target.catalog(),
+        change instanceof BoundStatement.SetLayout set
+            ? new BoundStatement.SetLayout(set.change(), false)
+            : null);
+    if (change instanceof BoundStatement.TableRewrite) {
+      rewriteTables(target, context);
+    } else {
+      Rewrites.checkNoConflict(current.catalog(), target.catalog());
+      sequences.applyAlterations(original.catalog(), current.catalog(), target.catalog());
+      setCatalog(
+          SchemaObjects.removeOrphans(
+              ObjectIdentifiers.assignNewOids(
+                  current.catalog(), target.catalog(), rewrites.getMonotonicNanos())));
+    }
+  }
+
+  /**
+   * Clusters by their own keys the tables that {@code change} keeps while it removes the rows of
+   * their inferred parent.
+   */
+  private void detachInferredChildren(
+      BoundStatement.SchemaChange change, StatementContext context) {
+    Catalog catalog = current.catalog();
+    Set<Integer> keptIds =
+        new CatalogEditor(catalog, tableSizes, _ -> {})
+            .applyChange(change)
+            .catalog()
+            .tables()
+            .keySet();
+    List<LayoutChange.Recluster> changes =
+        catalog.tables().values().stream()
+            .filter(table -> table.hasInferredParent() && keptIds.contains(table.id()))
+            .filter(
+                table ->
+                    !keptIds.contains(
+                        Objects.requireNonNull(table.parentKey()).referencedTableId()))
+            .map(table -> new LayoutChange.Recluster(table.name(), null, List.of()))
+            .toList();
+    if (!changes.isEmpty()) {
+      rewriteTables(
+          RewriteTarget.of(catalog.applyLayoutChange(new LayoutChange.ReclusterTables(changes))),
+          context);
+    }
+  }
+
+  /**
+   * Moves {@code table} to key spaces that a {@link BulkLoad} can fill, if this transaction has
+   * created or truncated it, and it has no rows, no foreign key and no part in an inferred path.
+   * Otherwise returns null.
+   */
+  public @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
+    if (original.catalog().tables().containsKey(table.id())
+        || !table.foreignKeys().isEmpty()
+        || table.hasInferredParent()
+        || current.catalog().movesOrphans(table)
+        || hasRows(table)) {
+      return null;
+    }
+    setCatalog(
+        current
+            .catalog()
+            .assignReservedKeySpaces(
+                table,
+                store.reserveKeySpaces(
+                    table.listKeySpaces().size(), original.catalog().version() + 1)));
+    TableDescriptor moved = current.catalog().getTable(table.name());
+    loadedSpans = SpanSets.union(loadedSpans, moved.listSpans());
+    return new BulkLoad(store.getClient(), current.catalog(), moved);
+  }
+
+  /**
+   * Starts to delete the rows of this transaction's bulk loads, unless it may have committed. Does
+   * not block.
+   */
+  public void discardLoadedRows() {
+    List<Span> spans = loadedSpans;
+    loadedSpans = List.of();
+    if (!spans.isEmpty()) {
+      // A failure only loses disk space.
+      var _ = store.getClient().clearSpans(spans);
+    }
+  }
+
+  private boolean hasRows(TableDescriptor table) {
+    TableCursor cursor =
+        new TableReader(current.catalog(), transaction, KeyHints.NONE)
+            .scanSuffixes(TableScan.ofWholeRows(table, false), StorageKeys.ALL_SUFFIXES);
+    List<TableCursor.Match> page = cursor.readNext(1);
+    while (page != null && page.isEmpty()) {
+      page = cursor.readNext(1);
+    }
+    return page != null;
+  }
+
+  /** Fences the affected tables, commits the transaction, and starts to delete dropped data. */
+  public void commit() {
+    Catalog before = original.catalog();
+    Catalog after = current.catalog();
+    if (after.nextKeySpaceId() == before.nextKeySpaceId()
+        && after.tables().equals(before.tables())
+        && after.views().equals(before.views())
+        && after.objects().equals(before.objects())) {
+      discardLoadedRows();
+      store.requireMajority(transaction, original);
+      store.announceCatalog(original, Futures.await(transaction.commit()));
+      rewrites.awaitPropagation();
+      return;
+    }
+    long version = before.version() + 1;
+    StoredCatalog result = original.withCatalog(after.withVersion(version));
+    List<Span> fencedSpans = listFencedSpans(before, after);
+    after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
+    DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
+    try {
+      dropped.checkUnused(after);
+      store.writeCatalog(transaction, result);
+      if (!usedSpans.isEmpty()) {
+        DroppedSpanCollector.recordSpans(transaction, dropped);
+      }
+      if (!fencedSpans.isEmpty()) {
+        rewrites.fenceBeforeCommit(fencedSpans, version, transaction);
+      }
+      transaction.setSchemaVersion(version);
+      loadedSpans = List.of();
+      store.announceCatalog(result, Futures.await(transaction.commit()));
+    } finally {
+      transaction.rollback();
+    }
+    if (!usedSpans.isEmpty()) {
+      rewrites.startClearing(dropped);
+    }
+    rewrites.awaitPropagation();
+  }
+
+  /** Returns the keys of changed tables, and of the tables whose writers must check them. */
+  private static List<Span> listFencedSpans(Catalog before, Catalog after) {
+    Set<Span> spans = new LinkedHashSet<>();
+    for (TableDescriptor table : before.tables().values()) {
+      if (!table.equals(after.tables().get(table.id()))) {
+        spans.addAll(table.listSpans());
+      }
+    }
+    for (TableDescriptor table : after.tables().values()) {
+      if (!table.equals(before.tables().get(table.id()))) {
+        Stream.concat(table.foreignKeys().stream(), Stream.ofNullable(table.parentKey()))
+            .map(key -> before.tables().get(key.referencedTableId()))
+            .filter(Objects::nonNull)
+            .forEach(target -> spans.addAll(target.listSpans()));
+      }
+    }
+    // A gateway that still has a view's old text learns of the change from the view's tables.
+    for (ViewDescriptor view : before.views().values()) {
+      if (!view.equals(after.views().get(view.name()))) {
+        spans.addAll(Views.listSpans(before, view));
+      }
+    }
+    SchemaObjects.listAffectedTables(before, after)
+        .forEach(table -> spans.addAll(table.listSpans()));
+    return List.copyOf(spans);
+  }
+
+  private void setCatalog(Catalog catalog) {
+    current.catalog().tables().values().forEach(table -> usedSpans.addAll(table.listSpans()));
+    AllowedSitePlacer placer = rewrites.createPlacer(catalog);
+    catalog
+        .tables()
+        .values()
+        .forEach(table -> placer.placeKeySpaces(table, span -> !usedSpans.contains(span)));
+    current = current.withCatalog(catalog);
+  }
+
+  /**
+   * Runs the phases of a rewrite that touch data. No other transaction sees the states between
+   * them.
+   */
+  private void rewriteTables(RewriteTarget target, StatementContext context) {
+    setCatalog(Rewrites.begin(current.catalog(), target, context.getEvaluationContext()));
+    long rewriteId = current.catalog().version();
+    setCatalog(Rewrites.setMode(current.catalog(), rewriteId, Shadow.Mode.FILLED));
+    runPass(rewriteId, TableBackfill.Pass.COPY, context);
+    for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
+      RowChecksums.verifyShadow(
+          current.catalog(), table, transaction, context.getCancellation()::throwIfCancelled);
+    }
+    setCatalog(
+        Rewrites.setMode(
+            Rewrites.switchForms(current.catalog(), rewriteId),
+            rewriteId,
+            Shadow.Mode.DELETE_ONLY));
+    runPass(rewriteId, TableBackfill.Pass.TRIM, context);
+    setCatalog(Rewrites.finish(current.catalog(), rewriteId));
+  }
+
+  private void runPass(long rewriteId, TableBackfill.Pass pass, StatementContext context) {
+    for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
+      TableBackfill backfill = new TableBackfill(current.catalog(), table, pass);
+      Span suffixes = backfill.findSourceKeySpace().isPresent() ? StorageKeys.ALL_SUFFIXES : null;
+      while (suffixes != null) {
+        context.getCancellation().throwIfCancelled();
+        suffixes =
+            backfill
+                .processBatch(
+                    transaction,
+                    context.getEvaluationContext().attach(sequences.createAccess(current::catalog)),
+                    suffixes,
+                    FILL_BATCH_ROWS)
+                .remainder();
+      }
+    }
+  }
+}

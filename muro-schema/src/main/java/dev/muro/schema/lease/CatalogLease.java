@@ -1,0 +1,123 @@
+package dev.muro.schema.lease;
+
+import dev.muro.common.Clock;
+import dev.muro.schema.store.CatalogCache;
+import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.txn.api.GroupUnavailableException;
+import java.time.Duration;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
+
+/**
+ * Tells which catalog version includes every acknowledged schema change, mostly without a round
+ * trip. Thread-safe.
+ *
+ * <p>A change is acknowledged only once every node has it, or {@link #EXPIRY_DELAY} after its
+ * commit. So for {@link RenewedLease#DURATION} from the start of a refresh, the cache lacks none.
+ */
+public final class CatalogLease {
+
+  /** The duration on a clock that is up to 10% faster than the holder's. */
+  public static final Duration EXPIRY_DELAY = RenewedLease.DURATION.multipliedBy(11).dividedBy(10);
+
+  private final Clock clock;
+  private final CatalogStore store;
+  private final RenewedLease<Long> versionLease;
+  private volatile boolean hasRefreshFailed;
+
+  public CatalogLease(Clock clock, CatalogStore store, Executor executor) {
+    this.clock = clock;
+    this.store = store;
+    this.versionLease =
+        new RenewedLease<>(
+            clock, () -> CompletableFuture.supplyAsync(this::fetchVersion, executor));
+  }
+
+  /**
+   * Returns a version that has every acknowledged change that the cache now lacks. The cache has it
+   * when the future completes. That fails with 57P03 if the system group is unavailable.
+   */
+  public CompletableFuture<Long> findRequiredVersion() {
+    return versionLease.acquireResult();
+  }
+
+  /** Returns whether the cache is known to have every acknowledged change. */
+  public boolean isValid() {
+    return findRequiredVersion().state() == Future.State.SUCCESS;
+  }
+
+  /**
+   * Returns the cached catalog, however old. A node that has never read one does so now, or fails
+   * with 57P03.
+   */
+  public StoredCatalog requireKnownCatalog() {
+    CatalogCache cache = store.getCache();
+    if (cache.getConfirmation() == null && cache.getCurrent().equals(StoredCatalog.EMPTY)) {
+      refreshCache();
+    }
+    return cache.getCurrent();
+  }
+
+  /** Returns whether {@link #refreshCache} would probably fail. */
+  public boolean isSystemGroupUnavailable() {
+    return hasRefreshFailed || !store.reachesSystemGroup();
+  }
+
+  /** Returns the highest timestamp up to which the cache is known to have every change. */
+  public long getConfirmedTimestamp() {
+    CatalogConfirmation last = store.getCache().getConfirmation();
+    return Math.max(
+        last == null ? 0 : last.timestamp(), store.getCache().getCurrent().minimumTimestamp());
+  }
+
+  /** Brings the cache up to the newest version. Blocks. */
+  public void refreshCache() {
+    long uptimeNanos = clock.getUptimeNanos();
+    long wallNanos = clock.getWallNanos();
+    long timestamp;
+    try {
+      timestamp = store.refreshCache();
+    } catch (GroupUnavailableException e) {
+      hasRefreshFailed = true;
+      store.getCache().saveConfirmation();
+      throw e;
+    }
+    hasRefreshFailed = false;
+    CatalogCache cache = store.getCache();
+    // Wrong wall clocks can have left timestamps ahead of real time.
+    cache.recordConfirmation(
+        new CatalogConfirmation(
+            cache.getCatalog().version(),
+            clock.getBootId(),
+            uptimeNanos,
+            timestamp,
+            Math.min(wallNanos, timestamp)));
+  }
+
+  /**
+   * Returns a wall time at which the cache was current, unless the last is over {@code maxAge} old.
+   */
+  public OptionalLong findCacheTimestamp(Duration maxAge) {
+    CatalogConfirmation last = store.getCache().getConfirmation();
+    if (last == null || last.bootId() != clock.getBootId()) {
+      return OptionalLong.empty();
+    }
+    long elapsedNanos = clock.getUptimeNanos() - last.uptimeNanos();
+    long startNanos = clock.getMonotonicNanos() - elapsedNanos;
+    Duration age = Duration.ofNanos(clock.getMonotonicUpperBoundNanos(startNanos) - startNanos);
+    // A change that was announced since was current at its commit.
+    long advanceNanos =
+        Math.min(elapsedNanos, store.getCache().getCurrent().minimumTimestamp() - last.timestamp());
+    return age.compareTo(maxAge) > 0
+        ? OptionalLong.empty()
+        : OptionalLong.of(last.epochNanos() + Math.max(0, advanceNanos));
+  }
+
+  private long fetchVersion() {
+    refreshCache();
+    return store.getCache().getCatalog().version();
+  }
+}

@@ -1,0 +1,180 @@
+package dev.muro.schema.lease;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Clock;
+import dev.muro.common.Span;
+import dev.muro.schema.rewrite.RewriteProtocol;
+import dev.muro.schema.rewrite.RewriteProtocol.TransactionCounts;
+import dev.muro.schema.store.CatalogCache;
+import dev.muro.schema.store.StoredCatalog;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The catalog versions of this node's transactions that can't be replayed unnoticed. A rewrite
+ * waits for them before it fences their version. Thread-safe.
+ */
+public final class OpenTransactions {
+  /** One transaction's entry. */
+  public final class Registration {
+    private final boolean readOnly;
+    private volatile StoredCatalog schema;
+    private final Set<String> relationNames = ConcurrentHashMap.newKeySet();
+    private volatile boolean hasTimestamp;
+    private volatile boolean hasLocks;
+    private volatile List<Span> usedSpans = List.of(Span.USER);
+
+    private Registration(StoredCatalog schema, boolean readOnly) {
+      this.schema = schema;
+      this.readOnly = readOnly;
+    }
+
+    /** Returns the catalog that the transaction must use. */
+    public StoredCatalog getSchema() {
+      return schema;
+    }
+
+    /** Declares that the transaction uses only {@code spans}; other tables' rewrites ignore it. */
+    public void restrictToSpans(List<Span> spans) {
+      usedSpans = spans;
+    }
+
+    /** Declares that the transaction has its snapshot, so later fences spare it. */
+    public void recordTimestamp() {
+      hasTimestamp = true;
+    }
+
+    /**
+     * Like {@link #recordTimestamp()}, for a snapshot at {@code timestamp} that must outlast any
+     * schema change.
+     *
+     * @return the catalog version that the snapshot needs, given the announced fences
+     */
+    public long protectSnapshot(long timestamp) {
+      recordTimestamp();
+      // An announcement that this call misses is answered with this timestamp.
+      highestTimestamp.accumulateAndGet(timestamp, Math::max);
+      AnnouncedFence fence = announcedFence;
+      return fence != null
+              && clock.getMonotonicNanos() < fence.expiryNanos()
+              && overlapsAny(usedSpans, fence.spans())
+          ? fence.version()
+          : 0;
+    }
+
+    /** Declares that the transaction has moved to the catalog {@code newer}. */
+    public void setSchema(StoredCatalog newer) {
+      schema = newer;
+    }
+
+    /** Declares that the transaction no longer reads only a snapshot. */
+    public void recordLocks() {
+      hasLocks = true;
+      hasTimestamp = false;
+    }
+
+    /** Declares that a statement of a read-write transaction names these tables or views. */
+    public void recordRelations(Collection<String> names) {
+      relationNames.addAll(names);
+    }
+
+    private boolean hasLockedOnlyOutside(List<Span> spans) {
+      return hasLocks
+          && relationNames.stream()
+              .map(name -> schema.catalog().findTable(name))
+              .allMatch(table -> table.isPresent() && !overlapsAny(table.get().listSpans(), spans));
+    }
+
+    private boolean mayReadSnapshotOf(List<Span> spans) {
+      return !hasLocks
+          && overlapsAny(usedSpans, spans)
+          && overlapsAny(
+              schema.catalog().tables().values().stream()
+                  .flatMap(table -> table.listKeySpaces().stream())
+                  .map(StorageKeys::createSpan)
+                  .toList(),
+              spans);
+    }
+
+    /** Idempotent. */
+    public void close() {
+      registrations.remove(this);
+    }
+  }
+
+  /**
+   * The numbers of open transactions.
+   *
+   * @param affectedCount those that the fences could make fail
+   * @param unrelatedCount writers that have so far named only other tables, or only read a snapshot
+   */
+  public record Counts(int affectedCount, int unrelatedCount) {
+    static final Counts NONE = new Counts(0, 0);
+  }
+
+  private record AnnouncedFence(long version, List<Span> spans, long expiryNanos) {}
+
+  /** A change that stalls for longer holds up only the statements that meet its fences. */
+  private static final Duration ANNOUNCEMENT_LIFETIME = Duration.ofSeconds(3);
+
+  private final Clock clock;
+  private final AtomicLong highestTimestamp = new AtomicLong();
+  private volatile @Nullable AnnouncedFence announcedFence;
+
+  private final CatalogCache cache;
+  private final Set<Registration> registrations = ConcurrentHashMap.newKeySet();
+
+  public OpenTransactions(CatalogCache cache, Clock clock) {
+    this.clock = clock;
+    this.cache = cache;
+  }
+
+  /** Registers a transaction with the newest cached catalog. */
+  public Registration register(boolean readOnly) {
+    Registration registration = new Registration(cache.getCurrent(), readOnly);
+    registrations.add(registration);
+    // A count that has missed the registration ran after the cache had its version.
+    registration.schema = cache.getCurrent();
+    return registration;
+  }
+
+  public TransactionCounts recordAnnouncement(RewriteProtocol.AnnounceFence fence) {
+    announcedFence =
+        new AnnouncedFence(
+            fence.version(),
+            fence.spans(),
+            clock.getMonotonicNanos() + ANNOUNCEMENT_LIFETIME.toNanos());
+    return new TransactionCounts(Counts.NONE, highestTimestamp.get());
+  }
+
+  /** Counts the transactions that the fences of {@code request} could make fail. */
+  public TransactionCounts countTransactions(RewriteProtocol.CountTransactions request) {
+    int affectedCount = 0;
+    int unrelatedCount = 0;
+    for (Registration registration : registrations) {
+      long version = registration.schema.catalog().version();
+      if (registration.mayReadSnapshotOf(request.clearedSpans())) {
+        affectedCount++;
+      } else if (version >= request.startVersion()
+          && version < request.endVersion()
+          && !(registration.readOnly && registration.hasTimestamp)
+          && overlapsAny(registration.usedSpans, request.spans())) {
+        if (registration.hasTimestamp || registration.hasLockedOnlyOutside(request.spans())) {
+          unrelatedCount++;
+        } else {
+          affectedCount++;
+        }
+      }
+    }
+    return new TransactionCounts(new Counts(affectedCount, unrelatedCount), highestTimestamp.get());
+  }
+
+  private static boolean overlapsAny(List<Span> first, List<Span> second) {
+    return first.stream().anyMatch(span -> second.stream().anyMatch(span::overlaps));
+  }
+}

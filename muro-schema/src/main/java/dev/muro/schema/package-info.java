@@ -1,0 +1,5 @@
+/** Owns the execution of clients' schema changes. */
+@NullMarked
+package dev.muro.schema;
+
+import org.jspecify.annotations.NullMarked;

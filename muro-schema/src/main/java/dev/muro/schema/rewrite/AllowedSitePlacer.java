@@ -1,0 +1,131 @@
+package dev.muro.schema.rewrite;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePlacement;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.common.SqlState;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Moves the new, empty key spaces of constrained tables into a group at allowed sites, before any
+ * row is written to them.
+ */
+public final class AllowedSitePlacer {
+  private final RewriteContext context;
+  private final Catalog catalog;
+
+  AllowedSitePlacer(RewriteContext context, Catalog catalog) {
+    this.context = context;
+    this.catalog = catalog;
+  }
+
+  /**
+   * Moves the key spaces for which {@code isNew} holds. Blocks. Fails with 57P03 without a
+   * reachable majority there, and with 55006 if the moves keep failing.
+   */
+  public void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew) {
+    List<Span> newSpans = SpanSets.normalize(table.listSpans().stream().filter(isNew).toList());
+    List<SiteId> allowedSites =
+        newSpans.isEmpty()
+            ? List.of()
+            : TablePlacement.findEffective(catalog, table)
+                .map(TablePlacement::allowedSites)
+                .orElse(List.of());
+    for (int attempt = 1;
+        !allowedSites.isEmpty() && !tryPlaceSpans(table, newSpans, allowedSites);
+        attempt++) {
+      if (attempt == KeySpacePlacer.MAX_ATTEMPTS) {
+        throw new MuroException(
+            SqlState.OBJECT_IN_USE,
+            "cannot move the new key spaces of table \"%s\" to its allowed sites"
+                .formatted(table.name()));
+      }
+      context.sleepFor(KeySpacePlacer.RETRY_INTERVAL);
+    }
+  }
+
+  private boolean tryPlaceSpans(
+      TableDescriptor table, List<Span> spans, List<SiteId> allowedSites) {
+    Layout layout = context.directory().getLayout();
+    Optional<GroupRoute> target = findTarget(layout, table, spans, allowedSites);
+    // Without such a group, the allocator has yet to enforce the constraint, for these keys too.
+    if (target.isEmpty()) {
+      return true;
+    }
+    for (GroupRoute owner : layout.getRoutes()) {
+      List<Span> owned = SpanSets.intersect(owner.descriptor().spans(), spans);
+      if (owned.isEmpty() || (isAllowed(owner, allowedSites) && !needsMerge(owner, spans))) {
+        continue;
+      }
+
+      if (!Futures.await(
+          KeySpacePlacer.moveSpans(
+              context.admin(),
+              owner,
+              owned,
+              target.get(),
+              listAbsentVoters(target.get(), table)))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  /**
+   * An unreachable voter may never have had a replica of a new group, and would not count in it.
+   */
+  private boolean needsMerge(GroupRoute group, List<Span> newSpans) {
+    return SpanSets.subtract(group.descriptor().spans(), newSpans).isEmpty()
+        && !context.listReachableNodes().containsAll(group.descriptor().voters());
+  }
+
+  private List<NodeId> listAbsentVoters(GroupRoute target, TableDescriptor table) {
+    List<NodeId> reachableNodes = context.listReachableNodes();
+    List<NodeId> voters = target.descriptor().voters();
+    List<NodeId> absentVoters =
+        voters.stream().filter(voter -> !reachableNodes.contains(voter)).toList();
+    if (2 * absentVoters.size() >= voters.size()) {
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "cannot reach a majority for new copies of table \"%s\" at its allowed sites"
+              .formatted(table.name()));
+    }
+    return absentVoters;
+  }
+
+  /** Prefers a group whose voters are all reachable, then one of the table, then of an ancestor. */
+  private Optional<GroupRoute> findTarget(
+      Layout layout, TableDescriptor table, List<Span> newSpans, List<SiteId> allowedSites) {
+    Stream<GroupRoute> familyGroups =
+        Stream.iterate(table, Objects::nonNull, catalog::findParent)
+            .flatMap(member -> member.listSpans().stream())
+            .map(span -> layout.locateKey(span.start()));
+    List<NodeId> reachableNodes = context.listReachableNodes();
+    return Stream.concat(familyGroups, layout.getRoutes().stream())
+        .filter(group -> !group.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP))
+        .filter(group -> isAllowed(group, allowedSites) && !needsMerge(group, newSpans))
+        .sorted(
+            Comparator.comparing(group -> !reachableNodes.containsAll(group.descriptor().voters())))
+        .findFirst();
+  }
+
+  private boolean isAllowed(GroupRoute group, List<SiteId> allowedSites) {
+    return group.descriptor().voters().stream()
+        .map(context.store().getTopology()::getSiteOf)
+        .allMatch(allowedSites::contains);
+  }
+}

@@ -1,0 +1,76 @@
+package dev.muro.schema.rewrite;
+
+import dev.muro.catalog.RewriteJob;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.schema.lease.OpenTransactions;
+import dev.muro.table.rewrite.TableBackfill;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** The messages between the node that drives a rewrite and the others. */
+public final class RewriteProtocol {
+  private RewriteProtocol() {}
+
+  sealed interface Request {}
+
+  sealed interface Response {}
+
+  /**
+   * The receiver fetches {@code endVersion}, and counts its transactions from {@code startVersion}
+   * up to it that may use {@code spans}, and the snapshots that may read {@code clearedSpans}.
+   */
+  public record CountTransactions(
+      long startVersion, long endVersion, List<Span> spans, List<Span> clearedSpans)
+      implements Request {}
+
+  /**
+   * An uncommitted change is about to fence {@code spans} with {@code version}. The receiver's
+   * later snapshots of them wait for that version. The answer is {@link TransactionCounts}.
+   */
+  public record AnnounceFence(long version, List<Span> spans) implements Request {}
+
+  /** {@code snapshotTimestamp} is the highest that a registered transaction has had at the node. */
+  public record TransactionCounts(OpenTransactions.Counts counts, long snapshotTimestamp)
+      implements Response {}
+
+  /**
+   * Runs the pass of the phase that began at {@code phaseVersion} on {@code chunk}, for about a
+   * second. A read-only pass reads at {@code snapshotTimestamp}, which the sender keeps open.
+   */
+  record RunPass(
+      long rewriteId,
+      long phaseVersion,
+      TableBackfill.Pass pass,
+      Chunk chunk,
+      Bytes evaluationContext,
+      long snapshotTimestamp)
+      implements Request {}
+
+  /**
+   * The work that was committed.
+   *
+   * @param remainder the suffixes that are left, or null
+   * @param timestamp the highest commit timestamp
+   * @param checksum the sum of the rows' checksums, in a read-only pass
+   * @param failure why the pass can never succeed, or null
+   */
+  record PassProgress(
+      @Nullable Span remainder,
+      long writtenBytes,
+      long timestamp,
+      long checksum,
+      RewriteJob.@Nullable Failure failure)
+      implements Response {
+    static PassProgress createInitial(Chunk chunk) {
+      return new PassProgress(chunk.suffixes(), 0, 0, 0, null);
+    }
+  }
+
+  record ProbeDriver(long rewriteId) implements Request {}
+
+  record DriverState(boolean isRunning) implements Response {}
+
+  /** Some rows of a table. */
+  record Chunk(int tableId, Span suffixes) {}
+}

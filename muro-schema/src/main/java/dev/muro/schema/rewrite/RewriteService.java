@@ -1,0 +1,461 @@
+package dev.muro.schema.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.LayoutRewriter;
+import dev.muro.catalog.RewriteInProgressException;
+import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.RewriteTarget;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.CancellationScope;
+import dev.muro.common.Codec;
+import dev.muro.common.Environment;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.net.Rpc;
+import dev.muro.net.Service;
+import dev.muro.net.Transport;
+import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.replica.host.ReplicaManager;
+import dev.muro.schema.lease.CatalogLease;
+import dev.muro.schema.lease.OpenTransactions;
+import dev.muro.schema.lease.TableLeases;
+import dev.muro.schema.rewrite.RewriteProtocol.CountTransactions;
+import dev.muro.schema.rewrite.RewriteProtocol.DriverState;
+import dev.muro.schema.rewrite.RewriteProtocol.ProbeDriver;
+import dev.muro.schema.rewrite.RewriteProtocol.RunPass;
+import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.DroppedSpanCollector;
+import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.schema.store.SystemKeys;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.SchemaChange;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.types.EvaluationContext;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Starts, resumes, cancels and awaits the online rewrites, and serves those that other nodes drive.
+ * Thread-safe.
+ */
+public final class RewriteService implements LayoutRewriter {
+  /** The rows that a backfill transaction locks against writers, for about one commit. */
+  public static final int DEFAULT_BATCH_ROWS = 4096;
+
+  private static final Logger LOG = LoggerFactory.getLogger(RewriteService.class);
+  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+  private static final int POLLS_PER_REFRESH = 50;
+
+  private final RewriteContext context;
+  private final CatalogStore store;
+  private final Executor executor;
+  private final PassWorker worker;
+  private final OpenTransactions openTransactions;
+  private final CatalogLease lease;
+  private final TableLeases tableLeases;
+  private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
+
+  /** The catalog version at the previous call of {@link #resumeRewrites}. */
+  private volatile long previousResumeVersion;
+
+  /** Starts to answer other nodes. Drivers and batches block threads of {@code executor}. */
+  public RewriteService(
+      Environment environment,
+      Transport transport,
+      KvClient client,
+      CatalogStore store,
+      ReplicaManager replicas,
+      Executor executor,
+      int batchRows) {
+    Rpc<RewriteProtocol.Request, RewriteProtocol.Response> rpc =
+        new Rpc<>(
+            environment,
+            transport,
+            Service.REWRITE,
+            Codec.of(RewriteProtocol.Request.class),
+            Codec.of(RewriteProtocol.Response.class));
+    this.context =
+        new RewriteContext(
+            environment,
+            transport,
+            client.withoutSampling(),
+            store,
+            replicas.getDirectory(),
+            replicas.getAdmin(),
+            rpc);
+    this.store = store;
+    this.executor = executor;
+    this.lease = new CatalogLease(environment.clock(), store, executor);
+    this.tableLeases = new TableLeases(context, executor);
+    this.worker = new PassWorker(context, executor, batchRows);
+    this.openTransactions = new OpenTransactions(store.getCache(), environment.clock());
+    rpc.serve((_, request) -> handleRequest(request));
+  }
+
+  public CatalogLease getCatalogLease() {
+    return lease;
+  }
+
+  /** Returns whether the catalog lease is valid within {@code timeout}. Blocks. */
+  public boolean tryAwaitCatalogLease(Duration timeout) {
+    return context.awaitSuccess(lease.findRequiredVersion(), timeout);
+  }
+
+  public TableLeases getTableLeases() {
+    return tableLeases;
+  }
+
+  public OpenTransactions getOpenTransactions() {
+    return openTransactions;
+  }
+
+  @Override
+  public CompletableFuture<Long> startRewrite(LayoutChange change, String reason) {
+    return runBlocking(
+        () ->
+            startJob(
+                    stored -> RewriteTarget.of(stored.catalog().applyLayoutChange(change)),
+                    () -> null,
+                    EvaluationContext.EMPTY,
+                    reason,
+                    true)
+                .orElseThrow(
+                    () ->
+                        new MuroException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "table \"" + change.tableName() + "\" already has this layout")));
+  }
+
+  @Override
+  public List<RewriteJob> listRewrites() {
+    return store.getCache().getCurrent().rewrites();
+  }
+
+  @Override
+  public CompletableFuture<Boolean> cancelRewrite(long rewriteId) {
+    return runBlocking(() -> cancelJob(rewriteId, "the rewrite was cancelled"));
+  }
+
+  /**
+   * Drives the jobs whose coordinator has stopped and clears dropped data, if this node leads the
+   * system group. Blocks.
+   */
+  public void resumeRewrites() {
+    NodeId self = context.environment().nodeId();
+    boolean leadsSystemGroup =
+        context.directory().getLayout().locateKey(SystemKeys.CATALOG).leader().equals(self);
+    StoredCatalog cached = store.getCache().getCurrent();
+    for (RewriteJob job : cached.rewrites()) {
+      if (job.isPostponed()) {
+        // The statement that has postponed a job gets one interval to start its own.
+        if (leadsSystemGroup && job.phaseVersion() <= previousResumeVersion) {
+          tryRestartJob(job);
+        }
+      } else if (!job.isFinished()
+          && leadsSystemGroup
+          && !isDrivenAt(job.coordinator(), job.id())) {
+        startDriver(job.id(), /* isResumed= */ true);
+      }
+    }
+    previousResumeVersion = cached.catalog().version();
+    if (leadsSystemGroup) {
+      new DroppedSpanCollector(context).clearRecordedSpans();
+    }
+  }
+
+  private void tryRestartJob(RewriteJob job) {
+    try {
+      StoredCatalog result =
+          store.changeCatalog(
+              stored -> PostponedRewrites.restartJob(stored, job, context.environment().nodeId()));
+      startDriver(result.catalog().version(), /* isResumed= */ false);
+    } catch (RewriteInProgressException e) {
+      LOG.debug("rewrite {} stays postponed: {}", job.id(), e.getMessage());
+    }
+  }
+
+  /**
+   * Fences {@code spans} with {@code version}, which {@code transaction} must commit at once. The
+   * snapshots that are open at reachable nodes are spared. Blocks.
+   */
+  public void fenceBeforeCommit(List<Span> spans, long version, KvTransaction transaction) {
+    // A fenced group serves no statement until the transaction ends, so none is fenced while
+    // another would stall the change.
+    Futures.await(context.client().checkWritable(spans, transaction));
+    context.countTransactions(new RewriteProtocol.AnnounceFence(version, spans));
+    Futures.await(context.client().fenceLaterTimestamps(spans, version));
+  }
+
+  public DroppedColumnEraser createColumnEraser() {
+    return new DroppedColumnEraser(context);
+  }
+
+  public long getMonotonicNanos() {
+    return context.getNowNanos();
+  }
+
+  public AllowedSitePlacer createPlacer(Catalog catalog) {
+    return new AllowedSitePlacer(context, catalog);
+  }
+
+  /** Blocks until no node's {@link CatalogLease} covers an older catalog than this node's. */
+  public void awaitPropagation() {
+    CancellationScope.runUncancellable(
+        () -> {
+          long startNanos = context.getNowNanos();
+          CountTransactions request =
+              new CountTransactions(
+                  0, store.getCache().getCatalog().version(), List.of(), List.of());
+          if (context.countTransactions(request).size() < store.getNodeCount()) {
+            context.sleepFor(
+                Duration.ofNanos(
+                    Math.max(
+                        0,
+                        startNanos + CatalogLease.EXPIRY_DELAY.toNanos() - context.getNowNanos())));
+          }
+        });
+  }
+
+  /** Starts to clear {@code dropped}, whose record is committed. */
+  public void startClearing(DroppedSpans dropped) {
+    executor.execute(
+        () -> {
+          try {
+            new DroppedSpanCollector(context)
+                .tryClearRecord(SystemKeys.createDroppedSpansKey(dropped.version()), dropped);
+          } catch (MuroException e) {
+            LOG.info(
+                "the data dropped by version {} is cleared later: {}",
+                dropped.version(),
+                e.getMessage());
+          }
+        });
+  }
+
+  /**
+   * Starts the job that leads to the catalog which {@code change} computes under the catalog's
+   * lock. Blocks.
+   *
+   * @param statement gives the client's statement as the last call of {@code change} has bound it,
+   *     or null
+   * @return its identifier, or empty if no table changes
+   */
+  public Optional<Long> startJob(
+      Function<StoredCatalog, RewriteTarget> change,
+      Supplier<@Nullable SchemaChange> statement,
+      EvaluationContext evaluation,
+      String reason,
+      boolean isAutomatic) {
+    AtomicReference<Optional<Long>> rewriteId = new AtomicReference<>(Optional.empty());
+    store.changeCatalogAndKeys(
+        (stored, transaction) -> {
+          RewriteTarget target = change.apply(stored);
+          PostponedRewrites.checkNoConflict(stored, target.catalog(), statement.get());
+          LayoutChange layoutChange =
+              statement.get() instanceof BoundStatement.SetLayout set ? set.change() : null;
+          List<TableDescriptor> changed =
+              Rewrites.listChangedTables(stored.catalog(), target.catalog());
+          if (changed.isEmpty()) {
+            rewriteId.set(Optional.empty());
+            return PostponedRewrites.removeReplacedJob(stored, layoutChange);
+          }
+          RewriteRequest request =
+              new RewriteRequest(
+                  layoutChange == null ? changed.getFirst().name() : layoutChange.tableName(),
+                  reason,
+                  isAutomatic,
+                  layoutChange);
+          StoredCatalog result =
+              RewriteSteps.beginJob(
+                  stored, target, evaluation, request, context.environment().nodeId());
+          long id = result.catalog().version();
+          // A job that a lost majority would stall from its start is refused instead.
+          store.checkWritable(Rewrites.listUsedSpans(result.catalog(), id));
+          transaction.put(SystemKeys.createSessionKey(id), evaluation.encode());
+          rewriteId.set(Optional.of(id));
+          return result;
+        });
+    Optional<Long> started = requireNonNull(rewriteId.get());
+    started.ifPresent(id -> startDriver(id, /* isResumed= */ false));
+    return started;
+  }
+
+  /**
+   * Blocks until the job, which this node has started, has finished, and throws its failure. If
+   * {@code cancellation} is triggered, the job is undone unless that is too late.
+   */
+  public void awaitOwnJob(long rewriteId, Cancellation cancellation) {
+    boolean isCancelled = false;
+    try {
+      for (RewriteDriver driver = drivers.get(rewriteId);
+          driver != null;
+          driver = drivers.get(rewriteId)) {
+        MuroException obstacle = driver.getObstacle();
+        if (obstacle != null) {
+          throw obstacle;
+        }
+        if (cancellation.isCancelled() && !isCancelled) {
+          isCancelled = true;
+          if (cancelJob(rewriteId, "canceling statement due to user request")) {
+            break;
+          }
+        }
+        if (isCancelled && hasTakenEffect(rewriteId)) {
+          return;
+        }
+        context.sleepFor(POLL_INTERVAL);
+      }
+    } catch (MuroException e) {
+      throw new MuroException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "rewrite %d continues in the background once it can: %s"
+              .formatted(rewriteId, e.getMessage()),
+          e);
+    }
+    RewriteJob job = store.getCache().getCurrent().findRewrite(rewriteId);
+    if (job != null && job.failure() != null) {
+      throw job.failure().toException();
+    }
+    if (job == null || !job.isFinished()) {
+      throw new MuroException(
+          SqlState.STATEMENT_COMPLETION_UNKNOWN,
+          "the outcome of rewrite " + rewriteId + " is unknown; see muro.rewrites");
+    }
+  }
+
+  /** Returns whether only the removal of the job's old form remains. */
+  private boolean hasTakenEffect(long rewriteId) {
+    RewriteJob job = store.getCache().getCurrent().findRewrite(rewriteId);
+    return job != null
+        && job.failure() == null
+        && job.phase().compareTo(RewriteJob.Phase.RETIRED) >= 0;
+  }
+
+  /**
+   * Blocks until a job that is in the way of a client's statement has ended. An automatic one is
+   * cancelled. Fails with 57P03 if a lost majority stalls the job.
+   *
+   * @param statement the statement, if it is an online change, which may postpone the job
+   */
+  public void awaitConflictingJob(long rewriteId, @Nullable SchemaChange statement) {
+    for (int poll = 0; ; poll++) {
+      if (poll % POLLS_PER_REFRESH == 0) {
+        store.refreshCache();
+      }
+      StoredCatalog stored = store.getCache().getCurrent();
+      RewriteJob job = stored.findRewrite(rewriteId);
+      if (job == null
+          || job.isFinished()
+          || (job.isPostponed() && PostponedRewrites.canPrecede(statement, job))) {
+        return;
+      }
+      if (poll % POLLS_PER_REFRESH == 0) {
+        store.checkWritable(Rewrites.listUsedSpans(stored.catalog(), rewriteId));
+      }
+      if (poll == 0 && job.isAutomatic()) {
+        cancelJob(rewriteId, "a schema change needed its table");
+      } else if (PostponedRewrites.shouldPostpone(stored, rewriteId, statement)) {
+        postponeJob(rewriteId, statement);
+      }
+      CancellationScope.checkCancellation();
+      context.sleepFor(POLL_INTERVAL);
+    }
+  }
+
+  /** As above, for a statement that must follow the job. */
+  public void awaitConflictingJob(long rewriteId) {
+    awaitConflictingJob(rewriteId, null);
+  }
+
+  private void postponeJob(long rewriteId, @Nullable SchemaChange statement) {
+    try {
+      store.changeCatalogAndKeys(
+          (stored, transaction) ->
+              PostponedRewrites.postponeJob(stored, transaction, rewriteId, statement));
+    } catch (MuroException e) {
+      throw CatalogStore.toNotApplied(e, "the catalog to postpone rewrite " + rewriteId);
+    }
+  }
+
+  private boolean cancelJob(long rewriteId, String message) {
+    RewriteJob.Failure failure =
+        RewriteJob.Failure.of(new MuroException(SqlState.QUERY_CANCELED, message));
+    RewriteJob result =
+        store
+            .changeCatalog(
+                stored -> {
+                  RewriteJob job = stored.findRewrite(rewriteId);
+                  return job == null ? stored : RewriteSteps.cancelJob(stored, job, failure);
+                })
+            .findRewrite(rewriteId);
+    return result != null && result.failure() != null;
+  }
+
+  private void startDriver(long rewriteId, boolean isResumed) {
+    RewriteDriver driver = new RewriteDriver(context, rewriteId, isResumed);
+    if (drivers.putIfAbsent(rewriteId, driver) == null) {
+      LOG.info("{} drives rewrite {}", context.environment().nodeId(), rewriteId);
+      executor.execute(
+          () -> {
+            try {
+              driver.runJob();
+            } finally {
+              drivers.remove(rewriteId);
+            }
+          });
+    }
+  }
+
+  private boolean isDrivenAt(NodeId node, long rewriteId) {
+    return Futures.await(
+            context.callNode(node, new ProbeDriver(rewriteId), DriverState.class, PROBE_TIMEOUT))
+        .map(DriverState::isRunning)
+        .orElse(false);
+  }
+
+  private CompletableFuture<RewriteProtocol.Response> handleRequest(
+      RewriteProtocol.Request request) {
+    return switch (request) {
+      case RunPass pass -> worker.handleRequest(pass);
+      case ProbeDriver(long rewriteId) -> {
+        // A driver that is cut off from a group must not keep another node from trying.
+        RewriteDriver driver = drivers.get(rewriteId);
+        yield CompletableFuture.completedFuture(
+            new DriverState(driver != null && driver.getObstacle() == null));
+      }
+      case RewriteProtocol.AnnounceFence fence ->
+          CompletableFuture.completedFuture(openTransactions.recordAnnouncement(fence));
+      case CountTransactions count ->
+          runBlocking(
+              () -> {
+                store.awaitVersion(count.endVersion());
+                return openTransactions.countTransactions(count);
+              });
+    };
+  }
+
+  private <T> CompletableFuture<T> runBlocking(Supplier<T> task) {
+    return CompletableFuture.supplyAsync(task, executor);
+  }
+}

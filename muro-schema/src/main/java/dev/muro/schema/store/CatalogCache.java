@@ -1,0 +1,189 @@
+package dev.muro.schema.store;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.common.Bytes;
+import dev.muro.common.Disk;
+import dev.muro.common.DiskFile;
+import dev.muro.common.Span;
+import dev.muro.schema.lease.CatalogConfirmation;
+import dev.muro.schema.lease.TableTimestamps;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedMap;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The newest catalog that this node has seen, kept on disk so that planning needs no other site,
+ * even after a restart. Using an old one is safe: the groups that a schema change affects reject
+ * its version, and a statement checks the views whose tables it does not read. Thread-safe.
+ */
+public final class CatalogCache {
+  private static final Logger LOG = LoggerFactory.getLogger(CatalogCache.class);
+  private static final String FILE_NAME = "catalog";
+  private static final String TEMPORARY_FILE_NAME = "catalog.new";
+  private static final String CONFIRMATION_FILE_NAME = "confirmation";
+  private static final Duration CONFIRMATION_WRITE_INTERVAL = Duration.ofSeconds(4);
+
+  private final Disk disk;
+  private final Executor writer;
+
+  /** Whether {@link #writer} has a task, which ends once it has written {@link #pendingFiles}. */
+  private boolean writing;
+
+  private final SequencedMap<String, Supplier<Bytes>> pendingFiles = new LinkedHashMap<>();
+  private volatile @Nullable CatalogConfirmation confirmation;
+  private @Nullable CatalogConfirmation storedConfirmation;
+
+  private volatile StoredCatalog current = StoredCatalog.EMPTY;
+  private volatile TableTimestamps tableTimestamps = TableTimestamps.NONE;
+
+  /** Creates a cache whose callers write its file themselves. */
+  public CatalogCache(Disk disk) throws IOException {
+    this(disk, Runnable::run);
+  }
+
+  /** Loads the cache from {@code disk}, which it owns. Only {@code writer} waits for that disk. */
+  public CatalogCache(Disk disk, Executor writer) throws IOException {
+    this.disk = disk;
+    this.writer = writer;
+    Bytes catalog = readFile(FILE_NAME);
+    if (catalog != null) {
+      current = StoredCatalog.decode(catalog);
+      tableTimestamps = TableTimestamps.NONE.advanceTo(Catalog.EMPTY, current);
+    }
+    Bytes encoded = readFile(CONFIRMATION_FILE_NAME);
+    CatalogConfirmation stored = encoded == null ? null : CatalogConfirmation.CODEC.decode(encoded);
+    if (stored != null && stored.version() <= current.catalog().version()) {
+      confirmation = stored;
+    }
+  }
+
+  private @Nullable Bytes readFile(String name) throws IOException {
+    if (!disk.list().contains(name)) {
+      return null;
+    }
+    try (DiskFile file = disk.open(name)) {
+      byte[] content = new byte[Math.toIntExact(file.size())];
+      file.read(0, ByteBuffer.wrap(content));
+      int length = content.length - Integer.BYTES;
+      if (length > 0
+          && ByteBuffer.wrap(content).getInt(length) == computeChecksum(content, length)) {
+        return Bytes.wrap(content).slice(0, length);
+      }
+    }
+    LOG.warn("the {} cache fails its checksum; it is read again from the system group", name);
+    return null;
+  }
+
+  public @Nullable CatalogConfirmation getConfirmation() {
+    return confirmation;
+  }
+
+  public synchronized void recordConfirmation(CatalogConfirmation latest) {
+    confirmation = latest;
+    CatalogConfirmation stored = storedConfirmation;
+    if (stored == null
+        || stored.version() < latest.version()
+        || latest.uptimeNanos() - stored.uptimeNanos() >= CONFIRMATION_WRITE_INTERVAL.toNanos()) {
+      saveConfirmation();
+    }
+  }
+
+  public synchronized void saveConfirmation() {
+    CatalogConfirmation latest = confirmation;
+    if (latest != null && !latest.equals(storedConfirmation)) {
+      storedConfirmation = latest;
+      scheduleWrite(CONFIRMATION_FILE_NAME, () -> CatalogConfirmation.CODEC.encode(latest));
+    }
+  }
+
+  public StoredCatalog getCurrent() {
+    return current;
+  }
+
+  public Catalog getCatalog() {
+    return current.catalog();
+  }
+
+  /** Returns whether {@code schema} describes the tables of {@code spans} at {@code timestamp}. */
+  public boolean describesSnapshot(StoredCatalog schema, List<Span> spans, long timestamp) {
+    return timestamp >= schema.minimumTimestamp()
+        || schema.catalog().tables().values().stream()
+            .filter(
+                table ->
+                    table.listSpans().stream()
+                        .anyMatch(span -> spans.stream().anyMatch(span::overlaps)))
+            .allMatch(table -> timestamp >= tableTimestamps.findTimestamp(schema, table));
+  }
+
+  /** Returns a timestamp since which no view has changed. */
+  public long getViewTimestamp() {
+    return tableTimestamps.viewTimestamp();
+  }
+
+  /** Adopts the committed {@code candidate} if it is newer. */
+  synchronized void offerCatalog(StoredCatalog candidate) {
+    if (candidate.catalog().version() <= current.catalog().version()) {
+      return;
+    }
+    StoredCatalog next = candidate.shareTablesWith(current.catalog());
+    tableTimestamps = tableTimestamps.advanceTo(current.catalog(), next);
+    current = next;
+
+    scheduleWrite(FILE_NAME, next::encode);
+  }
+
+  private synchronized void scheduleWrite(String name, Supplier<Bytes> content) {
+    pendingFiles.put(name, content);
+    if (!writing) {
+      writing = true;
+      writer.execute(this::writePendingFiles);
+    }
+  }
+
+  private void writePendingFiles() {
+    for (var file = pollPendingFile(); file != null; file = pollPendingFile()) {
+      writeFile(file.getKey(), file.getValue().get().unwrap());
+    }
+  }
+
+  private synchronized Map.@Nullable Entry<String, Supplier<Bytes>> pollPendingFile() {
+    writing = !pendingFiles.isEmpty();
+    return pendingFiles.pollFirstEntry();
+  }
+
+  private void writeFile(String name, byte[] encoded) {
+    try {
+      try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
+        file.truncate(0);
+
+        file.write(
+            0,
+            ByteBuffer.allocate(encoded.length + Integer.BYTES)
+                .put(encoded)
+                .putInt(computeChecksum(encoded, encoded.length))
+                .flip());
+        file.sync();
+      }
+      disk.rename(TEMPORARY_FILE_NAME, name);
+    } catch (IOException e) {
+      // The caller may have committed the change, and an old cache is safe.
+      LOG.warn("cannot store the catalog cache", e);
+    }
+  }
+
+  private static int computeChecksum(byte[] bytes, int length) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(bytes, 0, length);
+    return (int) checksum.getValue();
+  }
+}

@@ -1,0 +1,429 @@
+package dev.muro.schema.store;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Environment;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.net.Service;
+import dev.muro.net.TrafficClass;
+import dev.muro.net.Transport;
+import dev.muro.raft.log.Fork;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.replica.GroupRoute;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads and changes the catalog in the system group, and keeps the node's cache current. All
+ * methods block.
+ *
+ * <p>A change locks the catalog, fences the affected groups with the next version, and only then
+ * commits. So no node can use a version before its predecessor is rejected where that matters. If
+ * the change dies between fence and commit, the first request that the fence rejects commits that
+ * version with the old content.
+ */
+public final class CatalogStore {
+
+  private static final List<ReadRequest> CATALOG_READ =
+      List.of(new ReadRequest.Get(SystemKeys.CATALOG));
+
+  /** More key spaces than the changes that a forced recovery abandons have allocated. */
+  private static final int SKIPPED_KEY_SPACE_COUNT = 1 << 16;
+
+  private final KvClient client;
+  private final CatalogCache cache;
+  private final ClusterTopology topology;
+  private final Transport transport;
+
+  private final SingleFlight versionFetch;
+  private final SingleFlight epochChange;
+  private final GroupDirectory directory;
+  private final LostCatalogFinder lostCatalogs;
+  private final SingleFlight indexInvalidation;
+
+  /** The losses in the directory's layout. */
+  private volatile List<DataLoss> knownLosses = List.of();
+
+  /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
+  public CatalogStore(
+      Environment environment,
+      KvClient client,
+      CatalogCache cache,
+      ClusterTopology topology,
+      Transport transport,
+      GroupDirectory directory,
+      Executor executor) {
+    this.directory = directory;
+    this.client = client.withoutSampling();
+    versionFetch = new SingleFlight(client::applyDeadline);
+    epochChange = new SingleFlight(client::applyDeadline);
+    indexInvalidation = new SingleFlight(client::applyDeadline);
+    this.cache = cache;
+    this.topology = topology;
+    this.transport = transport;
+    lostCatalogs = new LostCatalogFinder(environment, transport, this.client, cache, executor);
+
+    client.observeTimestamp(cache.getCurrent().minimumTimestamp());
+    transport.register(
+        Service.CATALOG,
+        (_, _, message) -> executor.execute(() -> adoptCatalog(StoredCatalog.decode(message))));
+    updateKnownLosses();
+    directory.addListener(
+        _ -> {
+          updateKnownLosses();
+          if (cache.getCatalog().version() < getMinimumVersion()
+              || precedesDataLoss(cache.getCurrent())) {
+            var _ = CompletableFuture.runAsync(this::refreshCache, executor);
+          }
+        });
+  }
+
+  public CatalogCache getCache() {
+    return cache;
+  }
+
+  /**
+   * Brings the cache up to the newest committed version, and returns the timestamp of that read.
+   */
+  public long refreshCache() {
+    while (cache.getCatalog().version() < getMinimumVersion()) {
+      epochChange.runOrJoin(this::skipAbandonedVersions);
+    }
+    Transactions.Committed<Optional<Bytes>> versionRead = readFresh(SystemKeys.CATALOG_VERSION);
+    Bytes version = versionRead.value().orElse(null);
+    if (version != null && new BytesReader(version).readLong() > cache.getCatalog().version()) {
+      Transactions.Committed<Optional<Bytes>> read = readFresh(SystemKeys.CATALOG);
+      adoptCatalog(
+          decodeCatalog(read.value().orElse(null)).raiseMinimumTimestamp(read.timestamp()));
+    }
+    while (precedesDataLoss(cache.getCurrent())) {
+      indexInvalidation.runOrJoin(this::invalidateIndexes);
+    }
+    return versionRead.timestamp();
+  }
+
+  /**
+   * Returns whether a valid index of {@code schema} may disagree with its table after a forced
+   * recovery.
+   */
+  public boolean precedesDataLoss(StoredCatalog schema) {
+    List<DataLoss> losses = knownLosses;
+    return !losses.isEmpty() && !schema.handledLosses().containsAll(losses);
+  }
+
+  private void updateKnownLosses() {
+    knownLosses = DataLoss.listLosses(directory.getLayout());
+  }
+
+  /** Covers all tables, since the recovery may also have abandoned changes of the group's spans. */
+  private void invalidateIndexes() {
+    try {
+      StoredCatalog changed = changeCatalog(stored -> stored.handleLosses(knownLosses));
+      // Not awaited, since other groups may still be blocked. Each rebuild fences its own.
+      var _ = client.fence(List.of(Span.USER), changed.catalog().version());
+    } catch (MuroException e) {
+      throw toNotApplied(e, "the catalog to invalidate indexes after a forced recovery");
+    }
+  }
+
+  /**
+   * Returns a version above all that were issued before the system group's last forced recovery.
+   */
+  private long getMinimumVersion() {
+    GroupRoute route = directory.getLayout().findGroup(GroupDescriptor.SYSTEM_GROUP);
+    return Fork.computeEpoch(Objects.requireNonNull(route).leaderTerm());
+  }
+
+  /**
+   * A forced recovery can take the catalog back, while caches keep its later versions and other
+   * groups the rows of its later key spaces. So neither may be issued again, and a later catalog is
+   * restored if rows depend on it.
+   */
+  private void skipAbandonedVersions() {
+    long version = getMinimumVersion();
+    int skippedCount = SKIPPED_KEY_SPACE_COUNT * (1 + Fork.countLosses(version));
+    long storedVersion =
+        decodeCatalog(readFresh(SystemKeys.CATALOG).value().orElse(null)).catalog().version();
+    Optional<StoredCatalog> lost =
+        lostCatalogs.findRequiredCatalog(
+            storedVersion, topology.getNodeIds(), directory.getLayout());
+    Transactions.Committed<StoredCatalog> committed =
+        Transactions.runWithRetries(
+            client,
+            KvClient.ANY_SCHEMA_VERSION,
+            transaction -> {
+              StoredCatalog stored = readForUpdate(transaction);
+              if (stored.catalog().version() < version) {
+                stored = lost.orElse(stored);
+                Catalog catalog = stored.catalog();
+                stored =
+                    stored.withCatalog(
+                        new Catalog(
+                            version,
+                            catalog.nextKeySpaceId() + skippedCount,
+                            catalog.tables(),
+                            catalog.views(),
+                            catalog.objects()));
+                writeCatalog(transaction, stored);
+                advanceReservedKeySpaces(transaction, skippedCount);
+              }
+              return stored;
+            });
+    announceCatalog(committed.value(), committed.timestamp());
+    // Not awaited, since other groups may still be blocked. Each later change fences its own.
+    var _ = client.fence(List.of(Span.USER), version);
+  }
+
+  /** Brings the cache up to {@code fencedVersion}, which a group's fence demands. */
+  public void awaitVersion(long fencedVersion) {
+    // A fence rejects all sessions at once. Each would hold the catalog's lock for a round trip.
+    while (cache.getCatalog().version() < fencedVersion) {
+      versionFetch.runOrJoin(() -> fetchVersion(fencedVersion));
+    }
+  }
+
+  private void fetchVersion(long fencedVersion) {
+    if (cache.getCatalog().version() < fencedVersion) {
+      refreshCache();
+    }
+    while (cache.getCatalog().version() < fencedVersion) {
+      advanceVersion(fencedVersion);
+    }
+  }
+
+  private void advanceVersion(long fencedVersion) {
+    try {
+      changeCatalog(
+          stored ->
+              stored.catalog().version() < fencedVersion
+                  ? stored.withCatalog(stored.catalog().incrementVersion())
+                  : stored);
+    } catch (MuroException e) {
+      throw toNotApplied(e, "the catalog to obtain version " + fencedVersion);
+    }
+  }
+
+  /** Applies {@code operation}, which may run more than once, to the newest catalog. */
+  public StoredCatalog changeCatalog(Function<StoredCatalog, StoredCatalog> operation) {
+    return changeCatalogAndKeys((stored, _) -> operation.apply(stored));
+  }
+
+  /** As {@link #changeCatalog}; {@code operation} can write system keys in the same transaction. */
+  public StoredCatalog changeCatalogAndKeys(
+      BiFunction<StoredCatalog, KvTransaction, StoredCatalog> operation) {
+    Transactions.Committed<StoredCatalog> committed =
+        Transactions.runWithRetries(
+            client,
+            KvClient.ANY_SCHEMA_VERSION,
+            attempt -> {
+              StoredCatalog previous = lockCatalog(attempt);
+              StoredCatalog changed = operation.apply(previous, attempt);
+              if (changed.catalog().version() > previous.catalog().version()) {
+                writeCatalog(attempt, changed);
+              } else {
+                requireMajority(attempt, previous);
+              }
+              return changed;
+            });
+    announceCatalog(committed.value(), committed.timestamp());
+    return committed.value();
+  }
+
+  /** Reads the catalog's version in {@code transaction}, which orders that before changes. */
+  public long readVersion(KvTransaction transaction) {
+    Bytes version =
+        Futures.await(transaction.read(List.of(new ReadRequest.Get(SystemKeys.CATALOG_VERSION))))
+            .getFirst()
+            .getValue();
+    return version == null ? Catalog.EMPTY.version() : new BytesReader(version).readLong();
+  }
+
+  /** Returns the newest catalog, which {@code transaction} then holds exclusively. */
+  public StoredCatalog lockCatalog(KvTransaction transaction) {
+    StoredCatalog stored = readForUpdate(transaction);
+    if (stored.catalog().version() < getMinimumVersion()) {
+      throw new MuroException(
+          SqlState.SERIALIZATION_FAILURE,
+          "the catalog is being renumbered after a forced recovery");
+    }
+    return stored;
+  }
+
+  private static StoredCatalog readForUpdate(KvTransaction transaction) {
+    return decodeCatalog(
+        Futures.await(transaction.readForUpdate(CATALOG_READ)).getFirst().getValue());
+  }
+
+  /**
+   * Makes a change that changes nothing commit an entry too, so that no cut-off site confirms it.
+   */
+  public void requireMajority(KvTransaction transaction, StoredCatalog locked) {
+    writeVersion(transaction, locked.catalog().version());
+  }
+
+  private static void writeVersion(KvTransaction transaction, long version) {
+    transaction.put(SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes());
+  }
+
+  public void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
+    transaction.put(SystemKeys.CATALOG, changed.encode());
+    writeVersion(transaction, changed.catalog().version());
+  }
+
+  /** Gives {@code committed} to all nodes, unless this one already has it. */
+  public void announceCatalog(StoredCatalog committed, long commitTimestamp) {
+    if (committed.catalog().version() > cache.getCatalog().version()) {
+      StoredCatalog announced = committed.raiseMinimumTimestamp(commitTimestamp);
+      adoptCatalog(announced);
+      Bytes message = announced.encode();
+      topology
+          .getNodeIds()
+          .forEach(node -> transport.send(node, Service.CATALOG, TrafficClass.QUERY, message));
+    }
+  }
+
+  /** Fences spare older snapshots, so a transaction must commit above the catalog that it uses. */
+  private void adoptCatalog(StoredCatalog committed) {
+    client.observeTimestamp(committed.minimumTimestamp());
+    cache.offerCatalog(committed);
+  }
+
+  public ClusterTopology getTopology() {
+    return topology;
+  }
+
+  public int getNodeCount() {
+    return topology.getNodeIds().size();
+  }
+
+  public KvClient getClient() {
+    return client;
+  }
+
+  /**
+   * Returns the first of {@code count} consecutive key spaces that no other call returns. They are
+   * cleared unless the catalog of {@code version} uses them.
+   */
+  public int reserveKeySpaces(int count, long version) {
+    try {
+      return Transactions.runWithRetries(
+              client,
+              KvClient.ANY_SCHEMA_VERSION,
+              transaction -> {
+                int firstId = advanceReservedKeySpaces(transaction, count);
+                List<Span> spans =
+                    IntStream.range(firstId, firstId + count)
+                        .mapToObj(StorageKeys::createSpan)
+                        .toList();
+                transaction.put(
+                    SystemKeys.createReservationKey(version, firstId),
+                    DroppedSpanCollector.DroppedSpans.CODEC.encode(
+                        new DroppedSpanCollector.DroppedSpans(version, spans)));
+                return firstId;
+              })
+          .value();
+    } catch (MuroException e) {
+      throw toNotApplied(e, "the catalog to reserve key spaces");
+    }
+  }
+
+  /** Returns the first of {@code count} key spaces that {@code transaction} takes. */
+  private static int advanceReservedKeySpaces(KvTransaction transaction, int count) {
+    List<ReadRequest> request = List.of(new ReadRequest.Get(SystemKeys.RESERVED_KEY_SPACES));
+    Bytes stored = Futures.await(transaction.readForUpdate(request)).getFirst().getValue();
+    int firstId =
+        stored == null ? Catalog.FIRST_RESERVED_KEY_SPACE : new BytesReader(stored).readInt();
+    transaction.put(
+        SystemKeys.RESERVED_KEY_SPACES,
+        new BytesWriter().writeInt(Math.addExact(firstId, count)).toBytes());
+    return firstId;
+  }
+
+  /**
+   * Replaces the 40003 of a commit that is not the client's, whose own statement then has no
+   * effect.
+   */
+  public static MuroException toNotApplied(MuroException error, String subject) {
+    return error.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN
+        ? new MuroException(
+            SqlState.CANNOT_CONNECT_NOW, "cannot reach a majority for " + subject, error)
+        : error;
+  }
+
+  /**
+   * Returns whether this node has connections to a majority of the system group. Does not block.
+   */
+  public boolean reachesSystemGroup() {
+    List<NodeId> voters = directory.getLayout().locateKey(SystemKeys.CATALOG).descriptor().voters();
+    return voters.stream().filter(transport::isReachable).count() > voters.size() / 2;
+  }
+
+  /** Fails with 57P03 unless the system group can commit. */
+  public void checkSystemGroupWritable() {
+    checkWritable(List.of(Span.ofKey(SystemKeys.CATALOG)));
+  }
+
+  /** Fails with 57P03 unless every group of {@code spans} can commit. */
+  public void checkWritable(List<Span> spans) {
+    Futures.await(client.checkWritable(spans, client.begin(KvClient.ANY_SCHEMA_VERSION, null)));
+  }
+
+  public Transactions.Committed<Optional<Bytes>> readFresh(Bytes key) {
+    Transactions.Committed<ReadResult> read = readFresh(new ReadRequest.Get(key));
+    return new Transactions.Committed<>(
+        Optional.ofNullable(read.value().getValue()), read.timestamp());
+  }
+
+  Transactions.Committed<ReadResult> readFresh(ReadRequest request) {
+    try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
+      ReadResult result = Futures.await(snapshot.read(List.of(request))).getFirst();
+      return new Transactions.Committed<>(result, snapshot.getTimestamp());
+    }
+  }
+
+  /** Returns the catalog as of {@code fresh}, which covers the system keys. */
+  public StoredCatalog readCatalogAt(KvSnapshot fresh) {
+    fresh.requireConfirmed(List.of(Span.ofKey(SystemKeys.CATALOG)));
+    try (KvSnapshot snapshot =
+        client.openSnapshotAt(KvClient.ANY_SCHEMA_VERSION, fresh.getTimestamp())) {
+      return decodeCatalog(Futures.await(snapshot.read(CATALOG_READ)).getFirst().getValue());
+    }
+  }
+
+  /** Commits {@code writes}, which may run more than once, without locking the catalog. */
+  public void writeSystemKeys(Consumer<KvTransaction> writes) {
+    Transactions.runWithRetries(
+        client,
+        KvClient.ANY_SCHEMA_VERSION,
+        transaction -> {
+          writes.accept(transaction);
+          return true;
+        });
+  }
+
+  private static StoredCatalog decodeCatalog(@Nullable Bytes value) {
+    return value == null ? StoredCatalog.EMPTY : StoredCatalog.decode(value);
+  }
+}

@@ -1,0 +1,60 @@
+package dev.muro.schema.store;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.schema.rewrite.DroppedColumnEraser;
+import java.util.HexFormat;
+
+/** The keys in the system group. */
+public final class SystemKeys {
+  /** The prefix of the allocator's move records. */
+  public static final Bytes MOVE_PREFIX = StorageKeys.createKey(2, Bytes.EMPTY);
+
+  /** The whole {@link StoredCatalog}. Its lock serializes schema changes. */
+  public static final Bytes CATALOG = StorageKeys.createKey(1, Bytes.ofUtf8("catalog"));
+
+  /** The catalog's version alone, which is cheap to poll. */
+  static final Bytes CATALOG_VERSION = StorageKeys.createKey(1, Bytes.ofUtf8("version"));
+
+  /** The next key space that a bulk load can reserve. */
+  static final Bytes RESERVED_KEY_SPACES = StorageKeys.createKey(1, Bytes.ofUtf8("reserved"));
+
+  /** The records of {@link DroppedSpanCollector}, in the order of their versions. */
+  static final Span DROPPED_SPANS =
+      new Span(createDroppedSpansKey(0), createDroppedSpansKey(Long.MAX_VALUE));
+
+  private SystemKeys() {}
+
+  /** Returns the key of the spans that the catalog of {@code version} has dropped. */
+  public static Bytes createDroppedSpansKey(long version) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("dropped " + HexFormat.of().toHexDigits(version)));
+  }
+
+  /**
+   * Returns the key of the spans that a bulk load has reserved for the catalog of {@code version}.
+   */
+  static Bytes createReservationKey(long version, int firstKeySpaceId) {
+    return createDroppedSpansKey(version).concat(Bytes.ofUtf8(" " + firstKeySpaceId));
+  }
+
+  /** Returns the key of the progress of a rewrite's pass. */
+  public static Bytes createCheckpointKey(long rewriteId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));
+  }
+
+  /** Returns the key of the time zone, user and settings of the session that started a rewrite. */
+  public static Bytes createSessionKey(long rewriteId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("session " + rewriteId));
+  }
+
+  /** Returns the key of the progress of {@link DroppedColumnEraser} in a table. */
+  public static Bytes createErasureKey(int tableId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("erasure " + tableId));
+  }
+
+  /** Returns the key of a sequence's counter. */
+  public static Bytes createCounterKey(long counterId) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("sequence " + counterId));
+  }
+}

@@ -1,0 +1,48 @@
+package dev.muro.schema.store;
+
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.StaleSchemaException;
+import java.util.function.Function;
+
+/** Runs the transactions of schema changes. */
+public final class Transactions {
+  private static final int MAX_ATTEMPTS = 50;
+
+  /** What a committed transaction returned. */
+  public record Committed<T>(T value, long timestamp) {}
+
+  private Transactions() {}
+
+  /** Runs {@code body} and commits, again after each conflict other than a schema fence. */
+  public static <T> Committed<T> runWithRetries(
+      KvClient client, long schemaVersion, Function<KvTransaction, T> body) {
+    KvTransaction transaction = null;
+    for (int attempt = 1; ; attempt++) {
+      transaction = client.begin(schemaVersion, transaction);
+      try {
+        T value;
+        try {
+          value = body.apply(transaction);
+        } catch (MuroException e) {
+          if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+            Futures.await(transaction.confirmReads());
+          }
+          throw e;
+        }
+        return new Committed<>(value, Futures.await(transaction.commit()));
+      } catch (MuroException e) {
+        if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
+            || e instanceof StaleSchemaException
+            || attempt == MAX_ATTEMPTS) {
+          throw e;
+        }
+      } finally {
+        transaction.rollback();
+      }
+    }
+  }
+}

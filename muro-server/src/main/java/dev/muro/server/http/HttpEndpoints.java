@@ -1,0 +1,162 @@
+package dev.muro.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import dev.muro.common.DiskSpace;
+import dev.muro.common.Futures;
+import dev.muro.net.LinkStatistics;
+import dev.muro.net.TrafficClass;
+import dev.muro.server.status.NodeStatus;
+import dev.muro.server.status.StatusService;
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.IOException;
+import java.net.HttpURLConnection;
+import java.net.InetSocketAddress;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
+
+/**
+ * Serves {@code /health}, {@code /ready}, {@code /metrics} and {@code /recovery}. None reveals user
+ * data.
+ */
+public final class HttpEndpoints implements AutoCloseable {
+  private static final int MAX_CONNECTION_COUNT = 256;
+
+  // The port needs no login. The JDK's server takes its limits only from system properties.
+  static {
+    System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
+    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
+    System.setProperty("sun.net.httpserver.maxReqTime", "10");
+    System.setProperty("sun.net.httpserver.maxRspTime", "60");
+  }
+
+  private final HttpServer server;
+  private final StatusService statusService;
+
+  private final IntSupplier sessionCount;
+
+  /** Starts to listen on {@code address}, and handles requests on threads of {@code executor}. */
+  public HttpEndpoints(
+      InetSocketAddress address,
+      Executor executor,
+      StatusService statusService,
+      IntSupplier sessionCount,
+      PrometheusMetrics metrics,
+      RecoveryEndpoint recovery)
+      throws IOException {
+    this.statusService = statusService;
+
+    this.sessionCount = sessionCount;
+    server = HttpServer.create(address, MAX_CONNECTION_COUNT);
+    server.setExecutor(executor);
+    server.createContext(
+        "/health", exchange -> sendResponse(exchange, fetchStatus().map(_ -> "ok\n")));
+    server.createContext("/ready", this::sendReadiness);
+    // The histograms matter most when the node loop is too slow to report its status.
+    server.createContext(
+        "/metrics",
+        exchange ->
+            sendText(
+                exchange,
+                HttpURLConnection.HTTP_OK,
+                fetchStatus().map(this::formatGauges).orElse("") + metrics.formatText()));
+    server.createContext("/recovery", recovery);
+    server.start();
+  }
+
+  /** The request passes through the node loop, so a stalled loop shows as no status. */
+  private Optional<NodeStatus> fetchStatus() {
+    return Futures.await(
+        statusService
+            .fetchStatus(statusService.getSelf(), true)
+            // The timeout of the request would run on the stalled loop.
+            .completeOnTimeout(
+                Optional.empty(), StatusService.TIMEOUT_NANOS, TimeUnit.NANOSECONDS));
+  }
+
+  /** One group's outage affects all nodes alike, and must not take them all out of service. */
+  private void sendReadiness(HttpExchange exchange) throws IOException {
+    Optional<NodeStatus> status = fetchStatus();
+    if (status.isPresent() && 2 * status.get().reachableGroupCount() < status.get().groupCount()) {
+      sendText(
+          exchange,
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "this node reaches a majority of only %d of %d groups\n"
+              .formatted(status.get().reachableGroupCount(), status.get().groupCount()));
+    } else if (status.isPresent() && status.get().diskLost()) {
+      sendText(
+          exchange,
+          HttpURLConnection.HTTP_UNAVAILABLE,
+          "this node started without data, and has not caught up yet\n");
+    } else {
+      sendResponse(exchange, status.map(_ -> "ready\n"));
+    }
+  }
+
+  private String formatGauges(NodeStatus status) {
+    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+
+    Gauge.builder("muro.sessions", sessionCount::getAsInt).register(registry);
+    Gauge.builder("muro.replicas", status::replicaCount).register(registry);
+    Gauge.builder("muro.leaders", status::leaderCount).register(registry);
+    Gauge.builder("muro.recovering.replicas", status::recoveringCount).register(registry);
+    Gauge.builder("muro.blocked.groups", status::blockedCount).register(registry);
+    Gauge.builder(
+            "muro.unreachable.groups", () -> status.groupCount() - status.reachableGroupCount())
+        .register(registry);
+    Gauge.builder("muro.replication.lag.entries", status::replicationLagEntries).register(registry);
+    Gauge.builder("muro.apply.lag.entries", status::applyLagEntries).register(registry);
+    Gauge.builder("muro.disk.full", () -> status.diskSpace() == DiskSpace.AVAILABLE ? 0 : 1)
+        .register(registry);
+    Gauge.builder(
+            "muro.reachable.peers",
+            () -> status.links().stream().filter(LinkStatistics::reachable).count())
+        .register(registry);
+    for (TrafficClass type : TrafficClass.values()) {
+      FunctionCounter.builder("muro.sent.bytes", status, _ -> sumSentBytes(status, type))
+          .tag("class", type.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
+    String text = registry.scrape();
+    registry.close();
+    return text;
+  }
+
+  private static long sumSentBytes(NodeStatus status, TrafficClass type) {
+    return status.links().stream().mapToLong(link -> link.bytesSent().getOrDefault(type, 0L)).sum();
+  }
+
+  private static void sendResponse(HttpExchange exchange, Optional<String> text)
+      throws IOException {
+    sendText(
+        exchange,
+        text.isPresent() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
+        text.orElse("the node loop does not respond\n"));
+  }
+
+  static void sendText(HttpExchange exchange, int statusCode, String text) throws IOException {
+    // Closing the exchange would swallow a failure to discard the request's body, as below.
+    exchange.getRequestBody().close();
+    try (exchange) {
+      byte[] body = text.getBytes(UTF_8);
+      exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
+      exchange.sendResponseHeaders(statusCode, body.length);
+      exchange.getResponseBody().write(body);
+      // Closing would swallow a reset, and the server would go on counting the connection.
+      exchange.getResponseBody().flush();
+    }
+  }
+
+  @Override
+  public void close() {
+    server.stop(0);
+  }
+}

@@ -1,0 +1,112 @@
+package dev.muro.server.http;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.resource.AdmissionQueue;
+import dev.muro.common.resource.Event;
+import dev.muro.common.resource.MemoryUse;
+import dev.muro.common.resource.Metrics;
+import dev.muro.common.resource.ResourceControls;
+import dev.muro.common.resource.Timing;
+import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Timer;
+import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
+import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
+import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.prometheusmetrics.PrometheusConfig;
+import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.EnumMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.DoubleStream;
+
+/** The histograms and counters of a node and its JVM since the start. */
+public final class PrometheusMetrics implements Metrics, AutoCloseable {
+  /** Six bounds per decade, from 10 microseconds to 7 seconds. */
+  private static final double[] BUCKET_BOUNDS_NANOS =
+      DoubleStream.of(1e4, 1e5, 1e6, 1e7, 1e8, 1e9)
+          .flatMap(decade -> DoubleStream.of(1, 1.5, 2, 3, 5, 7).map(factor -> factor * decade))
+          .toArray();
+
+  private final PrometheusMeterRegistry registry =
+      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+  private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
+  private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
+  private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
+
+  public PrometheusMetrics() {
+    registry
+        .config()
+        .meterFilter(
+            new MeterFilter() {
+              @Override
+              public DistributionStatisticConfig configure(
+                  Meter.Id id, DistributionStatisticConfig config) {
+                return DistributionStatisticConfig.builder()
+                    .serviceLevelObjectives(BUCKET_BOUNDS_NANOS)
+                    .build()
+                    .merge(config);
+              }
+            });
+    new JvmMemoryMetrics().bindTo(registry);
+    new ProcessorMetrics().bindTo(registry);
+    collectorMetrics.bindTo(registry);
+    for (Timing timing : Timing.values()) {
+      timers.put(timing, registry.timer(formatName(timing)));
+    }
+    for (Event event : Event.values()) {
+      counters.put(event, registry.counter(formatName(event)));
+    }
+  }
+
+  @Override
+  public void recordDuration(Timing timing, long nanos) {
+    requireNonNull(timers.get(timing)).record(nanos, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void countEvent(Event event) {
+    requireNonNull(counters.get(event)).increment();
+  }
+
+  /** Publishes the state of {@code controls}. */
+  public void registerGauges(ResourceControls controls) {
+    for (MemoryUse use : MemoryUse.values()) {
+      Gauge.builder("muro.reserved.memory.bytes", () -> controls.memory().getReservedBytes(use))
+          .tag("use", use.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
+
+    registerAdmissionGauges("writes", controls.admission());
+    registerAdmissionGauges("reads", controls.readAdmission());
+  }
+
+  private void registerAdmissionGauges(String name, AdmissionQueue queue) {
+    Gauge.builder("muro.admission.waiting", queue::getWaitingCount)
+        .tag("queue", name)
+        .register(registry);
+    Gauge.builder("muro.admission.limit", queue::getConcurrencyLimit)
+        .tag("queue", name)
+        .register(registry);
+  }
+
+  /** Returns all values in Prometheus' text format. */
+  String formatText() {
+    return registry.scrape();
+  }
+
+  @Override
+  public void close() {
+    collectorMetrics.close();
+    registry.close();
+  }
+
+  private static String formatName(Enum<?> metric) {
+    return "muro." + metric.name().toLowerCase(Locale.ROOT).replace('_', '.');
+  }
+}

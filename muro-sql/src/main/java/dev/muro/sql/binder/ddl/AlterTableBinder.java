@@ -1,0 +1,279 @@
+package dev.muro.sql.binder.ddl;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedNames;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.TableAlteration;
+import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.Views;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.TableAction;
+import dev.muro.sql.ast.TableConstraint;
+import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.Notice;
+import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.GatewayFunctions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** Binds the clauses of one ALTER TABLE: in PostgreSQL's passes, and in order within each. */
+final class AlterTableBinder {
+  private final SchemaBinder definitions;
+  private final RelationResolver relations;
+  private final Catalog catalog;
+  private final TableDescriptor table;
+  private final List<ColumnDescriptor> columns;
+  private final Set<String> constraintNames = new LinkedHashSet<>();
+  private final List<String> droppedConstraints = new ArrayList<>();
+  private final List<TableConstraint> addedConstraints = new ArrayList<>();
+  private final Map<Integer, Expression> fillValues = new TreeMap<>();
+  private final List<Notice> notices = new ArrayList<>();
+  private String tableName;
+  private boolean cascade;
+
+  AlterTableBinder(SchemaBinder definitions, RelationResolver relations, TableDescriptor table) {
+    this.relations = relations;
+    this.catalog = relations.catalog();
+    this.definitions = definitions;
+    this.table = table;
+    this.columns = new ArrayList<>(table.columns());
+    this.tableName = table.name();
+    table.foreignKeys().forEach(key -> constraintNames.add(key.name()));
+    table.checks().forEach(check -> constraintNames.add(check.name()));
+    table.indexes().stream()
+        .filter(IndexDescriptor::constraint)
+        .forEach(index -> constraintNames.add(index.name()));
+  }
+
+  BoundStatement.AlterTable bindActions(List<TableAction> actions) {
+    actions.stream()
+        .sorted(Comparator.comparingInt(AlterTableBinder::getPassIndex))
+        .forEach(this::bindAction);
+    TableDefinition result =
+        definitions.bindAdditions(tableName, columns, constraintNames, addedConstraints);
+    if (result.primaryKey() != null && !table.hasGeneratedKey()) {
+      throw SchemaBinder.createSecondPrimaryKeyError(table.name());
+    }
+    List<CatalogEdit> sequenceEdits = definitions.getSequenceEdits();
+    boolean fillsFromSequence =
+        fillValues.values().stream().anyMatch(GatewayFunctions::callsGatewayFunction);
+    return new BoundStatement.AlterTable(
+        new TableAlteration(table.name(), result, List.copyOf(droppedConstraints), cascade),
+        fillValues,
+        List.copyOf(notices),
+        sequenceEdits,
+        fillsFromSequence || !sequenceEdits.isEmpty());
+  }
+
+  /** Drops come first, then added columns, then NOT NULL, then everything else. */
+  private static int getPassIndex(TableAction action) {
+    return switch (action) {
+      case TableAction.DropColumn _, TableAction.DropConstraint _, TableAction.DropIdentity _ -> 0;
+      case TableAction.SetDefault set when set.value() == null -> 0;
+      case TableAction.AddColumn _ -> 1;
+      case TableAction.SetNotNull set -> set.notNull() ? 2 : 0;
+      case TableAction.AlterIdentity _ -> 4;
+      default -> 3;
+    };
+  }
+
+  private void bindAction(TableAction action) {
+    switch (action) {
+      case TableAction.AddColumn add -> addColumn(add);
+      case TableAction.DropColumn drop -> dropColumn(drop);
+      case TableAction.RenameTable(String newName) -> {
+        if (newName.equals(tableName)) {
+          throw new MuroException(
+              SqlState.DUPLICATE_TABLE, "relation \"" + newName + "\" already exists");
+        }
+        tableName = newName;
+      }
+      case TableAction.RenameColumn(String name, String newName) -> {
+        int index = resolveColumn(name);
+        if (findColumn(newName) >= 0) {
+          throw new MuroException(
+              SqlState.DUPLICATE_COLUMN, describeColumn(newName) + " already exists");
+        }
+        ColumnDescriptor column = columns.get(index);
+        columns.set(
+            index,
+            new ColumnDescriptor(
+                newName, column.type(), column.notNull(), column.defaultValue(), false));
+      }
+      case TableAction.SetDefault set -> {
+        int index = resolveColumn(set.column());
+        checkNotIdentity(index);
+        ColumnDescriptor column = columns.get(index);
+        columns.set(
+            index,
+            new ColumnDescriptor(
+                column.name(),
+                column.type(),
+                column.notNull(),
+                definitions.bindDefault(set.value(), column.type(), column.name()),
+                false));
+      }
+      case TableAction.SetNotNull(String name, boolean notNull) -> {
+        int index = resolveColumn(name);
+        if (!notNull) {
+          checkNotIdentity(index);
+        }
+        if (!notNull && table.primaryKey().contains(index)) {
+          throw new MuroException(
+              SqlState.INVALID_TABLE_DEFINITION, "column \"" + name + "\" is in a primary key");
+        }
+        columns.set(index, columns.get(index).withNotNull(notNull));
+      }
+      case TableAction.AddConstraint(TableConstraint constraint) ->
+          addedConstraints.add(constraint);
+      case TableAction.DropConstraint drop -> dropConstraint(drop);
+      case TableAction.AddIdentity(String name, var identity) -> {
+        int index = resolveColumn(name);
+        ColumnDescriptor column = columns.get(index);
+        if (!column.notNull() || column.defaultValue() != null) {
+          throw new MuroException(
+              SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+              describeColumn(name)
+                  + " must be NOT NULL and have no default before identity can be added");
+        }
+        columns.set(
+            index, definitions.addOwnedSequence(tableName, index, name, column.type(), identity));
+      }
+      case TableAction.AlterIdentity(String name, var options) ->
+          definitions
+              .getSequenceEdits()
+              .add(SequenceBinder.bindAlteration(getIdentitySequence(name).name(), options));
+      case TableAction.DropIdentity(String name) -> {
+        SequenceDescriptor sequence = getIdentitySequence(name);
+        int index = resolveColumn(name);
+        columns.set(
+            index, new ColumnDescriptor(name, columns.get(index).type(), true, null, false));
+        definitions
+            .getSequenceEdits()
+            .add((current, _) -> SchemaObjects.dropSequence(current, sequence, false));
+      }
+    }
+  }
+
+  private SequenceDescriptor getIdentitySequence(String columnName) {
+    return catalog
+        .findOwnedSequence(table.name(), resolveColumn(columnName))
+        .filter(sequence -> sequence.getIdentity() != SequenceDescriptor.Identity.NONE)
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+                    describeColumn(columnName) + " is not an identity column"));
+  }
+
+  private void checkNotIdentity(int columnIndex) {
+    if (catalog.getIdentity(table.name(), columnIndex) != SequenceDescriptor.Identity.NONE) {
+      throw SqlErrors.createSyntaxError(
+          describeColumn(columns.get(columnIndex).name()) + " is an identity column");
+    }
+  }
+
+  private void addColumn(TableAction.AddColumn add) {
+    if (findColumn(add.column().name()) >= 0) {
+      skipOrFail(
+          add.ifNotExists(),
+          SqlState.DUPLICATE_COLUMN,
+          describeColumn(add.column().name()) + " already exists");
+      return;
+    }
+    SchemaBinder.checkColumnCount(columns.size() + 1);
+    ColumnDescriptor column =
+        definitions.bindColumn(tableName, columns.size(), add.column(), false);
+    if (column.defaultValue() != null) {
+      fillValues.put(columns.size(), column.defaultValue());
+    }
+    columns.add(column);
+    addedConstraints.addAll(add.constraints());
+  }
+
+  private void dropColumn(TableAction.DropColumn drop) {
+    int index = findColumn(drop.name());
+    if (index < 0) {
+      skipOrFail(
+          drop.ifExists(),
+          SqlState.UNDEFINED_COLUMN,
+          describeColumn(drop.name()) + " does not exist");
+      return;
+    }
+    cascade |= drop.cascade();
+    List<String> readers = ViewColumnUsage.listReadingViews(relations, table, index);
+    if (!readers.isEmpty()) {
+      if (!drop.cascade()) {
+        throw new MuroException(
+            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+            "cannot drop %s because view %s depends on it"
+                .formatted(describeColumn(drop.name()), readers.getFirst()));
+      }
+      definitions.getSequenceEdits().add((current, _) -> Views.dropViews(current, readers, true));
+    }
+    // Transactions that still see the column need its default in new rows.
+    ColumnDescriptor column = columns.get(index);
+    columns.set(
+        index,
+        new ColumnDescriptor(column.name(), column.type(), false, column.defaultValue(), true));
+  }
+
+  private void dropConstraint(TableAction.DropConstraint drop) {
+    String name =
+        constraintNames.contains(drop.name())
+            ? drop.name()
+            : constraintNames.stream()
+                .filter(stored -> GeneratedNames.matchesIdentifier(stored, drop.name()))
+                .findFirst()
+                .orElse(drop.name());
+    if (constraintNames.remove(name)) {
+      cascade |= drop.cascade();
+      droppedConstraints.add(name);
+    } else {
+      skipOrFail(
+          drop.ifExists(),
+          SqlState.UNDEFINED_OBJECT,
+          "constraint \"%s\" of relation \"%s\" does not exist"
+              .formatted(drop.name(), table.name()));
+    }
+  }
+
+  private void skipOrFail(boolean maySkip, SqlState error, String message) {
+    if (!maySkip) {
+      throw new MuroException(error, message);
+    }
+    notices.add(
+        new Notice(
+            error == SqlState.DUPLICATE_COLUMN ? error : SqlState.SUCCESSFUL_COMPLETION,
+            message + ", skipping"));
+  }
+
+  private int resolveColumn(String name) {
+    int index = findColumn(name);
+    if (index < 0) {
+      throw new MuroException(SqlState.UNDEFINED_COLUMN, describeColumn(name) + " does not exist");
+    }
+    return index;
+  }
+
+  private int findColumn(String name) {
+    return SchemaBinder.listVisibleNames(columns).indexOf(name);
+  }
+
+  private String describeColumn(String name) {
+    return "column \"%s\" of relation \"%s\"".formatted(name, table.name());
+  }
+}

@@ -1,0 +1,409 @@
+package dev.muro.sql.binder.ddl;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.EnumTypes;
+import dev.muro.catalog.ObjectComment;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.RoutineSpecification;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.Statement.ObjectKind;
+import dev.muro.sql.ast.VariableType;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.TypeLookup;
+import dev.muro.sql.binder.routine.VariableTypeResolver;
+import dev.muro.sql.parser.RoutineParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.Notice;
+import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.EnumType;
+import dev.muro.types.NamedOid;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/** Binds the statements that create, drop or comment on sequences, routines and types. */
+public record ObjectBinder(BindContext context) {
+  /** Each column and expression of an enum type holds all its labels. */
+  private static final int MAX_LABEL_COUNT = 1000;
+
+  private static final int MAX_LABEL_BYTES = 63;
+
+  BoundStatement.SchemaChange bindCreateEnum(Statement.CreateEnum create) {
+    String name = RelationResolver.getUserObjectName(create.name());
+    if (SqlType.isBuiltInName(name)) {
+      throw SqlErrors.createUnsupported("an enum with the name of the built-in type " + name);
+    }
+    if (TypeLookup.EXTENSION_TYPE_NAMES.contains(name)) {
+      throw SqlErrors.createUnsupported("an enum with the name of the extension type " + name);
+    }
+    create.labels().forEach(label -> checkLabel(label, create.labels().size()));
+    return createChange(
+        "CREATE TYPE", (catalog, _) -> EnumTypes.createEnum(catalog, name, create.labels()));
+  }
+
+  BoundStatement.SchemaChange bindAddLabel(Statement.AddEnumLabel add) {
+    String name = RelationResolver.getUserObjectName(add.name());
+    return createChange(
+        "ALTER TYPE",
+        (catalog, notices) -> {
+          EnumType type =
+              EnumTypes.findEnum(catalog, name)
+                  .orElseThrow(() -> createUndefinedError(ObjectKind.TYPE, name))
+                  .toEnumType();
+          if (add.ifNotExists() && type.findLabel(add.label()).isPresent()) {
+            notices.accept(
+                new Notice(
+                    SqlState.DUPLICATE_OBJECT,
+                    "enum label \"" + add.label() + "\" already exists, skipping"));
+            return catalog;
+          }
+          int index = type.labels().size();
+          checkLabel(add.label(), index + 1);
+          if (add.neighbor() != null) {
+            NamedOid neighbor =
+                type.findLabel(add.neighbor())
+                    .orElseThrow(
+                        () ->
+                            new MuroException(
+                                SqlState.INVALID_PARAMETER_VALUE,
+                                "\"" + add.neighbor() + "\" is not an existing enum label"));
+            index = type.labels().indexOf(neighbor) + (add.isBefore() ? 0 : 1);
+          }
+          return EnumTypes.replaceLabels(catalog, type.addLabel(index, add.label()));
+        });
+  }
+
+  private static void checkLabel(String label, int labelCount) {
+    if (label.getBytes(StandardCharsets.UTF_8).length > MAX_LABEL_BYTES) {
+      throw new MuroException(
+          SqlState.INVALID_NAME,
+          "enum label \"" + label + "\" is longer than " + MAX_LABEL_BYTES + " bytes");
+    }
+    if (labelCount > MAX_LABEL_COUNT) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "an enum can have at most " + MAX_LABEL_COUNT + " labels");
+    }
+  }
+
+  BoundStatement.SchemaChange bindCreateSequence(Statement.CreateSequence create) {
+    String name = RelationResolver.getUserObjectName(create.name());
+    return createChange(
+        "CREATE SEQUENCE",
+        (catalog, notices) -> {
+          if (create.ifNotExists() && catalog.containsSettledName(name)) {
+            notices.accept(
+                new Notice(
+                    SqlState.DUPLICATE_TABLE,
+                    "relation \"" + name + "\" already exists, skipping"));
+            return catalog;
+          }
+          return SchemaObjects.createSequence(
+              catalog,
+              SequenceBinder.createSequence(catalog, name, SqlType.INT8, create.options()));
+        });
+  }
+
+  BoundStatement.SchemaChange bindAlterSequence(Statement.AlterSequence alter) {
+    return createChange(
+        "ALTER SEQUENCE",
+        SequenceBinder.bindAlteration(
+            RelationResolver.getUserObjectName(alter.name()), alter.options()));
+  }
+
+  BoundStatement.SchemaChange bindCreateRoutine(Statement.CreateRoutine create) {
+    RoutineSpecification specification = create.routine();
+    List<RoutineDescriptor.Parameter> parameters = bindParameters(specification.parameters());
+    RoutineDescriptor routine =
+        new RoutineDescriptor(
+            RelationResolver.getUserObjectName(specification.name()),
+            specification.isProcedure(),
+            specification.language(),
+            parameters,
+            bindResultColumns(specification, parameters),
+            specification.returnsSet(),
+            specification.volatility(),
+            specification.strict(),
+            specification.body(),
+            specification.resultType() instanceof VariableType.Named named
+                    && createTypeResolver().findRowType(named) != null
+                ? named.name().name()
+                : null,
+            specification.searchPath(),
+            specification.isSecurityDefiner(),
+            true);
+    RoutineParser.parseBody(routine, context.getRelations().catalog());
+    return createChange(
+        routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",
+        (catalog, _) -> {
+          RoutineDescriptor previous = catalog.findRoutine(routine.getSignature()).orElse(null);
+          if (previous != null) {
+            checkReplacement(previous, routine, create.replace());
+          }
+          return SchemaObjects.replaceObjects(
+              catalog, object -> object.equals(previous), List.of(routine));
+        });
+  }
+
+  BoundStatement.SchemaChange bindDrop(Statement.DropObjects drop) {
+    return new BoundStatement.ObjectChange(
+        "DROP " + drop.kind(),
+        drop.names().stream()
+            .<CatalogEdit>map(
+                name ->
+                    (catalog, notices) -> {
+                      try {
+                        return dropObject(catalog, drop, name, notices);
+                      } catch (MuroException e) {
+                        throw drop.cascade()
+                                && e.getSqlState() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST
+                            ? SqlErrors.createUnsupported(e.getMessage() + ", and CASCADE to that")
+                            : e;
+                      }
+                    })
+            .toList());
+  }
+
+  BoundStatement.SchemaChange bindComment(Statement.Comment statement) {
+    return createChange(
+        "COMMENT",
+        (catalog, _) -> {
+          ObjectComment comment = resolveComment(catalog, statement);
+          if (!comment.hasTargetIn(catalog)) {
+            throw createUndefinedError(
+                statement.kind(),
+                statement.member().isEmpty() ? comment.objectName() : statement.member());
+          }
+          return SchemaObjects.replaceObjects(
+              catalog,
+              object -> object instanceof ObjectComment other && other.hasSameTarget(comment),
+              comment.text().isEmpty() ? List.of() : List.of(comment));
+        });
+  }
+
+  static BoundStatement.SchemaChange createChange(String commandTag, CatalogEdit edit) {
+    return new BoundStatement.ObjectChange(commandTag, List.of(edit));
+  }
+
+  private ObjectComment resolveComment(Catalog catalog, Statement.Comment statement) {
+    String name = RelationResolver.getUserObjectName(statement.name().name());
+    String text = statement.text();
+    return switch (statement.kind()) {
+      case TABLE, VIEW, INDEX, SEQUENCE ->
+          new ObjectComment(ObjectComment.Kind.RELATION, name, "", text);
+      case COLUMN -> {
+        ViewDescriptor view = catalog.views().get(name);
+        int index =
+            view == null
+                ? catalog.getTable(name).getColumnIndex(statement.member())
+                : view.columnNames().indexOf(statement.member());
+        if (index < 0) {
+          throw createUndefinedError(ObjectKind.COLUMN, statement.member());
+        }
+        yield new ObjectComment(ObjectComment.Kind.COLUMN, name, Integer.toString(index), text);
+      }
+      case CONSTRAINT ->
+          new ObjectComment(
+              ObjectComment.Kind.CONSTRAINT,
+              catalog.getTable(name).name(),
+              statement.member(),
+              text);
+      case FUNCTION, PROCEDURE ->
+          new ObjectComment(
+              ObjectComment.Kind.ROUTINE,
+              findRoutine(catalog, statement.kind(), statement.name())
+                  .map(RoutineDescriptor::getSignature)
+                  .orElse(name),
+              "",
+              text);
+      case TYPE -> new ObjectComment(ObjectComment.Kind.TYPE, name, "", text);
+      case SCHEMA -> new ObjectComment(ObjectComment.Kind.SCHEMA, name, "", text);
+    };
+  }
+
+  private Catalog dropObject(
+      Catalog catalog,
+      Statement.DropObjects drop,
+      Statement.ObjectName objectName,
+      Consumer<Notice> notices) {
+    String name = RelationResolver.getUserObjectName(objectName.name());
+    if (drop.kind() == ObjectKind.SEQUENCE) {
+      if (catalog.containsSettledName(name)) {
+        return SchemaObjects.dropSequence(catalog, catalog.getSequence(name), drop.cascade());
+      }
+    } else if (drop.kind() == ObjectKind.TYPE) {
+      EnumDescriptor type = EnumTypes.findEnum(catalog, name).orElse(null);
+      if (type != null) {
+        Catalog result = EnumTypes.dropEnum(catalog, type);
+        ViewBinder.checkTypesExist(
+            new RelationResolver(result, context.getRelations().systemViews()), name);
+        return result;
+      }
+    } else {
+      RoutineDescriptor routine = findRoutine(catalog, drop.kind(), objectName).orElse(null);
+      if (routine != null) {
+        return SchemaObjects.dropRoutine(catalog, routine, drop.cascade());
+      }
+    }
+    MuroException error = createUndefinedError(drop.kind(), name);
+    if (!drop.ifExists()) {
+      throw error;
+    }
+    notices.accept(new Notice(SqlState.SUCCESSFUL_COMPLETION, error.getMessage() + ", skipping"));
+    return catalog;
+  }
+
+  private Optional<RoutineDescriptor> findRoutine(
+      Catalog catalog, ObjectKind kind, Statement.ObjectName objectName) {
+    String name = RelationResolver.getUserObjectName(objectName.name());
+    List<RoutineDescriptor> matches =
+        objectName.parameters() == null
+            ? catalog.listRoutines(name)
+            : catalog
+                .findRoutine(
+                    RoutineDescriptor.formatSignature(
+                        name, bindParameters(objectName.parameters())))
+                .stream()
+                .toList();
+    if (matches.size() > 1) {
+      throw new MuroException(
+          SqlState.AMBIGUOUS_FUNCTION, "routine name \"" + name + "\" is not unique");
+    }
+    if (matches.stream()
+        .anyMatch(routine -> routine.isProcedure() != (kind == ObjectKind.PROCEDURE))) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE, name + " is not a " + kind.name().toLowerCase(Locale.ROOT));
+    }
+    return matches.stream().findFirst();
+  }
+
+  public static MuroException createUndefinedError(ObjectKind kind, String name) {
+    SqlState state =
+        switch (kind) {
+          case TABLE, VIEW, INDEX, SEQUENCE -> SqlState.UNDEFINED_TABLE;
+          case COLUMN -> SqlState.UNDEFINED_COLUMN;
+          case FUNCTION, PROCEDURE -> SqlState.UNDEFINED_FUNCTION;
+          case CONSTRAINT, TYPE -> SqlState.UNDEFINED_OBJECT;
+          case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
+        };
+    return new MuroException(
+        state, kind.name().toLowerCase(Locale.ROOT) + " \"" + name + "\" does not exist");
+  }
+
+  private static void checkReplacement(
+      RoutineDescriptor previous, RoutineDescriptor routine, boolean replace) {
+    if (!replace) {
+      throw new MuroException(
+          SqlState.DUPLICATE_FUNCTION, "routine " + routine.getSignature() + " already exists");
+    }
+    if (previous.isProcedure() != routine.isProcedure()) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "cannot change the kind of routine " + routine.getSignature());
+    }
+    if (previous.returnsSet() != routine.returnsSet()
+        || !previous.resultColumns().equals(routine.resultColumns())) {
+      throw createDefinitionError(
+          "cannot change the return type of existing routine " + routine.getSignature());
+    }
+  }
+
+  private List<RoutineDescriptor.Parameter> bindParameters(
+      List<RoutineSpecification.Parameter> specifications) {
+    List<RoutineDescriptor.Parameter> parameters = new ArrayList<>();
+    for (RoutineSpecification.Parameter parameter : specifications) {
+      for (RoutineDescriptor.Parameter earlier : parameters) {
+        if (!parameter.name().isEmpty()
+            && parameter.name().equals(earlier.name())
+            && ((parameter.isInput() && earlier.isInput())
+                || (parameter.isOutput() && earlier.isOutput()))) {
+          throw createDefinitionError(
+              "parameter name \"" + parameter.name() + "\" used more than once");
+        }
+        if (earlier.defaultValue() != null
+            && parameter.isInput()
+            && parameter.defaultValue() == null) {
+          throw createDefinitionError(
+              "input parameters after one with a default value must also have defaults");
+        }
+      }
+      SqlType type = resolveScalarType(parameter.type());
+      parameters.add(
+          new RoutineDescriptor.Parameter(
+              parameter.name(),
+              type,
+              parameter.isInput(),
+              parameter.isOutput(),
+              new SchemaBinder(context)
+                  .bindDefault(parameter.defaultValue(), type, parameter.name())));
+    }
+    return List.copyOf(parameters);
+  }
+
+  private List<RoutineDescriptor.Column> bindResultColumns(
+      RoutineSpecification routine, List<RoutineDescriptor.Parameter> parameters) {
+    List<RoutineDescriptor.Column> outputs = new ArrayList<>();
+    parameters.stream()
+        .filter(RoutineDescriptor.Parameter::isOutput)
+        .forEach(
+            parameter ->
+                outputs.add(
+                    new RoutineDescriptor.Column(
+                        parameter.name().isEmpty()
+                            ? "column" + (outputs.size() + 1)
+                            : parameter.name(),
+                        parameter.type())));
+    VariableType type = routine.resultType();
+    if (!outputs.isEmpty()) {
+      SqlType expected = outputs.size() == 1 ? outputs.getFirst().type() : SqlType.RECORD;
+      if (type != null
+          && !createTypeResolver().resolveType(type).withoutModifiers().equals(expected)) {
+        throw createDefinitionError(
+            "function result type must be " + expected + " because of OUT parameters");
+      }
+      return List.copyOf(outputs);
+    }
+    if (routine.isProcedure()) {
+      return RoutineDescriptor.VOID_RESULT;
+    }
+    if (type == null) {
+      throw createDefinitionError("function result type must be specified");
+    }
+    List<ResultColumn> fields = createTypeResolver().findRowType(type);
+    return fields == null
+        ? List.of(new RoutineDescriptor.Column("", resolveScalarType(type)))
+        : fields.stream()
+            .map(field -> new RoutineDescriptor.Column(field.name(), field.type()))
+            .toList();
+  }
+
+  private SqlType resolveScalarType(VariableType variableType) {
+    SqlType type = createTypeResolver().resolveType(variableType);
+    if (type.kind() == TypeKind.RECORD) {
+      throw SqlErrors.createUnsupported(
+          "a parameter of a row type, or a result of type record without OUT parameters,");
+    }
+    return type.withoutModifiers();
+  }
+
+  private VariableTypeResolver createTypeResolver() {
+    return new VariableTypeResolver(context.getRelations().catalog());
+  }
+
+  private static MuroException createDefinitionError(String message) {
+    return new MuroException(SqlState.INVALID_FUNCTION_DEFINITION, message);
+  }
+}

@@ -1,0 +1,410 @@
+package dev.muro.sql.binder.ddl;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CheckConstraint;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.GeneratedNames;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.TableDefinition;
+import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
+import dev.muro.catalog.TableDefinition.KeyDefinition;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.ColumnSpecification;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.SequenceOptions;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.TableConstraint;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.expression.ExpressionBinder;
+import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Binds one schema change. It checks what the statement alone decides; whatever involves another
+ * table is checked when the change is applied, against the catalog of that moment.
+ */
+public final class SchemaBinder {
+  private static final int MAX_COLUMN_COUNT = 1600;
+
+  private static final Map<String, SqlType> SERIAL_TYPES =
+      Map.of(
+          "smallserial",
+          SqlType.INT2,
+          "serial2",
+          SqlType.INT2,
+          "serial",
+          SqlType.INT4,
+          "serial4",
+          SqlType.INT4,
+          "bigserial",
+          SqlType.INT8,
+          "serial8",
+          SqlType.INT8);
+
+  private final BindContext context;
+  private final List<CatalogEdit> sequenceEdits = new ArrayList<>();
+  private final List<String> columnNames = new ArrayList<>();
+  private final Set<String> constraintNames = new HashSet<>();
+
+  public SchemaBinder(BindContext context) {
+    this.context = context;
+  }
+
+  public BoundStatement.SchemaChange bindChange(Statement.SchemaStatement statement) {
+    return switch (statement) {
+      case Statement.CreateTable create ->
+          new BoundStatement.CreateTable(bindTable(create), create.ifNotExists(), sequenceEdits);
+      case Statement.CreateSequence create -> new ObjectBinder(context).bindCreateSequence(create);
+      case Statement.AlterSequence alter -> new ObjectBinder(context).bindAlterSequence(alter);
+      case Statement.CreateRoutine create -> new ObjectBinder(context).bindCreateRoutine(create);
+      case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
+      case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);
+      case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);
+      case Statement.Comment comment -> new ObjectBinder(context).bindComment(comment);
+      case Statement.CreateIndex create ->
+          new BoundStatement.CreateIndex(
+              new IndexBinder(context, create).bindIndex(), create.ifNotExists());
+      case Statement.AlterTable alter ->
+          new AlterTableBinder(
+                  this, context.getRelations(), context.getRelations().resolveTable(alter.table()))
+              .bindActions(alter.actions());
+      case Statement.IfTableExists(var table, var alteration) ->
+          context.getRelations().catalog().containsName(RelationResolver.getUserObjectName(table))
+              ? bindChange(alteration)
+              : skipAlteration(table);
+      case Statement.SetTableParameters set ->
+          new LayoutBinder(context.getRelations().resolveTable(set.table()), set.parameters())
+              .bindStatement();
+      case Statement.Truncate truncate ->
+          new BoundStatement.Truncate(
+              getNames(truncate.names()), truncate.cascade(), truncate.restartsIdentity());
+      case Statement.Maintenance maintenance -> {
+        RelationResolver relations = context.getRelations();
+        Stream<TableDescriptor> tables =
+            maintenance.names().isEmpty()
+                ? relations.catalog().tables().values().stream()
+                : maintenance.names().stream().map(relations::resolveTable);
+        yield new BoundStatement.Maintenance(
+            maintenance.commandTag(), tables.map(TableDescriptor::name).toList());
+      }
+      case Statement.DropTable drop ->
+          new BoundStatement.DropTable(getNames(drop.names()), drop.ifExists(), drop.cascade());
+      case Statement.CreateView create -> new ViewBinder(context).bindCreation(create);
+      case Statement.DropView drop ->
+          new BoundStatement.DropView(getNames(drop.names()), drop.ifExists(), drop.cascade());
+      case Statement.DropIndex drop ->
+          new BoundStatement.DropIndex(getNames(drop.names()), drop.ifExists());
+    };
+  }
+
+  private static List<String> getNames(List<QualifiedName> names) {
+    return names.stream().map(RelationResolver::getUserObjectName).distinct().toList();
+  }
+
+  private TableDefinition bindTable(Statement.CreateTable create) {
+    String table = RelationResolver.getUserObjectName(create.name());
+    collectNames(create);
+    KeyDefinition primaryKey = bindPrimaryKey(table, create.constraints());
+    List<ColumnDescriptor> columns = new ArrayList<>();
+    for (ColumnSpecification column : create.columns()) {
+      boolean isKey = primaryKey != null && primaryKey.columns().contains(columns.size());
+      columns.add(bindColumn(table, columns.size(), column, isKey));
+    }
+    return bindConstraints(table, columns, primaryKey, create.constraints());
+  }
+
+  /**
+   * Binds {@code constraints} that are added to a table with {@code columns} and constraints of
+   * {@code usedNames}.
+   */
+  TableDefinition bindAdditions(
+      String table,
+      List<ColumnDescriptor> columns,
+      Set<String> usedNames,
+      List<TableConstraint> constraints) {
+    columnNames.addAll(listVisibleNames(columns));
+    constraintNames.addAll(usedNames);
+    collectConstraintNames(constraints);
+    KeyDefinition primaryKey = bindPrimaryKey(table, constraints);
+    List<ColumnDescriptor> keyedColumns = new ArrayList<>(columns);
+    if (primaryKey != null) {
+      primaryKey
+          .columns()
+          .forEach(index -> keyedColumns.set(index, columns.get(index).withNotNull(true)));
+    }
+    return bindConstraints(table, keyedColumns, primaryKey, constraints);
+  }
+
+  /**
+   * Returns a name for each of {@code columns}; that of a hidden one is empty, which no identifier
+   * is.
+   */
+  static List<String> listVisibleNames(List<ColumnDescriptor> columns) {
+    return columns.stream().map(column -> column.hidden() ? "" : column.name()).toList();
+  }
+
+  static void checkColumnCount(int columnCount) {
+    if (columnCount > MAX_COLUMN_COUNT) {
+      throw new MuroException(
+          SqlState.TOO_MANY_COLUMNS, "tables can have at most " + MAX_COLUMN_COUNT + " columns");
+    }
+  }
+
+  private TableDefinition bindConstraints(
+      String table,
+      List<ColumnDescriptor> columns,
+      @Nullable KeyDefinition primaryKey,
+      List<TableConstraint> constraints) {
+    List<KeyDefinition> uniqueKeys = new ArrayList<>();
+    List<ForeignKeyDefinition> foreignKeys = new ArrayList<>();
+    List<CheckConstraint> checks = new ArrayList<>();
+    for (TableConstraint constraint : constraints) {
+      switch (constraint) {
+        case TableConstraint.PrimaryKey _ -> {}
+        case TableConstraint.Unique unique ->
+            uniqueKeys.add(
+                new KeyDefinition(
+                    chooseName(unique, table, unique.columns(), "key"),
+                    resolveKeyColumns(unique.columns())));
+        case TableConstraint.ForeignKey key ->
+            foreignKeys.add(
+                new ForeignKeyDefinition(
+                    chooseName(key, table, key.columns(), "fkey"),
+                    resolveKeyColumns(key.columns()),
+                    RelationResolver.getUserObjectName(key.referencedTable()),
+                    key.referencedColumns(),
+                    key.restrictsUpdate(),
+                    key.restrictsDelete()));
+        case TableConstraint.Check check -> checks.add(bindCheck(check, table, columns));
+      }
+    }
+
+    if (!context.getParameterTypes().isEmpty()) {
+      throw new MuroException(
+          SqlState.UNDEFINED_PARAMETER, "a table definition cannot have parameters");
+    }
+    return new TableDefinition(
+        table,
+        List.copyOf(columns),
+        primaryKey,
+        List.copyOf(uniqueKeys),
+        List.copyOf(foreignKeys),
+        List.copyOf(checks));
+  }
+
+  private void collectNames(Statement.CreateTable create) {
+    checkColumnCount(create.columns().size());
+    for (ColumnSpecification column : create.columns()) {
+      if (columnNames.contains(column.name())) {
+        throw SqlErrors.createDuplicateColumn(column.name());
+      }
+      columnNames.add(column.name());
+    }
+    collectConstraintNames(create.constraints());
+  }
+
+  private void collectConstraintNames(List<TableConstraint> constraints) {
+    for (TableConstraint constraint : constraints) {
+      if (constraint.name() != null && !constraintNames.add(constraint.name())) {
+        // The index of a key is a relation.
+        boolean isRelation =
+            (constraint instanceof TableConstraint.PrimaryKey
+                    || constraint instanceof TableConstraint.Unique)
+                && context.getRelations().catalog().containsName(constraint.name());
+        throw new MuroException(
+            isRelation ? SqlState.DUPLICATE_TABLE : SqlState.DUPLICATE_OBJECT,
+            "constraint \"" + constraint.name() + "\" already exists");
+      }
+    }
+  }
+
+  private @Nullable KeyDefinition bindPrimaryKey(String table, List<TableConstraint> constraints) {
+    KeyDefinition primaryKey = null;
+    for (TableConstraint constraint : constraints) {
+      if (constraint instanceof TableConstraint.PrimaryKey key) {
+        if (primaryKey != null) {
+          throw createSecondPrimaryKeyError(table);
+        }
+        primaryKey =
+            new KeyDefinition(
+                chooseName(key, table, List.of(), "pkey"), resolveKeyColumns(key.columns()));
+      }
+    }
+    return primaryKey;
+  }
+
+  static MuroException createSecondPrimaryKeyError(String table) {
+    return new MuroException(
+        SqlState.INVALID_TABLE_DEFINITION,
+        "multiple primary keys for table \"" + table + "\" are not allowed");
+  }
+
+  /** Returns the mutable list of the changes to the sequences of the statement's columns. */
+  List<CatalogEdit> getSequenceEdits() {
+    return sequenceEdits;
+  }
+
+  /**
+   * Creates the sequence of a serial column, or of an {@code identity} column, and returns the
+   * column.
+   */
+  ColumnDescriptor addOwnedSequence(
+      String table,
+      int columnIndex,
+      String columnName,
+      SqlType type,
+      ColumnSpecification.@Nullable Identity identity) {
+    Catalog catalog = context.getRelations().catalog();
+    SequenceOptions options = identity == null ? SequenceOptions.NONE : identity.options();
+    String name =
+        options.sequenceName() == null
+            ? generateName(table, List.of(columnName), "seq")
+            : RelationResolver.getUserObjectName(options.sequenceName());
+    SequenceDescriptor.Identity kind =
+        identity == null
+            ? SequenceDescriptor.Identity.NONE
+            : identity.always()
+                ? SequenceDescriptor.Identity.ALWAYS
+                : SequenceDescriptor.Identity.BY_DEFAULT;
+    SequenceDescriptor sequence =
+        SequenceBinder.createSequence(catalog, name, type, options)
+            .withOwner(new SequenceDescriptor.Owner(table, columnIndex, kind));
+    sequenceEdits.add((current, _) -> SchemaObjects.createSequence(current, sequence));
+    return new ColumnDescriptor(
+        columnName,
+        type,
+        true,
+        context
+            .getBuilder()
+            .coerceForAssignment(GatewayFunctions.buildNextValue(name), type, columnName),
+        false);
+  }
+
+  ColumnDescriptor bindColumn(
+      String table, int columnIndex, ColumnSpecification column, boolean isPrimaryKey) {
+    SqlType serialType = SERIAL_TYPES.get(column.type().name());
+    SqlType type =
+        serialType == null ? context.getRelations().resolveType(column.type()) : serialType;
+    if (type.kind().isNamedOid() || type.kind().isVector() || type.kind() == TypeKind.VOID) {
+      throw SqlErrors.createUnsupported("a column of type " + type);
+    }
+    if (serialType != null || column.identity() != null) {
+      if (column.defaultValue() != null || (serialType != null && column.identity() != null)) {
+        throw SqlErrors.createSyntaxError(
+            "multiple default values specified for column \"" + column.name() + "\"");
+      }
+      return addOwnedSequence(table, columnIndex, column.name(), type, column.identity());
+    }
+    return new ColumnDescriptor(
+        column.name(),
+        type,
+        column.notNull() || isPrimaryKey,
+        bindDefault(column.defaultValue(), type, column.name()),
+        false);
+  }
+
+  @Nullable Expression bindDefault(@Nullable Expr defaultValue, SqlType type, String columnName) {
+    if (defaultValue == null) {
+      return null;
+    }
+    List<NamedValue> columns =
+        columnNames.stream().map(name -> new NamedValue(name, context.createColumn(type))).toList();
+    Expression value =
+        new ExpressionBinder(context, Scope.EMPTY.createChild(columns), "DEFAULT expressions")
+            .bindWithoutSubquery(defaultValue);
+    if (!BindContext.collectColumns(List.of(value)).isEmpty()) {
+      throw SqlErrors.createUnsupported("column reference in a DEFAULT expression");
+    }
+    return context.getBuilder().coerceForAssignment(value, type, columnName);
+  }
+
+  private CheckConstraint bindCheck(
+      TableConstraint.Check check, String table, List<ColumnDescriptor> columns) {
+    List<ColumnReference> ids =
+        columns.stream().map(column -> context.createColumn(column.type())).toList();
+    List<NamedValue> values =
+        IntStream.range(0, ids.size())
+            .mapToObj(i -> new NamedValue(columnNames.get(i), ids.get(i)))
+            .toList();
+    Expression value =
+        new ExpressionBinder(context, Scope.EMPTY.createChild(table, values), "check constraints")
+            .bindWithoutSubquery(check.condition());
+    Expression condition =
+        Relation.resolve(context.getBuilder().coerceToBoolean(value, "CHECK"), ids);
+    BitSet referenced = Expressions.getReferencedColumns(condition);
+    List<String> namedColumns =
+        referenced.cardinality() == 1
+            ? List.of(columnNames.get(referenced.nextSetBit(0)))
+            : List.of();
+    return new CheckConstraint(chooseName(check, table, namedColumns, "check"), condition);
+  }
+
+  private List<Integer> resolveKeyColumns(List<String> names) {
+    List<Integer> indexes = new ArrayList<>();
+    for (String name : names) {
+      int index = columnNames.indexOf(name);
+      if (index < 0) {
+        throw new MuroException(
+            SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" named in key does not exist");
+      }
+      if (indexes.contains(index)) {
+        throw SqlErrors.createDuplicateColumn(name);
+      }
+      indexes.add(index);
+    }
+    return List.copyOf(indexes);
+  }
+
+  /** Returns the constraint's own name, or PostgreSQL's default, such as accounts_iban_key. */
+  private String chooseName(
+      TableConstraint constraint, String table, List<String> columns, String suffix) {
+    if (constraint.name() != null) {
+      return constraint.name();
+    }
+    return generateName(table, columns, suffix);
+  }
+
+  private String generateName(String table, List<String> columns, String suffix) {
+    return GeneratedNames.chooseName(
+        table,
+        columns,
+        suffix,
+        name -> context.getRelations().catalog().containsName(name) || !constraintNames.add(name));
+  }
+
+  private static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {
+    CatalogEdit reportAbsence =
+        (catalog, notices) -> {
+          notices.accept(
+              new BoundStatement.Notice(
+                  SqlState.SUCCESSFUL_COMPLETION,
+                  "relation \"" + table.name() + "\" does not exist, skipping"));
+          return catalog;
+        };
+    return new BoundStatement.ObjectChange("ALTER TABLE", List.of(reportAbsence));
+  }
+}

@@ -1,0 +1,117 @@
+package dev.muro.sql.binder.ddl;
+
+import dev.muro.catalog.LongNames;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.query.BlockPlanner;
+import dev.muro.sql.binder.query.FromBinder;
+import dev.muro.sql.binder.query.QueryBinder;
+import dev.muro.sql.binder.query.QueryBlock;
+import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Binds the definitions of views, and inlines their queries where a statement reads them. */
+public final class ViewBinder {
+  private final BindContext context;
+
+  public ViewBinder(BindContext context) {
+    this.context = context;
+  }
+
+  BoundStatement.CreateView bindCreation(Statement.CreateView create) {
+    QueryBlock block =
+        new QueryBinder(context).bindQuery(parseUserQuery(create.sql(), true), Scope.EMPTY);
+    Relation relation = new BlockPlanner(context).planBlock(block);
+    if (!context.getParameterTypes().isEmpty()) {
+      throw SqlErrors.createUnsupported("parameter in a view");
+    }
+    String name = RelationResolver.getUserObjectName(create.name());
+    if (create.columns().size() > block.getOutputNames().size()) {
+      throw new MuroException(
+          SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
+    }
+    List<String> columnNames =
+        FromBinder.applyColumnAliases(name, block.getOutputNames(), create.columns());
+    Set<String> seen = new HashSet<>();
+    for (String columnName : columnNames) {
+      if (!seen.add(columnName)) {
+        throw new MuroException(
+            SqlState.DUPLICATE_COLUMN, "column \"" + columnName + "\" specified more than once");
+      }
+    }
+    List<SqlType> types = relation.columns().stream().map(Expression::type).toList();
+    return new BoundStatement.CreateView(
+        new ViewDescriptor(
+            name,
+            context.getTimeLiterals().replaceLiterals(create.sql()),
+            columnNames,
+            types,
+            List.copyOf(context.getNamedRelations()),
+            List.of()),
+        create.replace());
+  }
+
+  /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */
+  public Relation bindReference(ViewDescriptor view) {
+    return bindReference(view, parseUserQuery(view.sql(), view.truncatesByBytes()));
+  }
+
+  Relation bindReference(ViewDescriptor view, Query query) {
+    context.countViewReference();
+    Set<String> outerNames = Set.copyOf(context.getNamedRelations());
+
+    Relation relation =
+        context.bindViewText(
+            view,
+            () ->
+                new BlockPlanner(context)
+                    .planBlock(new QueryBinder(context).bindQuery(query, Scope.EMPTY)));
+    context.getNamedRelations().retainAll(outerNames);
+    context.getColumnSources().addRelation(view.name(), relation.columns());
+    return relation;
+  }
+
+  /**
+   * Fails with 2BP01 if the text of a view needs the type {@code droppedName}, which {@code
+   * relations} lacks.
+   */
+  static void checkTypesExist(RelationResolver relations, String droppedName) {
+    for (ViewDescriptor view : relations.catalog().views().values()) {
+      try {
+        new ViewBinder(new BindContext(relations, List.of(), null)).bindReference(view);
+      } catch (MuroException e) {
+        if (e.getSqlState() == SqlState.UNDEFINED_OBJECT) {
+          throw new MuroException(
+              SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+              "cannot drop type %s because view %s depends on it"
+                  .formatted(droppedName, view.name()),
+              e);
+        }
+      }
+    }
+  }
+
+  private Query parseUserQuery(String sql, boolean truncatesByBytes) {
+    return ((Statement.Select)
+            SqlParser.parseForCatalog(
+                sql, new LongNames(context.getRelations().catalog(), truncatesByBytes)))
+        .query();
+  }
+
+  public static Query parseQuery(String sql) {
+    return ((Statement.Select) SqlParser.parse(sql).getFirst()).query();
+  }
+}

@@ -1,0 +1,53 @@
+package dev.muro.sql.binder.ddl;
+
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.RelationResolver;
+import dev.muro.types.expr.Expression;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Observes whether the text of a view reads one column of a table. */
+public final class ViewColumnUsage {
+  private final String tableName;
+  private final int columnIndex;
+  private final Set<Expression> references = new HashSet<>();
+  private boolean isUsed;
+
+  private ViewColumnUsage(String tableName, int columnIndex) {
+    this.tableName = tableName;
+    this.columnIndex = columnIndex;
+  }
+
+  /** Returns the names of the views that read the column {@code columnIndex} of {@code table}. */
+  static List<String> listReadingViews(
+      RelationResolver relations, TableDescriptor table, int columnIndex) {
+    List<String> names = new ArrayList<>();
+    for (ViewDescriptor view : relations.catalog().views().values()) {
+      if (Views.hasColumnsOf(relations.catalog(), view, table)) {
+        ViewColumnUsage usage = new ViewColumnUsage(table.name(), columnIndex);
+        BindContext context = new BindContext(relations, List.of(), null);
+        context.setColumnUsage(usage);
+        new ViewBinder(context).bindReference(view);
+        if (usage.isUsed) {
+          names.add(view.name());
+        }
+      }
+    }
+    return names;
+  }
+
+  public void recordSource(Expression reference, TableDescriptor table, int index) {
+    if (index == columnIndex && table.name().equals(tableName)) {
+      references.add(reference);
+    }
+  }
+
+  public void recordUse(Expression value) {
+    isUsed |= references.contains(value);
+  }
+}

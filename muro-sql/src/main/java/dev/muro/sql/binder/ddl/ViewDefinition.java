@@ -1,0 +1,242 @@
+package dev.muro.sql.binder.ddl;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.query.FromBinder;
+import dev.muro.sql.parser.SourceRanges;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.SystemView;
+import dev.muro.types.Identifiers;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionPrinter;
+import dev.muro.types.function.FunctionRegistry;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/**
+ * Adapts the text of a view to the present names and columns of its tables, and to newer overloads.
+ */
+public final class ViewDefinition {
+  private record Replacement(int end, String text) {}
+
+  private final ViewDescriptor view;
+
+  /** By start offset. */
+  private final NavigableMap<Integer, Replacement> replacements = new TreeMap<>();
+
+  /** By offset. Each precedes a replacement that starts there. */
+  private final Map<Integer, String> insertions = new TreeMap<>();
+
+  private final SourceRanges ranges = new SourceRanges();
+
+  /** The names with an overload that the view does not see, but that its text would. */
+  private final Set<String> overloadedNames;
+
+  /** The aliases of the tables that a subquery replaces, which has no primary key. */
+  private final Set<String> subqueryAliases = new HashSet<>();
+
+  private ViewDefinition(ViewDescriptor view, Set<String> overloadedNames) {
+    this.view = view;
+    this.overloadedNames = overloadedNames;
+  }
+
+  public ViewDescriptor getView() {
+    return view;
+  }
+
+  /** Returns a query that has the meaning of {@code view} in {@code catalog}. */
+  public static String formatQuery(
+      Catalog catalog, List<SystemView> systemViews, ViewDescriptor view) {
+    String lowerCaseText = view.sql().toLowerCase(Locale.ROOT);
+    Set<String> overloadedNames =
+        catalog.listObjects(RoutineDescriptor.class).stream()
+            .filter(routine -> !view.dependencies().contains(routine.getSignature()))
+            .map(RoutineDescriptor::name)
+            .filter(
+                name -> lowerCaseText.contains(name.toLowerCase(Locale.ROOT).replace("\"", "\"\"")))
+            .collect(Collectors.toSet());
+    if (view.alteredTables().isEmpty() && overloadedNames.isEmpty()) {
+      return view.sql();
+    }
+    ViewDefinition definition = new ViewDefinition(view, overloadedNames);
+    BindContext context =
+        new BindContext(new RelationResolver(catalog, systemViews), List.of(), null);
+    context.setViewDefinition(definition);
+    new ViewBinder(context)
+        .bindReference(
+            view,
+            ((Statement.Select)
+                    SqlParser.parseWithRanges(
+                        view.sql(),
+                        new LongNames(catalog, view.truncatesByBytes()),
+                        definition.ranges))
+                .query());
+    definition.insertions.forEach(
+        (offset, inserted) ->
+            definition.replacements.merge(
+                offset,
+                new Replacement(offset, inserted),
+                (other, _) -> new Replacement(other.end(), inserted + other.text())));
+    StringBuilder text = new StringBuilder(view.sql());
+    definition
+        .replacements
+        .descendingMap()
+        .forEach(
+            (start, replacement) ->
+                text.replace(
+                    start,
+                    replacement.end(),
+                    (start < text.length() && text.charAt(start) == '"' ? " " : "")
+                        + replacement.text()));
+    return text.toString();
+  }
+
+  /** Gives {@code item}, which has the rows of {@code table}, its original columns. */
+  public void recordItem(FromItem item, FromItem.Alias alias, TableDescriptor table) {
+    if (view.alteredTables().stream().noneMatch(altered -> altered.name().equals(table.name()))) {
+      return;
+    }
+    List<String> presentNames = table.listColumnNames();
+    List<String> originalNames = view.listOriginalColumnNames(table);
+    List<String> names = new ArrayList<>();
+    List<String> values = new ArrayList<>();
+    boolean needsSubquery = false;
+    for (int index = 0; index < presentNames.size(); index++) {
+      boolean isKnown = index < originalNames.size() && !originalNames.get(index).isEmpty();
+      boolean isPresent = !presentNames.get(index).isEmpty();
+      needsSubquery |= isKnown != isPresent;
+      if (isKnown) {
+        names.add(originalNames.get(index));
+        values.add(isPresent ? Identifiers.quoteIfNeeded(presentNames.get(index)) : "NULL");
+      }
+    }
+    if (needsSubquery) {
+      subqueryAliases.add(alias.name());
+    }
+    FromItem.Position position;
+    String head = "";
+    if (item instanceof FromItem.Function function) {
+      position = function.position();
+      if (function.withOrdinality()) {
+        names.add("ordinality");
+        values.add("ordinality");
+      }
+      if (needsSubquery) {
+        head = "LATERAL " + formatSubqueryStart(values);
+      }
+      replacements.put(position.start(), new Replacement(position.start(), head));
+    } else {
+      position = requireNonNull(((FromItem.Table) item).position());
+      head =
+          (position.isTableCommand() ? "SELECT * FROM " : "")
+              + (needsSubquery ? formatSubqueryStart(values) : "");
+      replacements.put(
+          position.start(),
+          new Replacement(
+              position.aliasStart(), head + "public." + Identifiers.quoteIfNeeded(table.name())));
+    }
+    String columnList =
+        FromBinder.applyColumnAliases(alias.name(), names, alias.columns()).stream()
+            .map(Identifiers::quoteIfNeeded)
+            .collect(Collectors.joining(", ", "(", ")"));
+    replacements.put(
+        position.aliasStart(),
+        new Replacement(
+            position.end(),
+            (needsSubquery ? ") " : " ")
+                + Identifiers.quoteIfNeeded(alias.name())
+                + (names.isEmpty() ? "" : columnList)));
+  }
+
+  public void addGroupingKeys(
+      Query.SelectBlock select, List<BindContext.ColumnOrigin> dependentColumns) {
+    String keys =
+        dependentColumns.stream()
+            .filter(column -> subqueryAliases.contains(column.tableAlias()))
+            .map(
+                column ->
+                    ", "
+                        + Identifiers.quoteIfNeeded(column.tableAlias())
+                        + "."
+                        + Identifiers.quoteIfNeeded(column.name()))
+            .collect(Collectors.joining());
+    if (!keys.isEmpty()) {
+      insertText(requireNonNull(ranges.findRange(select.groupingSets())).end(), keys + " ");
+    }
+  }
+
+  public void recordRoutineCall(Expr.Call call, RoutineDescriptor routine) {
+    if (!overloadedNames.contains(routine.name())) {
+      return;
+    }
+    List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
+    for (int index = 0; index < call.arguments().size(); index++) {
+      if (call.arguments().get(index) instanceof Expr.NamedArgument(String name, Expr value)) {
+        castArgument(value, parameters.get(names.indexOf(name)).type());
+      } else {
+        castArgument(call.arguments().get(index), parameters.get(index).type());
+      }
+    }
+  }
+
+  public void recordBuiltInCall(Expr.Call call, Expression value) {
+    if (overloadedNames.contains(call.name())
+        && value instanceof Expression.Call bound
+        && bound.getName().equals(call.name())
+        // Such as concat, whose conversion to text is not a cast.
+        && !FunctionRegistry.getFunction(bound.signature()).variadic()
+        && bound.arguments().size() == call.arguments().size()) {
+      for (int index = 0; index < call.arguments().size(); index++) {
+        TypeKind kind = FunctionRegistry.getFunction(bound.signature()).getParameterKind(index);
+        if (!kind.isPseudoType() && !kind.hasEnumType()) {
+          castArgument(call.arguments().get(index), SqlType.of(kind));
+        }
+      }
+    }
+  }
+
+  public void replaceLiteral(Expr.StringLiteral literal, String value) {
+    replacements.put(
+        literal.startOffset(),
+        new Replacement(literal.endOffset(), ExpressionPrinter.printLiteral(value)));
+  }
+
+  private void castArgument(Expr argument, SqlType type) {
+    SourceRanges.Range range = ranges.findRange(argument);
+    if (range != null) {
+      insertText(range.start(), "(");
+      // The name "character" would truncate the value to one character.
+      insertText(
+          range.end(), ")::" + type.toString().replaceFirst("^character(?=\\[|$)", "bpchar"));
+    }
+  }
+
+  private void insertText(int offset, String text) {
+    insertions.put(offset, text);
+  }
+
+  private static String formatSubqueryStart(List<String> values) {
+    return "(SELECT " + String.join(", ", values) + " FROM ";
+  }
+}

@@ -1,0 +1,374 @@
+package dev.muro.sql.binder.dml;
+
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.SelectItem;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.expression.ExpressionBinder;
+import dev.muro.sql.binder.query.BlockPlanner;
+import dev.muro.sql.binder.query.FromBinder;
+import dev.muro.sql.binder.query.QueryBinder;
+import dev.muro.sql.binder.query.QueryBlock;
+import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.binder.query.SelectBinder;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.BoundStatement.Assignment;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Binds INSERT, UPDATE, DELETE and COPY. */
+public final class ModificationBinder {
+  private final BindContext context;
+  private final QueryBinder queries;
+  private final BlockPlanner planner;
+  private boolean overridesSystemValue;
+
+  /**
+   * The rows of an UPDATE or DELETE.
+   *
+   * @param joined the join of {@code scan} and {@code otherItems} on {@code conjuncts}
+   */
+  private record TargetRows(
+      Relation scan,
+      Relation otherItems,
+      List<Expression> conjuncts,
+      Relation joined,
+      Scope scope) {}
+
+  /** A RETURNING list: its expressions over column ids, and its result columns. */
+  private record Returning(List<Expression> values, List<ResultColumn> columns) {}
+
+  public ModificationBinder(BindContext context) {
+    this.context = context;
+    this.queries = new QueryBinder(context);
+    this.planner = new BlockPlanner(context);
+  }
+
+  BoundStatement bindInsert(Statement.Insert insert, Scope scope) {
+    TableDescriptor table = context.getRelations().resolveTable(insert.table().name());
+    context.getNamedRelations().add(table.name());
+    overridesSystemValue = insert.overridesSystemValue();
+    Query query = insert.source();
+    Relation source;
+    if (query == null) {
+      source = queries.planRows(List.of(completeRow(table, List.of(), List.of())));
+    } else if (query.body() instanceof Query.Values values && query.equals(Query.of(values))) {
+      source = bindInsertValues(table, insert.columns(), values, scope);
+    } else {
+      QueryBlock block = queries.bindQuery(query, scope);
+      List<Integer> targets = resolveInsertTargets(table, insert.columns(), block.outputs().size());
+      Relation rows =
+          queries.planConverted(block, (value, i) -> coerceToColumn(table, targets.get(i), value));
+      source = planner.project(rows, completeRow(table, targets, rows.columns()));
+    }
+    FromBinder from = new FromBinder(context, scope, null);
+    FromBinder.Source target = from.bindTable(table, insert.table().alias(), false);
+    BoundStatement.OnConflict onConflict =
+        insert.onConflict() == null
+            ? null
+            : bindOnConflict(table, insert.onConflict(), target, from);
+    Returning returning = bindReturning(insert.returning(), target.scope());
+    return createStatement(
+        new BoundStatement.Insert(
+            table, source.plan(), onConflict, target.relation().resolveAll(returning.values())),
+        returning.columns());
+  }
+
+  private BoundStatement.OnConflict bindOnConflict(
+      TableDescriptor table,
+      Statement.OnConflict clause,
+      FromBinder.Source target,
+      FromBinder from) {
+    overridesSystemValue = false;
+    List<IndexDescriptor> arbiters =
+        new ConflictTargetBinder(context, table, target).findArbiters(clause);
+    FromBinder.Source excluded =
+        from.bindTable(table, new FromItem.Alias("excluded", List.of()), false);
+    Relation rows = target.relation().crossJoin(excluded.relation());
+    ExpressionBinder binder =
+        new ExpressionBinder(context, FromBinder.mergeScopes(target, excluded), "ON CONFLICT");
+    List<Assignment> assignments = bindAssignments(table, clause.assignments(), binder);
+    Expression condition = Expressions.combineConjuncts(binder.bindConjuncts(clause.where()));
+    if (context.hasDeferredValue(condition)
+        || assignments.stream().map(Assignment::value).anyMatch(context::hasDeferredValue)) {
+      throw SqlErrors.createUnsupported("subquery in ON CONFLICT DO UPDATE");
+    }
+    return new BoundStatement.OnConflict(
+        arbiters, resolveAssignments(assignments, rows), rows.resolve(condition));
+  }
+
+  /** Unlike VALUES elsewhere, each value takes its target column's type and may be DEFAULT. */
+  private Relation bindInsertValues(
+      TableDescriptor table, List<String> columns, Query.Values values, Scope scope) {
+    List<Integer> targets =
+        resolveInsertTargets(table, columns, QueryBinder.getColumnCount(values));
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "VALUES");
+    List<List<Expression>> rows = new ArrayList<>();
+    for (List<Expr> row : values.rows()) {
+      rows.add(completeRow(table, targets, bindColumnValues(table, targets, row, binder)));
+    }
+    return queries.planRows(rows);
+  }
+
+  private static List<Integer> resolveInsertTargets(
+      TableDescriptor table, List<String> columns, int valueCount) {
+    List<Integer> targets = resolveColumns(table, columns);
+    if (valueCount > targets.size()) {
+      throw SqlErrors.createSyntaxError("INSERT has more expressions than target columns");
+    }
+    if (valueCount < columns.size()) {
+      throw SqlErrors.createSyntaxError("INSERT has more target columns than expressions");
+    }
+    return targets.subList(0, valueCount);
+  }
+
+  /** Returns a value for every column of {@code table}: from {@code values}, or its default. */
+  private List<Expression> completeRow(
+      TableDescriptor table, List<Integer> targets, List<? extends Expression> values) {
+    return IntStream.range(0, table.columns().size())
+        .mapToObj(i -> targets.contains(i) ? values.get(targets.indexOf(i)) : getDefault(table, i))
+        .toList();
+  }
+
+  BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
+    TableDescriptor table = context.getRelations().resolveTable(update.table().name());
+    TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
+    List<Assignment> assignments =
+        bindAssignments(
+            table, update.assignments(), new ExpressionBinder(context, source.scope(), "UPDATE"));
+    Relation rows =
+        planner.addDeferredValues(
+            source.joined(), assignments.stream().map(Assignment::value).toList());
+    Returning returning = bindReturning(update.returning(), source.scope());
+    // The planner recognizes a plain point update by itself.
+    boolean isPlain =
+        !hasOtherSteps
+            && returning.values().isEmpty()
+            && rows.plan() instanceof LogicalPlan.Filter(LogicalPlan.Scan _, var _);
+    BoundStatement.PointUpdates points =
+        isPlain
+            ? null
+            : new PointUpdateBinder(context, table, source.scan())
+                .bindPoints(
+                    source.otherItems(), source.conjuncts(), assignments, returning.values());
+    return createStatement(
+        new BoundStatement.Update(
+            table,
+            rows.plan(),
+            resolveAssignments(assignments, rows),
+            rows.resolveAll(returning.values()),
+            !update.from().isEmpty(),
+            points),
+        returning.columns());
+  }
+
+  static List<Assignment> resolveAssignments(List<Assignment> assignments, Relation rows) {
+    return assignments.stream()
+        .map(
+            assignment ->
+                new Assignment(assignment.columnIndex(), rows.resolve(assignment.value())))
+        .toList();
+  }
+
+  /** Returns the assignments over column ids. */
+  private List<Assignment> bindAssignments(
+      TableDescriptor table, List<Statement.Assignment> clauses, ExpressionBinder binder) {
+    Set<Integer> targets = new LinkedHashSet<>();
+    for (Statement.Assignment assignment : clauses) {
+      int target = table.getColumnIndex(assignment.column());
+      if (!targets.add(target)) {
+        throw SqlErrors.createSyntaxError(
+            "multiple assignments to same column \"" + assignment.column() + "\"");
+      }
+    }
+    List<Integer> indexes = List.copyOf(targets);
+    List<Expression> values =
+        bindColumnValues(
+            table, indexes, clauses.stream().map(Statement.Assignment::value).toList(), binder);
+    return IntStream.range(0, values.size())
+        .mapToObj(i -> new Assignment(indexes.get(i), values.get(i)))
+        .toList();
+  }
+
+  BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
+    TableDescriptor table = context.getRelations().resolveTable(delete.table().name());
+    TargetRows source =
+        bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
+    Returning returning = bindReturning(delete.returning(), source.scope());
+    return createStatement(
+        new BoundStatement.Delete(
+            table,
+            source.joined().plan(),
+            source.joined().resolveAll(returning.values()),
+            !delete.using().isEmpty()),
+        returning.columns());
+  }
+
+  private TargetRows bindTargetRows(
+      TableDescriptor table,
+      FromItem.Table target,
+      List<FromItem> otherItems,
+      @Nullable Expr where,
+      Scope scope) {
+    FromBinder from = new FromBinder(context, scope, null);
+    FromBinder.Source scan = from.bindTable(table, target.alias(), true);
+    FromBinder.Source others =
+        from.addItems(new FromBinder.Source(Relation.SINGLE_ROW, scan.scope()), otherItems);
+    if (!scan.relation().findColumnsReadBy(others.relation()).isEmpty()) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "invalid reference to FROM-clause entry for table \"" + table.name() + "\"");
+    }
+    List<Expression> conjuncts =
+        new ExpressionBinder(context, others.scope(), "WHERE").bindConjuncts(where);
+    Relation rows =
+        otherItems.isEmpty() ? scan.relation() : scan.relation().crossJoin(others.relation());
+    return new TargetRows(
+        scan.relation(),
+        others.relation(),
+        conjuncts,
+        planner.filter(rows, conjuncts),
+        others.scope());
+  }
+
+  public BoundStatement bindCopy(Statement.CopyFrom copy) {
+    TableDescriptor table = context.getRelations().resolveTable(copy.table());
+    context.getNamedRelations().add(table.name());
+    List<Integer> targets = resolveColumns(table, copy.columns());
+    List<Assignment> defaults =
+        IntStream.range(0, table.columns().size())
+            .filter(i -> !targets.contains(i) && table.columns().get(i).defaultValue() != null)
+            .mapToObj(i -> new Assignment(i, getDefault(table, i)))
+            .toList();
+    return createStatement(
+        new BoundStatement.CopyFrom(table, targets, defaults, copy.options()), List.of());
+  }
+
+  private Returning bindReturning(List<SelectItem> items, Scope scope) {
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "RETURNING");
+    List<Expression> values = new ArrayList<>();
+    List<ResultColumn> columns = new ArrayList<>();
+    for (NamedValue output : new SelectBinder(context).bindItems(items, scope, binder)) {
+      if (context.hasDeferredValue(output.value())) {
+        throw SqlErrors.createUnsupported("subquery in RETURNING");
+      }
+      if (GatewayFunctions.callsWritingRoutine(output.value())) {
+        throw SqlErrors.createUnsupported("a function that writes rows in RETURNING");
+      }
+      Expression value = context.getBuilder().resolveUnknown(output.value());
+      values.add(value);
+      columns.add(context.getColumnSources().describeColumn(output.name(), value));
+    }
+    return new Returning(List.copyOf(values), List.copyOf(columns));
+  }
+
+  /**
+   * Binds all {@code exprs} before it converts any, so that a cast can decide a parameter's type.
+   */
+  private List<Expression> bindColumnValues(
+      TableDescriptor table, List<Integer> targets, List<Expr> exprs, ExpressionBinder binder) {
+    List<Expression> values =
+        exprs.stream()
+            .map(expr -> binder.bind(expr instanceof Expr.Default ? new Expr.NullLiteral() : expr))
+            .toList();
+    return IntStream.range(0, exprs.size())
+        .mapToObj(
+            i ->
+                exprs.get(i) instanceof Expr.Default
+                    ? getDefault(table, targets.get(i))
+                    : coerceToColumn(table, targets.get(i), values.get(i)))
+        .toList();
+  }
+
+  private Expression coerceToColumn(TableDescriptor table, int columnIndex, Expression value) {
+    checkAssignable(table, columnIndex);
+    ColumnDescriptor column = table.columns().get(columnIndex);
+    if (value instanceof Expression.Parameter(int index, SqlType type)
+        && type.equals(SqlType.UNKNOWN)) {
+      // Reading the parameter in another type first could change the stored value.
+      TypeKind inferred = context.createParameter(index).type().kind();
+      TypeKind kind = column.type().kind();
+      if (inferred != TypeKind.UNKNOWN
+          && !inferred.hasSameRepresentation(kind)
+          && !(inferred.isInteger() && kind.isNumber())) {
+        throw new MuroException(
+            SqlState.AMBIGUOUS_PARAMETER,
+            "inconsistent types deduced for parameter $%d: %s versus %s"
+                .formatted(index + 1, inferred.getSqlName(), kind.getSqlName()));
+      }
+    }
+    return context.getBuilder().coerceForAssignment(value, column.type(), column.name());
+  }
+
+  private Expression getDefault(TableDescriptor table, int columnIndex) {
+    ColumnDescriptor column = table.columns().get(columnIndex);
+    Expression defaultValue = column.defaultValue();
+    if (defaultValue != null) {
+      context.countStoredExpression(defaultValue);
+    }
+    if (defaultValue != null && GatewayFunctions.callsGatewayFunction(defaultValue)) {
+      context.getRoutineUsage().recordGatewayCall();
+    }
+    return defaultValue != null ? defaultValue : Expression.Constant.of(null, column.type());
+  }
+
+  /** Returns the indexes of {@code names}, or of all visible columns if it is empty. */
+  private static List<Integer> resolveColumns(TableDescriptor table, List<String> names) {
+    if (names.isEmpty()) {
+      return IntStream.range(0, table.columns().size())
+          .filter(i -> !table.columns().get(i).hidden())
+          .boxed()
+          .toList();
+    }
+    List<Integer> indexes = new ArrayList<>();
+    for (String name : names) {
+      int index = table.getColumnIndex(name);
+      if (indexes.contains(index)) {
+        throw SqlErrors.createDuplicateColumn(name);
+      }
+      indexes.add(index);
+    }
+    return List.copyOf(indexes);
+  }
+
+  /**
+   * Fails if the column is an identity column that only {@code OVERRIDING SYSTEM VALUE} may set.
+   */
+  private void checkAssignable(TableDescriptor table, int columnIndex) {
+    if (!overridesSystemValue
+        && table.columns().get(columnIndex).defaultValue() != null
+        && context.getRelations().catalog().getIdentity(table.name(), columnIndex)
+            == SequenceDescriptor.Identity.ALWAYS) {
+      throw new MuroException(
+          SqlState.GENERATED_ALWAYS,
+          "column \"%s\" is GENERATED ALWAYS and can only be set to DEFAULT"
+              .formatted(table.columns().get(columnIndex).name()));
+    }
+  }
+
+  private BoundStatement createStatement(BoundStatement.Action action, List<ResultColumn> columns) {
+    return new BoundStatement(action, context.getParameterTypes(), columns);
+  }
+}

@@ -1,0 +1,61 @@
+package dev.muro.sql.binder.expression;
+
+import dev.muro.sql.ast.Expr;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.format.TextFormat;
+import java.util.Comparator;
+import java.util.IdentityHashMap;
+import java.util.TreeMap;
+import java.util.function.BinaryOperator;
+
+/**
+ * Resolves literals such as {@code '2027-01-01'::timestamptz} and {@code 'now'} in a schema change,
+ * so that the stored definition has the same meaning in every session.
+ */
+public final class TimeLiterals {
+  private final EvaluationContext session;
+  private final IdentityHashMap<Expression, Expr.StringLiteral> sources = new IdentityHashMap<>();
+  private final TreeMap<Expr.StringLiteral, String> replacements =
+      new TreeMap<>(Comparator.comparingInt(Expr.StringLiteral::startOffset));
+
+  public TimeLiterals(EvaluationContext session) {
+    this.session = session;
+  }
+
+  public EvaluationContext getSession() {
+    return session;
+  }
+
+  /** Records that {@code constant} was bound from {@code literal}. */
+  public void recordSource(Expression constant, Expr.StringLiteral literal) {
+    sources.put(constant, literal);
+  }
+
+  /** Returns the value of {@code cast}, whose operand is a literal, in the defining session. */
+  public Expression resolveLiteral(Expression.Cast cast) {
+    Expr.StringLiteral source = sources.get(cast.operand());
+    if (source != null) {
+      // BETWEEN can give one literal two types. The longest text parses as each of them.
+      replacements.merge(
+          source,
+          TextFormat.format(
+              TextFormat.parse(source.value(), cast.type().withoutModifiers(), session),
+              session.getTimeZone()),
+          BinaryOperator.maxBy(Comparator.comparingInt(String::length)));
+    }
+    return Expression.Constant.of(Expressions.evaluate(cast, session), cast.type());
+  }
+
+  /** Returns {@code sql}, from which the literals were parsed, with their resolved values. */
+  public String replaceLiterals(String sql) {
+    StringBuilder result = new StringBuilder(sql);
+    replacements
+        .descendingMap()
+        .forEach(
+            (literal, text) ->
+                result.replace(literal.startOffset(), literal.endOffset(), "'" + text + "'"));
+    return result.toString();
+  }
+}

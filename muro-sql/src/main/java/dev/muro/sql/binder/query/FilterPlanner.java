@@ -1,0 +1,129 @@
+package dev.muro.sql.binder.query;
+
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.plan.JoinType;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expression.Constant;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
+
+/**
+ * Orders the conjuncts of a condition. If the statement calls a routine, a sequence or the session,
+ * such a call must not run for a row that PostgreSQL removes first.
+ */
+record FilterPlanner(BindContext context) {
+  Relation applyConjuncts(Relation input, List<Expression> conjuncts) {
+    if (!context.getRoutineUsage().needsGateway()
+        || !(LogicalPlans.isVolatile(input.plan()) || context.hasStatePerEvaluation(conjuncts))) {
+      return applySubqueriesLast(input, conjuncts);
+    }
+    List<Expression> remaining = new ArrayList<>(conjuncts);
+    List<Expression> preconditions =
+        extractConjuncts(
+            remaining,
+            conjunct ->
+                !input.equals(Relation.SINGLE_ROW) && isIndependentOf(conjunct, input.columns()));
+    Relation rows = filterBeforeCalls(input, remaining);
+    // As in PostgreSQL, a conjunct without columns decides whether the input runs at all.
+    return preconditions.isEmpty()
+        ? rows
+        : applySubqueriesLast(Relation.SINGLE_ROW, preconditions)
+            .apply(JoinType.INNER, rows, Constant.TRUE)
+            .project(rows.columns(), rows.columns());
+  }
+
+  /** The joins of the subqueries then see fewer rows. */
+  private Relation applySubqueriesLast(Relation input, List<Expression> conjuncts) {
+    Relation filtered =
+        input.filter(
+            conjuncts.stream().filter(conjunct -> !context.hasDeferredValue(conjunct)).toList());
+    SubqueryPlanner subqueries = new SubqueryPlanner(context, filtered);
+    conjuncts.stream().filter(context::hasDeferredValue).forEach(subqueries::applyCondition);
+    return subqueries.getRelation();
+  }
+
+  /** Moves conjuncts below the joins that contain calls, and applies the cheap ones first. */
+  private Relation filterBeforeCalls(Relation input, List<Expression> conjuncts) {
+    List<Expression> remaining = new ArrayList<>(conjuncts);
+    // The planner moves the conjuncts without subqueries by itself.
+    Relation rows =
+        (remaining.stream().anyMatch(context::hasDeferredValue)
+                && LogicalPlans.isVolatile(input.plan()))
+            ? input.wrap(filterInputs(input, remaining))
+            : input;
+    List<Expression> cheapConjuncts = extractConjuncts(remaining, this::isCheap);
+    return applySubqueriesLast(applySubqueriesLast(rows, cheapConjuncts), remaining);
+  }
+
+  /** Returns whether PostgreSQL tests {@code conjunct} before one that calls a routine. */
+  private boolean isCheap(Expression conjunct) {
+    return !isVolatile(conjunct)
+        && BindContext.collectColumns(List.of(conjunct)).stream()
+            .filter(context::hasDeferredValue)
+            .allMatch(subquery -> context.collectInputColumns(List.of(subquery)).isEmpty());
+  }
+
+  /**
+   * Returns the plan of {@code rows} with those {@code conjuncts} that it removes from the list.
+   */
+  private LogicalPlan filterInputs(Relation rows, List<Expression> conjuncts) {
+    return switch (rows.plan()) {
+      case LogicalPlan.Apply(
+              var type,
+              var input,
+              var subquery,
+              var indexes,
+              var arguments,
+              var guard) ->
+          new LogicalPlan.Apply(
+              type, filterInput(rows, input, 0, conjuncts), subquery, indexes, arguments, guard);
+      case LogicalPlan.Join(var type, var left, var right, var condition)
+          when type != JoinType.FULL ->
+          new LogicalPlan.Join(
+              type,
+              filterInput(rows, left, 0, conjuncts),
+              type == JoinType.INNER
+                  ? filterInput(rows, right, left.outputTypes().size(), conjuncts)
+                  : right,
+              condition);
+      case LogicalPlan.Filter(var input, var condition) ->
+          new LogicalPlan.Filter(filterInput(rows, input, 0, conjuncts), condition);
+      default -> rows.plan();
+    };
+  }
+
+  /** Filters {@code input}, whose columns start at {@code firstIndex} in {@code parent}. */
+  private LogicalPlan filterInput(
+      Relation parent, LogicalPlan input, int firstIndex, List<Expression> conjuncts) {
+    List<ColumnReference> columns =
+        parent.columns().subList(firstIndex, firstIndex + input.outputTypes().size());
+    List<ColumnReference> otherColumns =
+        parent.columns().stream().filter(column -> !columns.contains(column)).toList();
+    Relation rows = new Relation(input, columns, (int) LogicalPlans.streamOperators(input).count());
+    return filterBeforeCalls(
+            rows, extractConjuncts(conjuncts, conjunct -> isIndependentOf(conjunct, otherColumns)))
+        .project(columns, columns)
+        .plan();
+  }
+
+  private boolean isVolatile(Expression conjunct) {
+    return context.hasStatePerEvaluation(List.of(conjunct));
+  }
+
+  private boolean isIndependentOf(Expression conjunct, List<ColumnReference> columns) {
+    return !isVolatile(conjunct)
+        && Collections.disjoint(context.collectInputColumns(List.of(conjunct)), columns);
+  }
+
+  private static List<Expression> extractConjuncts(
+      List<Expression> conjuncts, Predicate<Expression> predicate) {
+    List<Expression> extracted = conjuncts.stream().filter(predicate).toList();
+    conjuncts.removeIf(predicate);
+    return extracted;
+  }
+}

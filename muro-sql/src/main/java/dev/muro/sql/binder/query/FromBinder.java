@@ -1,0 +1,442 @@
+package dev.muro.sql.binder.query;
+
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.FromItem.JoinKind;
+import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.ddl.ViewBinder;
+import dev.muro.sql.binder.expression.DeferredValue;
+import dev.muro.sql.binder.expression.ExpressionBinder;
+import dev.muro.sql.binder.routine.RoutineCallBinder;
+import dev.muro.sql.plan.JoinType;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.sql.plan.SystemView;
+import dev.muro.types.SqlType;
+import dev.muro.types.expr.ComparisonOperator;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expression.Constant;
+import dev.muro.types.expr.ExpressionBuilder;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.SetFunctions;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Binds the items of one FROM clause. */
+public final class FromBinder {
+  private final BindContext context;
+  private final ExpressionBuilder builder;
+  private final Scope outer;
+  private final Query.@Nullable Locking locking;
+
+  /** A relation and the names of its columns. */
+  public record Source(Relation relation, Scope scope) {}
+
+  public FromBinder(BindContext context, Scope outer, Query.@Nullable Locking locking) {
+    this.context = context;
+    this.builder = context.getBuilder();
+    this.outer = outer;
+    this.locking = locking;
+  }
+
+  Source bindFromList(List<FromItem> items) {
+    Source source = addItems(new Source(Relation.SINGLE_ROW, outer.createChild(List.of())), items);
+    for (String alias : locking == null ? List.<String>of() : locking.tables()) {
+      if (!source.scope().tables().containsKey(alias)) {
+        throw new MuroException(
+            SqlState.UNDEFINED_TABLE,
+            "relation \"" + alias + "\" in the locking clause not found in FROM clause");
+      }
+    }
+    return source;
+  }
+
+  /** Returns the cross join of {@code first} and {@code items}. */
+  public Source addItems(Source first, List<FromItem> items) {
+    Source source = first;
+    for (FromItem item : items) {
+      Source next = bindItem(item, source.scope());
+      Relation left = source.relation();
+      source =
+          new Source(
+              left.findColumnsReadBy(next.relation()).isEmpty()
+                  ? left.crossJoin(next.relation())
+                  : left.apply(JoinType.INNER, next.relation(), Constant.TRUE),
+              mergeScopes(source, next));
+    }
+    return source;
+  }
+
+  public static Scope mergeScopes(Source left, Source right) {
+    return left.scope()
+        .merge(
+            right.scope(), Relation.concatenate(left.scope().columns(), right.scope().columns()));
+  }
+
+  /** Binds {@code item}; {@code lateralScope} also has the items on its left. */
+  private Source bindItem(FromItem item, Scope lateralScope) {
+    return switch (item) {
+      case FromItem.Table table -> bindNamedRelation(table);
+      case FromItem.Subquery subquery ->
+          bindSubquery(subquery, subquery.lateral() ? lateralScope : outer);
+      case FromItem.Function function -> bindFunction(function, lateralScope);
+      case FromItem.Join join -> context.bindNested(() -> bindJoin(join, lateralScope));
+    };
+  }
+
+  private Source bindNamedRelation(FromItem.Table item) {
+    FromItem.Alias alias = getAlias(item.alias(), item.name().name());
+    CommonTable common =
+        item.name().schema() == null ? outer.findCommonTable(item.name().name()) : null;
+    if (common != null) {
+      return createSource(common.createReference(context), alias, common.getColumnNames());
+    }
+    SystemView view = context.getRelations().findSystemView(item.name());
+    if (view != null) {
+      List<String> names = view.columns().stream().map(ResultColumn::name).toList();
+      return createSource(
+          context.createRelation(new LogicalPlan.SystemViewScan(view)), alias, names);
+    }
+    QueryBlock systemRelation = new SystemCatalogBinder(context).bindRelation(item.name());
+    if (systemRelation != null) {
+      return createSource(systemRelation.from(), alias, systemRelation.getOutputNames());
+    }
+    // FOR SHARE needs no flag on the scan: every read of its statement is share-locked.
+    Query.Locking lock = findLocking(alias);
+    if (lock != null) {
+      context.recordRowLocking(lock.exclusive());
+    }
+    QualifiedName name = context.resolveRelationName(item.name());
+    context.getNamedRelations().add(name.name());
+    ViewDescriptor userView = context.getRelations().findView(name);
+    if (userView != null) {
+      if (lock != null) {
+        throw SqlErrors.createUnsupported("locking clause on a view");
+      }
+      return createSource(
+          new ViewBinder(context).bindReference(userView), alias, userView.columnNames());
+    }
+    TableDescriptor table = context.getRelations().resolveTable(name);
+    context.recordFromItem(item, alias, table);
+    Source source = bindTable(table, alias, lock != null && lock.exclusive());
+    if (lock != null) {
+      context
+          .getLockedRows()
+          .addKey(
+              table.id(),
+              table.primaryKey().stream().map(source.relation().columns()::get).toList());
+    }
+    return source;
+  }
+
+  /** Returns a scan of {@code table}, whose scope omits the hidden columns and the storage key. */
+  public Source bindTable(
+      TableDescriptor table, FromItem.@Nullable Alias tableAlias, boolean forUpdate) {
+    context.getNamedRelations().add(table.name());
+    FromItem.Alias alias = getAlias(tableAlias, table.name());
+    Relation scan = context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate));
+    context.getColumnSources().addRelation(table.name(), scan.columns());
+    List<ColumnReference> columns = new ArrayList<>();
+    List<String> names = new ArrayList<>();
+    List<String> columnNames = context.listColumnNames(table);
+    for (int i = 0; i < columnNames.size(); i++) {
+      if (!columnNames.get(i).isEmpty()) {
+        columns.add(scan.columns().get(i));
+        names.add(columnNames.get(i));
+        context.recordColumnSource(columns.getLast(), table, i);
+      }
+    }
+    List<ColumnReference> primaryKey =
+        table.primaryKey().stream().map(scan.columns()::get).toList();
+    return new Source(scan, createScope(alias, names, columns, primaryKey));
+  }
+
+  private Source bindSubquery(FromItem.Subquery item, Scope scope) {
+    FromItem.Alias alias = getAlias(item.alias(), "subquery " + context.getNextColumnId());
+    Query query = item.query();
+    Query.Locking lock = findLocking(alias);
+    if (lock != null) {
+      Query.Locking inherited = new Query.Locking(lock.exclusive(), List.of());
+      query =
+          new Query(
+              query.with(),
+              query.body(),
+              query.orderBy(),
+              query.limit(),
+              query.offset(),
+              inherited);
+    }
+    QueryBlock block = new QueryBinder(context).bindQuery(query, scope);
+    BlockPlanner planner = new BlockPlanner(context);
+    return createSource(
+        lock == null
+            ? planner.planBlock(block)
+            : context.getLockedRows().planWithKeys(block, planner, context.isCursor()),
+        alias,
+        block.getOutputNames());
+  }
+
+  private Source bindFunction(FromItem.Function item, Scope scope) {
+    Expr.Call call = item.call();
+    FromItem.Alias alias = getAlias(item.alias(), call.name());
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "functions in FROM");
+    RoutineCallBinder.BoundCall routineCall =
+        new RoutineCallBinder(context).bindCall(call, binder, false);
+    if (routineCall != null) {
+      return bindRoutineRows(item, routineCall);
+    }
+    NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, binder);
+    List<SetFunctions.Column> outputs;
+    if (systemCall != null
+        && context.findDeferredValue(systemCall.value())
+            instanceof DeferredValue.Element(Expression array)) {
+      outputs =
+          List.of(new SetFunctions.Column(systemCall.name(), array, systemCall.value().type()));
+    } else if (SetFunctions.isSetFunction(call.name())) {
+      outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments()));
+    } else {
+      Expression value = binder.bind(call);
+      outputs =
+          List.of(
+              new SetFunctions.Column(
+                  null, PlanFunctions.construct(List.of(value), SqlType.RECORD), value.type()));
+    }
+    List<String> names =
+        new ArrayList<>(
+            outputs.stream()
+                .map(output -> Objects.requireNonNullElse(output.name(), alias.name()))
+                .toList());
+    List<ColumnReference> columns =
+        new ArrayList<>(
+            outputs.stream().map(output -> context.createColumn(output.type())).toList());
+    ColumnReference position = item.withOrdinality() ? context.createColumn(SqlType.INT8) : null;
+    Relation relation =
+        new RowSetPlanner(context)
+            .expandSets(
+                Relation.SINGLE_ROW,
+                outputs.stream().map(SetFunctions.Column::array).toList(),
+                List.copyOf(columns),
+                position);
+    if (position != null) {
+      names.add("ordinality");
+      columns.add(position);
+    }
+    return createSource(relation.project(columns, columns), alias, names);
+  }
+
+  private Source bindRoutineRows(FromItem.Function item, RoutineCallBinder.BoundCall call) {
+    FromItem.Alias alias = getAlias(item.alias(), call.routine().name());
+    Relation rows = new RoutineCallBinder(context).planRows(call);
+    List<String> names = new ArrayList<>();
+    String tableName = call.routine().resultTableName();
+    if (tableName == null) {
+      call.routine()
+          .resultColumns()
+          .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
+    } else {
+      TableDescriptor table = context.getRelations().catalog().getTable(tableName);
+      context.recordFromItem(item, alias, table);
+      rows = selectKnownFields(rows, table, names);
+    }
+    if (item.withOrdinality()) {
+      names.add("ordinality");
+    }
+    return createSource(rows, alias, names);
+  }
+
+  /**
+   * Reduces {@code rows}, which have the visible columns of {@code table} and a position, to the
+   * columns that the text knows and that position. Adds the former's names to {@code names}.
+   */
+  private Relation selectKnownFields(Relation rows, TableDescriptor table, List<String> names) {
+    List<String> columnNames = context.listColumnNames(table);
+    Iterator<ColumnReference> fields = rows.columns().iterator();
+    List<Expression> values = new ArrayList<>();
+    List<ColumnReference> outputs = new ArrayList<>();
+    for (int index = 0; index < columnNames.size(); index++) {
+      ColumnDescriptor column = table.columns().get(index);
+      if (!columnNames.get(index).isEmpty()) {
+        names.add(columnNames.get(index));
+        values.add(column.hidden() ? Constant.of(null, column.type()) : fields.next());
+        outputs.add(context.createColumn(column.type()));
+        context.recordColumnSource(outputs.getLast(), table, index);
+      }
+    }
+    values.add(rows.columns().getLast());
+    outputs.add(rows.columns().getLast());
+    return rows.project(values, outputs);
+  }
+
+  private Source bindJoin(FromItem.Join join, Scope lateralScope) {
+    Source left = bindItem(join.left(), lateralScope);
+    Source right = bindItem(join.right(), left.scope().withParent(lateralScope));
+    List<Expression> conjuncts = new ArrayList<>();
+    Scope scope = bindUsing(join, left.scope(), right.scope(), conjuncts);
+    conjuncts.addAll(
+        new ExpressionBinder(context, scope, "JOIN conditions").bindConjuncts(join.on()));
+    JoinType type =
+        switch (join.kind()) {
+          case INNER -> JoinType.INNER;
+          case LEFT, RIGHT -> JoinType.LEFT;
+          case FULL -> JoinType.FULL;
+        };
+    if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)
+        && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
+    }
+    return new Source(
+        join.kind() == JoinKind.RIGHT
+            ? planJoin(type, right.relation(), left.relation(), conjuncts)
+            : planJoin(type, left.relation(), right.relation(), conjuncts),
+        scope);
+  }
+
+  private Relation planJoin(
+      JoinType type, Relation first, Relation second, List<Expression> conjuncts) {
+    BlockPlanner planner = new BlockPlanner(context);
+    if (!first.findColumnsReadBy(second).isEmpty()) {
+      return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE);
+    }
+    if (type == JoinType.INNER) {
+      Map<Boolean, List<Expression>> bySubquery =
+          conjuncts.stream().collect(Collectors.partitioningBy(context::hasDeferredValue));
+      return planner.filter(
+          first.join(
+              type,
+              second,
+              Expressions.combineConjuncts(bySubquery.getOrDefault(false, List.of()))),
+          bySubquery.getOrDefault(true, List.of()));
+    }
+    Relation left = first;
+    Relation right = second;
+    for (ColumnReference column : BindContext.collectColumns(conjuncts)) {
+      if (context.findDeferredValue(column) == null) {
+        continue;
+      }
+      List<Expression> value = List.of(column);
+      List<ColumnReference> inputs = context.collectInputColumns(value);
+      if (inputs.stream().noneMatch(second.columns()::contains)) {
+        left = planner.addDeferredValues(left, value);
+      } else if (inputs.stream().noneMatch(first.columns()::contains)) {
+        right = planner.addDeferredValues(right, value);
+      } else if (type == JoinType.LEFT) {
+        return first.apply(type, planner.filter(second, conjuncts), Constant.TRUE);
+      } else {
+        throw SqlErrors.createUnsupported(
+            "subquery over both sides in the condition of a full join");
+      }
+    }
+    return left.join(type, right, Expressions.combineConjuncts(conjuncts));
+  }
+
+  /** Returns the join's scope, and appends the equalities of USING to {@code conjuncts}. */
+  private Scope bindUsing(FromItem.Join join, Scope left, Scope right, List<Expression> conjuncts) {
+    List<String> rightNames = right.columns().stream().map(NamedValue::name).toList();
+    List<String> names =
+        join.natural()
+            ? left.columns().stream().map(NamedValue::name).filter(rightNames::contains).toList()
+            : join.using();
+    List<NamedValue> columns = new ArrayList<>();
+    for (String name : names) {
+      Expression leftValue = getUsingColumn(left, name, "left");
+      Expression rightValue = getUsingColumn(right, name, "right");
+      conjuncts.add(builder.buildComparison(ComparisonOperator.EQUAL, leftValue, rightValue));
+      SqlType type =
+          ExpressionBuilder.findCommonType(
+              "JOIN/USING", List.of(leftValue.type(), rightValue.type()));
+      Expression merged =
+          switch (join.kind()) {
+            // PostgreSQL prefers the side that needs no cast.
+            case INNER ->
+                (!leftValue.type().equals(type) && rightValue.type().equals(type))
+                    ? rightValue
+                    : leftValue;
+            case LEFT -> leftValue;
+            case RIGHT -> rightValue;
+            case FULL -> builder.buildFunction("coalesce", List.of(leftValue, rightValue));
+          };
+      columns.add(new NamedValue(name, builder.coerce(merged, type, CastContext.IMPLICIT)));
+    }
+    if (Set.copyOf(names).size() < names.size()) {
+      throw new MuroException(
+          SqlState.DUPLICATE_COLUMN, "a column name appears more than once in USING clause");
+    }
+    Relation.concatenate(left.columns(), right.columns()).stream()
+        .filter(column -> !names.contains(column.name()))
+        .forEach(columns::add);
+    return left.merge(right, List.copyOf(columns));
+  }
+
+  private static Expression getUsingColumn(Scope scope, String name, String side) {
+    NamedValue column = Scope.findColumn(scope.columns(), name);
+    if (column == null) {
+      throw new MuroException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" specified in USING clause does not exist in %s table"
+              .formatted(name, side));
+    }
+    return column.value();
+  }
+
+  private Query.@Nullable Locking findLocking(FromItem.Alias alias) {
+    return locking != null
+            && (locking.tables().isEmpty() || locking.tables().contains(alias.name()))
+        ? locking
+        : null;
+  }
+
+  private static FromItem.Alias getAlias(FromItem.@Nullable Alias alias, String defaultName) {
+    return alias != null ? alias : new FromItem.Alias(defaultName, List.of());
+  }
+
+  private Source createSource(Relation relation, FromItem.Alias alias, List<String> names) {
+    return new Source(relation, createScope(alias, names, relation.columns(), List.of()));
+  }
+
+  private Scope createScope(
+      FromItem.Alias alias,
+      List<String> names,
+      List<ColumnReference> columns,
+      List<ColumnReference> primaryKey) {
+    List<NamedValue> values = new ArrayList<>();
+    for (String name : applyColumnAliases(alias.name(), names, alias.columns())) {
+      ColumnReference column = columns.get(values.size());
+      context.setOrigin(column, new BindContext.ColumnOrigin(alias.name(), name, primaryKey));
+      values.add(new NamedValue(name, column, context.getUseListener(column)));
+    }
+    return outer.createChild(alias.name(), List.copyOf(values));
+  }
+
+  /** Returns {@code names} with its first elements replaced by {@code aliases}. */
+  public static List<String> applyColumnAliases(
+      String table, List<String> names, List<String> aliases) {
+    if (aliases.size() > names.size()) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "table \"%s\" has %d columns available but %d columns specified"
+              .formatted(table, names.size(), aliases.size()));
+    }
+    return Relation.concatenate(aliases, names.subList(aliases.size(), names.size()));
+  }
+}

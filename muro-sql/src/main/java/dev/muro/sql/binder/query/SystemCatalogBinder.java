@@ -1,0 +1,254 @@
+package dev.muro.sql.binder.query;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.RoutineSpecification;
+import dev.muro.sql.ast.SelectItem;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.VariableType;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.ddl.ViewBinder;
+import dev.muro.sql.binder.expression.DeferredValue;
+import dev.muro.sql.binder.expression.ExpressionBinder;
+import dev.muro.sql.binder.routine.VariableTypeResolver;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
+import dev.muro.types.function.CatalogFunctions;
+import dev.muro.types.function.PlanFunctions;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Inlines the views and functions of {@code pg_catalog} and {@code information_schema}. */
+public record SystemCatalogBinder(BindContext context) {
+  private static final String BASE_SCHEMA = "muro_catalog";
+  private static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
+
+  /** Like a view without dependencies, the body of a function sees no routine or variable. */
+  private static final ViewDescriptor FUNCTION_TEXT =
+      new ViewDescriptor("", "", List.of(), List.of(), List.of(), List.of());
+
+  /** The base tables whose rows depend on the schema. */
+  public static final Set<BaseTable> SCHEMA_TABLES =
+      Set.copyOf(EnumSet.complementOf(EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS)));
+
+  /** By qualified name. */
+  private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
+
+  private static final Map<String, RoutineSpecification> FUNCTIONS = new HashMap<>();
+
+  static {
+    for (Statement statement : parseResource("system-catalog.sql")) {
+      if (statement instanceof Statement.CreateView view) {
+        VIEWS.put(
+            view.name().toString(),
+            new ViewDescriptor(
+                view.name().name(), view.sql(), view.columns(), List.of(), List.of(), List.of()));
+      } else {
+        RoutineSpecification function = ((Statement.CreateRoutine) statement).routine();
+        FUNCTIONS.put(function.name().name(), function);
+      }
+    }
+  }
+
+  public static List<Statement> parseResource(String name) {
+    try (InputStream input = requireNonNull(SystemCatalogBinder.class.getResourceAsStream(name))) {
+      return SqlParser.parse(new String(input.readAllBytes(), StandardCharsets.UTF_8));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** Returns whether a routine that contains {@code word} may read the system catalog. */
+  public static boolean isCatalogName(String word) {
+    return VIEWS.containsKey("pg_catalog." + word)
+        || FUNCTIONS.containsKey(word)
+        || word.equals("information_schema")
+        || word.equals("to_regclass")
+        || word.equals("to_regtype");
+  }
+
+  /** Returns the query of the relation {@code name}, or null if the system catalog has none. */
+  @Nullable QueryBlock bindRelation(QualifiedName name) {
+    if (BASE_SCHEMA.equals(name.schema())) {
+      return Arrays.stream(BaseTable.values())
+          .filter(table -> table.name().equalsIgnoreCase(name.name()))
+          .findFirst()
+          .map(this::bindBaseTable)
+          .orElse(null);
+    }
+    ViewDescriptor view =
+        VIEWS.get(name.schema() == null ? "pg_catalog." + name.name() : name.toString());
+    if (view == null
+        || (name.schema() == null && context.getRelations().catalog().containsName(name.name()))) {
+      return null;
+    }
+    context.countViewReference();
+    QueryBlock block =
+        context.bindViewText(
+            view,
+            () ->
+                new QueryBinder(context).bindQuery(ViewBinder.parseQuery(view.sql()), Scope.EMPTY));
+    return QueryBinder.selectAll(
+        block.firstColumnId(),
+        new BlockPlanner(context).planBlock(block),
+        FromBinder.applyColumnAliases(view.name(), block.getOutputNames(), view.columnNames()));
+  }
+
+  /**
+   * Returns the value of {@code call} and the name of its column, or null if it calls no function
+   * of the system catalog.
+   */
+  public @Nullable NamedValue bindCall(Expr.Call call, ExpressionBinder binder) {
+    if (call.name().equals("to_regclass")) {
+      context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+    } else if (call.name().equals("to_regtype")) {
+      context.getRoutineUsage().recordCatalogRead(BaseTable.TYPES);
+    } else if (call.name().equals("pg_get_serial_sequence")) {
+      context.getRoutineUsage().recordCatalogRead();
+    }
+    if (call.name().equals(EXPAND_ARRAY) && call.arguments().size() == 1) {
+      Expression array =
+          context
+              .getBuilder()
+              .coerce(
+                  binder.bind(call.arguments().getFirst()),
+                  SqlType.INT2.getArrayType(),
+                  CastContext.IMPLICIT);
+      return new NamedValue(
+          call.name(),
+          context.defer(
+              new DeferredValue.Element(
+                  PlanFunctions.call("number_elements", List.of(array), SqlType.RECORD)),
+              SqlType.RECORD));
+    }
+    RoutineSpecification function = FUNCTIONS.get(call.name());
+    if (function == null) {
+      return null;
+    }
+    VariableTypeResolver types = new VariableTypeResolver(Catalog.EMPTY);
+    List<RoutineSpecification.Parameter> inputs =
+        function.parameters().stream().filter(RoutineSpecification.Parameter::isInput).toList();
+    List<NamedValue> arguments = new ArrayList<>();
+    for (RoutineSpecification.Parameter parameter : inputs) {
+      Expr argument =
+          arguments.size() < call.arguments().size()
+              ? call.arguments().get(arguments.size())
+              : parameter.defaultValue();
+      if (argument == null || call.arguments().size() > inputs.size()) {
+        return null;
+      }
+      Expression value = binder.bindOnce(argument);
+      SqlType type = types.resolveType(parameter.type());
+      arguments.add(
+          new NamedValue(
+              parameter.name(),
+              (type.kind() == TypeKind.REGCLASS
+                      && Casts.canCast(value.type().kind(), TypeKind.TEXT, CastContext.IMPLICIT))
+                  ? castValue(value, type)
+                  : context.getBuilder().coerce(value, type, CastContext.IMPLICIT)));
+    }
+    Expr body =
+        ((SelectItem.Value)
+                ((Query.SelectBlock) ViewBinder.parseQuery(function.body()).body())
+                    .items()
+                    .getFirst())
+            .expression();
+    Expression value =
+        context.bindViewText(
+            FUNCTION_TEXT,
+            () ->
+                new ExpressionBinder(
+                        context,
+                        Scope.EMPTY.createChild(arguments),
+                        call.name(),
+                        null,
+                        new WindowBinder(context, Map.of()))
+                    .bind(body));
+    VariableType resultType = function.resultType();
+    return resultType == null
+        ? new NamedValue(function.parameters().getLast().name(), value)
+        : new NamedValue(
+            call.name(), context.getBuilder().cast(value, types.resolveType(resultType)));
+  }
+
+  /**
+   * Returns a field of a row of {@code _pg_expandarray}, which is the only source of records in a
+   * query.
+   */
+  public static Expression selectField(Expression row, String field) {
+    if (row.type().kind() != TypeKind.RECORD || !List.of("x", "n").contains(field)) {
+      throw SqlErrors.createUnsupported("selection of the field \"" + field + "\"");
+    }
+    return field.equals("x")
+        ? PlanFunctions.getField(row, 0, SqlType.INT2)
+        : PlanFunctions.getField(row, 1, SqlType.INT4);
+  }
+
+  /** Returns the cast of {@code value} to {@code type}, which may need the names of objects. */
+  public Expression castValue(Expression value, SqlType type) {
+    boolean namesRelation =
+        value instanceof Expression.Constant constant
+            && type.kind() == TypeKind.REGCLASS
+            && constant.getValue() instanceof String name
+            && context.getRelations().catalog().containsName(name.replaceFirst("^public\\.", ""));
+    if (type.kind() == TypeKind.REGCLASS && !namesRelation) {
+      context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+    } else if (type.kind().isNamedOid() || type.enumType() != null) {
+      context.getRoutineUsage().recordCatalogRead();
+    }
+    TypeKind source = value.type().kind();
+    boolean needsCatalog =
+        type.kind().isNamedOid()
+            && source != type.kind()
+            && Casts.canCast(source, type.kind(), CastContext.EXPLICIT)
+            && (type.kind() != TypeKind.REGTYPE
+                || !context.getRelations().catalog().listObjects(EnumDescriptor.class).isEmpty());
+    if (!needsCatalog) {
+      return context.getBuilder().cast(value, type);
+    }
+    context.getRoutineUsage().recordGatewayCall();
+
+    return CatalogFunctions.buildCast(context.getBuilder().cast(value, SqlType.TEXT), type);
+  }
+
+  private QueryBlock bindBaseTable(BaseTable table) {
+    if (SCHEMA_TABLES.contains(table)) {
+      context.getRoutineUsage().recordCatalogRead(table);
+    }
+    context.getRoutineUsage().recordGatewayCall();
+    int firstColumnId = context.getNextColumnId();
+    List<ColumnDescriptor> columns = table.listColumns();
+    return QueryBinder.selectAll(
+        firstColumnId,
+        new RowSetPlanner(context)
+            .readRows(
+                CatalogFunctions.buildRows(table.name()),
+                columns.stream().map(ColumnDescriptor::type).toList()),
+        columns.stream().map(ColumnDescriptor::name).toList());
+  }
+}

@@ -1,0 +1,330 @@
+package dev.muro.sql.binder.routine;
+
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NamedValue;
+import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.expression.DeferredValue;
+import dev.muro.sql.binder.expression.ExpressionBinder;
+import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.binder.query.RowSetPlanner;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SearchPath;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.aggregate.AggregateBuilder;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
+import dev.muro.types.function.FunctionRegistry;
+import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.SetFunctions;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Resolves calls of user-defined functions and procedures. */
+public record RoutineCallBinder(BindContext context) {
+  private static final String USER_SCHEMA_PREFIX = "public.";
+
+  /** An argument of exactly its parameter's type outweighs all casts to preferred types. */
+  private static final int EXACT_SCORE = 10_000;
+
+  /**
+   * A call of {@code routine}.
+   *
+   * @param value as {@code RoutineAccess.callRoutine} returns it
+   */
+  public record BoundCall(RoutineDescriptor routine, Expression value) {}
+
+  /** An overload that accepts the arguments, with these in the order of its parameters. */
+  private record Match(RoutineDescriptor routine, List<Expression> arguments, int score) {}
+
+  /**
+   * Returns null if no user-defined routine fits {@code call}, or a built-in function fits as well.
+   */
+  public @Nullable BoundCall bindCall(
+      Expr.Call call, ExpressionBinder binder, boolean isProcedure) {
+    boolean isQualified = call.name().startsWith(USER_SCHEMA_PREFIX);
+    String name = isQualified ? call.name().substring(USER_SCHEMA_PREFIX.length()) : call.name();
+    List<RoutineDescriptor> overloads = context.listRoutines(name);
+    if (overloads.isEmpty() || call.isBuiltIn() || call.star() || call.hasAggregateClause()) {
+      return null;
+    }
+    List<NamedValue> arguments = new ArrayList<>();
+    for (Expr argument : call.arguments()) {
+      arguments.add(
+          argument instanceof Expr.NamedArgument named
+              ? new NamedValue(named.name(), binder.bind(named.value()))
+              : new NamedValue("", binder.bind(argument)));
+    }
+    // JDBC passes a parameter of type void for each output of a function.
+    arguments.removeIf(
+        argument ->
+            !isProcedure
+                && argument.value() instanceof Expression.Parameter(var _, SqlType type)
+                && type.kind() == TypeKind.VOID);
+    List<Match> matches =
+        overloads.stream()
+            .flatMap(routine -> Stream.ofNullable(matchArguments(routine, arguments)))
+            .sorted(Comparator.comparingInt(Match::score).reversed())
+            .toList();
+    List<TypeKind> kinds =
+        arguments.stream().map(argument -> argument.value().type().kind()).toList();
+    if (matches.isEmpty()
+        || (!isQualified
+            && !isProcedure
+            && arguments.stream().allMatch(argument -> argument.name().isEmpty())
+            && scoreBuiltIns(name, kinds) >= matches.getFirst().score())) {
+      return null;
+    }
+    if (matches.size() > 1 && matches.get(1).score() == matches.getFirst().score()) {
+      throw new MuroException(
+          SqlState.AMBIGUOUS_FUNCTION, "the call of " + name + " matches several routines");
+    }
+    RoutineDescriptor routine = matches.getFirst().routine();
+    if (routine.isProcedure() != isProcedure) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE,
+          routine.getSignature() + (isProcedure ? " is not a procedure" : " is a procedure"));
+    }
+    List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<Expression> inputs = new ArrayList<>();
+    for (int index = 0; index < parameters.size(); index++) {
+      Expression argument = matches.getFirst().arguments().get(index);
+      if (argument.type().kind() != TypeKind.VOID) {
+        Expression value =
+            context
+                .getBuilder()
+                .coerce(argument, parameters.get(index).type(), CastContext.IMPLICIT);
+        if (parameters.get(index).isInput()) {
+          inputs.add(value);
+        }
+      }
+    }
+    context.getNamedRelations().add(routine.getSignature());
+    context.editViewDefinition(definition -> definition.recordRoutineCall(call, routine));
+    return createCall(routine, inputs);
+  }
+
+  /**
+   * Makes {@code value} fail where {@code search_path} prefers a routine with its signature. All
+   * sessions share one bound form, so it cannot call that routine instead.
+   */
+  public Expression guardBuiltInCall(Expr.Call call, Expression value) {
+    if (call.isBuiltIn()
+        || context.isInViewText()
+        || !(value instanceof Expression.Call bound)
+        || context.listRoutines(call.name()).stream()
+            .noneMatch(
+                routine ->
+                    routine.listCallParameters().stream()
+                        .map(parameter -> parameter.type().kind())
+                        .toList()
+                        .equals(
+                            FunctionRegistry.getFunction(bound.signature()).parameterKinds()))) {
+      return value;
+    }
+    return guardPrecedence(call.name(), value);
+  }
+
+  /** Makes {@code value} fail where {@code search_path} prefers the user's object {@code name}. */
+  Expression guardPrecedence(String name, Expression value) {
+    if (context.isSchemaChange()) {
+      new SearchPath(
+              context
+                  .getTimeLiterals()
+                  .getSession()
+                  .getSettings()
+                  .getOrDefault(SearchPath.SETTING_NAME, ""))
+          .checkBuiltInPrecedence(name);
+      return value;
+    }
+    Expression check =
+        PlanFunctions.call(
+            "check_precedence",
+            List.of(Expression.Constant.of(name, SqlType.TEXT)),
+            SqlType.BOOLEAN);
+    return new Expression.Case(
+        List.of(check), List.of(value), Expression.Constant.of(null, value.type()), value.type());
+  }
+
+  /** Returns the value of {@code call} outside FROM. */
+  public Expression toValue(BoundCall call, boolean allowsSets) {
+    RoutineDescriptor routine = call.routine();
+    if (routine.resultColumns().size() > 1 || (routine.returnsSet() && !allowsSets)) {
+      throw SqlErrors.createUnsupported("a call of " + routine.name() + " outside FROM");
+    }
+    return routine.returnsSet()
+        ? context.defer(
+            new DeferredValue.Element(call.value()), routine.resultColumns().getFirst().type())
+        : call.value();
+  }
+
+  /** Returns the result columns of {@code call}, followed by the position of each row. */
+  public Relation planRows(BoundCall call) {
+    List<RoutineDescriptor.Column> columns = call.routine().resultColumns();
+    ColumnReference row =
+        context.createColumn(columns.size() == 1 ? columns.getFirst().type() : SqlType.RECORD);
+    ColumnReference position = context.createColumn(SqlType.INT8);
+    Expression rows =
+        call.routine().returnsSet()
+            ? call.value()
+            : PlanFunctions.construct(List.of(call.value()), SqlType.RECORD);
+    List<Expression> outputs = new ArrayList<>();
+    for (RoutineDescriptor.Column column : columns) {
+      outputs.add(
+          columns.size() == 1 ? row : PlanFunctions.getField(row, outputs.size(), column.type()));
+    }
+    outputs.add(position);
+    return new RowSetPlanner(context)
+        .expandSets(Relation.SINGLE_ROW, List.of(rows), List.of(row), position)
+        .project(outputs, context.createColumnsFor(outputs));
+  }
+
+  public BoundStatement bindCallStatement(Statement.Call statement) {
+    BoundCall call =
+        bindCall(
+            new Expr.Call(
+                statement.name().toString(),
+                statement.arguments(),
+                false,
+                false,
+                null,
+                List.of(),
+                false,
+                null,
+                false),
+            new ExpressionBinder(context, Scope.EMPTY, "CALL arguments"),
+            true);
+    if (call == null) {
+      throw new MuroException(
+          SqlState.UNDEFINED_FUNCTION,
+          "procedure " + statement.name() + " does not exist for these arguments");
+    }
+    return createStatement("CALL", call);
+  }
+
+  public BoundStatement bindBlock(Statement.Do statement) {
+    return createStatement(
+        "DO", createCall(RoutineDescriptor.ofBlock(statement.body()), List.of()));
+  }
+
+  private BoundStatement createStatement(String commandTag, BoundCall call) {
+    List<ResultColumn> columns =
+        call.routine().returnsVoid()
+            ? List.of()
+            : call.routine().resultColumns().stream()
+                .map(column -> new ResultColumn(column.name(), column.type()))
+                .toList();
+    Relation rows = planRows(call);
+    List<ColumnReference> outputs =
+        rows.columns().subList(0, call.routine().resultColumns().size());
+    return new BoundStatement(
+        new BoundStatement.RoutineCall(
+            commandTag, rows.project(outputs, outputs).plan(), context.locksRows()),
+        context.getParameterTypes(),
+        columns);
+  }
+
+  private BoundCall createCall(RoutineDescriptor routine, List<Expression> inputs) {
+    SqlType type =
+        routine.returnsSet() || routine.resultColumns().size() > 1
+            ? SqlType.RECORD
+            : routine.resultColumns().getFirst().type();
+    return new BoundCall(
+        routine,
+        GatewayFunctions.buildRoutineCall(
+            routine.getKey(),
+            inputs,
+            type,
+            routine.volatility(),
+            context.getRoutineUsage().recordRoutineCall(routine)));
+  }
+
+  private static int scoreArgument(TypeKind kind, TypeKind expected) {
+    return kind == expected
+        ? EXACT_SCORE
+        : expected == TypeKind.TEXT ? 2 : FunctionRegistry.isPreferred(expected) ? 1 : 0;
+  }
+
+  /** Returns the score of the best built-in function for {@code kinds}, or -1 without one. */
+  private static int scoreBuiltIns(String name, List<TypeKind> kinds) {
+    if (AggregateBuilder.isAggregate(name)) {
+      return AggregateBuilder.listSignatures(name).stream()
+          .filter(
+              parameters ->
+                  parameters.size() == kinds.size()
+                      && IntStream.range(0, kinds.size())
+                          .allMatch(
+                              index ->
+                                  Casts.canCast(
+                                      kinds.get(index),
+                                      parameters.get(index),
+                                      CastContext.IMPLICIT)))
+          .mapToInt(parameters -> scoreArguments(kinds, parameters::get))
+          .max()
+          .orElse(-1);
+    }
+    String registeredName =
+        SetFunctions.isSetFunction(name) ? SetFunctions.getArrayFunctionName(name) : name;
+    return FunctionRegistry.listOverloads(registeredName).stream()
+        .filter(function -> function.acceptsArguments(kinds))
+        .mapToInt(function -> scoreArguments(kinds, function::getParameterKind))
+        .max()
+        .orElse(-1);
+  }
+
+  private static int scoreArguments(List<TypeKind> kinds, IntFunction<TypeKind> parameterKinds) {
+    return IntStream.range(0, kinds.size())
+        .map(index -> scoreArgument(kinds.get(index), parameterKinds.apply(index)))
+        .sum();
+  }
+
+  private static @Nullable Match matchArguments(
+      RoutineDescriptor routine, List<NamedValue> arguments) {
+    List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
+    Map<Integer, Expression> values = new HashMap<>();
+    int score = 0;
+    for (NamedValue argument : arguments) {
+      int index = argument.name().isEmpty() ? values.size() : names.indexOf(argument.name());
+      if (index < 0 || index >= parameters.size() || values.put(index, argument.value()) != null) {
+        return null;
+      }
+      TypeKind kind = argument.value().type().kind();
+      TypeKind expected = parameters.get(index).type().kind();
+      if (!Casts.canCast(kind, expected, CastContext.IMPLICIT)
+          && (kind != TypeKind.VOID || parameters.get(index).isInput())) {
+        return null;
+      }
+      score += scoreArgument(kind, expected);
+    }
+    List<Expression> ordered = new ArrayList<>();
+    for (RoutineDescriptor.Parameter parameter : parameters) {
+      Expression value =
+          values.containsKey(ordered.size())
+              ? values.get(ordered.size())
+              : parameter.defaultValue();
+      if (value == null) {
+        return null;
+      }
+      ordered.add(value);
+    }
+    return new Match(routine, ordered, score);
+  }
+}

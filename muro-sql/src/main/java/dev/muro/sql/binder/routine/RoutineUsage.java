@@ -1,0 +1,162 @@
+package dev.muro.sql.binder.routine;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.common.Span;
+import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.query.SystemCatalogBinder;
+import dev.muro.sql.parser.RoutineParser;
+import dev.muro.sql.plan.FunctionEffects;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.Volatility;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.EnumSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+
+/**
+ * Collects what the functions of one statement may do. A routine's statements are bound only when
+ * they run, so its words decide.
+ */
+public final class RoutineUsage {
+  private static final Set<String> WRITING_KEYWORDS = Set.of("insert", "update", "delete");
+
+  private final RelationResolver relations;
+  private final Set<Span> readSpans = new LinkedHashSet<>();
+  private final Set<Span> stableReadSpans = new LinkedHashSet<>();
+  private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
+  private final Set<String> viewNames = new LinkedHashSet<>();
+  private boolean callsRoutines;
+  private boolean readsCatalog;
+  private boolean hasSideEffects;
+  private boolean needsGateway;
+  private boolean writesRows;
+  private boolean sharesLocks;
+  private boolean hasLockingClause;
+
+  public RoutineUsage(RelationResolver relations) {
+    this.relations = relations;
+  }
+
+  public void recordGatewayCall(Expression call) {
+    hasSideEffects |= GatewayFunctions.hasSideEffects(call);
+    readsCatalog |=
+        call instanceof Expression.Call function
+            && (GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(function.getName())
+                || function.getName().equals("lastval"));
+    recordGatewayCall();
+  }
+
+  public void recordGatewayCall() {
+    needsGateway = true;
+  }
+
+  public void recordCatalogRead() {
+    readsCatalog = true;
+  }
+
+  public void recordCatalogRead(BaseTable table) {
+    recordCatalogRead();
+    catalogTables.add(table);
+  }
+
+  public void recordLockingClause(boolean exclusive) {
+    hasLockingClause = true;
+    sharesLocks |= !exclusive;
+  }
+
+  public boolean needsGateway() {
+    return needsGateway;
+  }
+
+  public boolean writesRows() {
+    return writesRows;
+  }
+
+  /**
+   * Records a call of {@code routine}, and returns whether it or a routine that it names may write
+   * or lock rows.
+   */
+  boolean recordRoutineCall(RoutineDescriptor routine) {
+    Catalog catalog = relations.catalog();
+    Set<String> words = new TreeSet<>();
+    Deque<RoutineDescriptor> pending = new ArrayDeque<>(List.of(routine));
+    while (!pending.isEmpty()) {
+      for (String word : RoutineParser.collectWords(pending.remove(), catalog)) {
+        addName(word, words, pending);
+      }
+    }
+    for (String word : words) {
+      // A seek finds the key of its parent row through the ancestors.
+      for (TableDescriptor table = catalog.findTable(word).orElse(null);
+          table != null;
+          table = catalog.findParent(table)) {
+        readSpans.addAll(table.listSpans());
+        if (routine.volatility() != Volatility.VOLATILE) {
+          stableReadSpans.addAll(table.listSpans());
+        }
+      }
+    }
+    if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName)) {
+      catalogTables.addAll(SystemCatalogBinder.SCHEMA_TABLES);
+    }
+    boolean hasForShare = words.containsAll(List.of("for", "share"));
+    sharesLocks |= hasForShare;
+    boolean writes =
+        routine.volatility() == Volatility.VOLATILE
+            && (!Collections.disjoint(words, WRITING_KEYWORDS) || hasForShare);
+    needsGateway = true;
+    callsRoutines = true;
+    hasSideEffects |=
+        Stream.concat(
+                Stream.of(routine),
+                words.stream().flatMap(word -> catalog.listRoutines(word).stream()))
+            .anyMatch(called -> called.volatility() == Volatility.VOLATILE);
+    writesRows |= writes;
+    return writes;
+  }
+
+  public FunctionEffects getEffects() {
+    return needsGateway || hasLockingClause || readsCatalog
+        ? new FunctionEffects(
+            needsGateway,
+            callsRoutines,
+            readsCatalog || callsRoutines,
+            Set.copyOf(catalogTables),
+            List.copyOf(viewNames),
+            hasSideEffects,
+            writesRows,
+            sharesLocks,
+            hasLockingClause,
+            List.copyOf(readSpans),
+            List.copyOf(stableReadSpans),
+            relations.systemViews())
+        : FunctionEffects.NONE;
+  }
+
+  private void addName(String name, Set<String> names, Deque<RoutineDescriptor> pending) {
+    Catalog catalog = relations.catalog();
+    if (names.add(name)) {
+      pending.addAll(catalog.listRoutines(name));
+      ViewDescriptor view = catalog.views().get(name);
+      if (view != null) {
+        viewNames.add(name);
+        for (String dependency : view.dependencies()) {
+          addName(
+              catalog.findRoutine(dependency).map(RoutineDescriptor::name).orElse(dependency),
+              names,
+              pending);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,17 @@
+package dev.muro.sql.binder.routine;
+
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.RoutineBody;
+import dev.muro.types.expr.Expression;
+import org.jspecify.annotations.Nullable;
+
+/** The variables that a statement inside a routine can name. */
+public interface VariableScope {
+  /**
+   * Returns the value of the variable or record field that {@code name} denotes, over the
+   * statement's parameters.
+   */
+  @Nullable Expression findVariable(Expr.Column name);
+
+  RoutineBody.NameConflict getNameConflict();
+}

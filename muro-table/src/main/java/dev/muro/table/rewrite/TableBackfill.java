@@ -1,0 +1,285 @@
+package dev.muro.table.rewrite;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.SliceRange;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.table.IndexExpressions;
+import dev.muro.table.IndexKeys;
+import dev.muro.table.hint.KeyHints;
+import dev.muro.table.read.TableCursor;
+import dev.muro.table.read.TableReader;
+import dev.muro.table.read.TableScan;
+import dev.muro.table.write.DeferredChecks;
+import dev.muro.table.write.TableWriter;
+import dev.muro.table.write.ViolationFactory;
+import dev.muro.txn.api.KvReader;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.Values;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.ExpressionCompiler;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One of the passes of a rewrite over the rows of a table, a batch per call. */
+public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
+  /** Bounds a batch's writes well below the limit of a transaction. */
+  private static final long MAX_BATCH_BYTES = 4 << 20;
+
+  /** What is done to each row. */
+  public enum Pass {
+    /** Checks it against the shadow's constraints, and writes it to the shadow. */
+    COPY,
+    /** Deletes it from a key space that another slice has kept. */
+    TRIM,
+    /** Adds it to the {@link RowChecksums checksum} of the form that readers use. */
+    CHECKSUM_TABLE,
+    /** Adds its copy in the shadow to that form's checksum. */
+    CHECKSUM_SHADOW;
+
+    public boolean isReadOnly() {
+      return this == CHECKSUM_TABLE || this == CHECKSUM_SHADOW;
+    }
+  }
+
+  /**
+   * The result of a batch.
+   *
+   * @param remainder the suffixes that are left, or null
+   */
+  public record Batch(@Nullable Span remainder, long writtenBytes) {}
+
+  /**
+   * Returns the key space at whose groups the pass should run, or empty if it has nothing to do.
+   */
+  public Optional<Integer> findSourceKeySpace() {
+    if (pass.isReadOnly()) {
+      return new RowChecksums(this).findSourceKeySpace();
+    }
+    return findLastKeySpace(table.layout(), findSlices());
+  }
+
+  static Optional<Integer> findLastKeySpace(TableLayout layout, SliceRange range) {
+    int end = Math.min(range.end(), layout.slices().size());
+    return range.start() < end ? Optional.of(layout.getKeySpaceId(end - 1, 0)) : Optional.empty();
+  }
+
+  /**
+   * Returns the suffix before which the first batch of about {@code rowCount} rows of {@code
+   * suffixes} ends.
+   */
+  public Bytes findBatchEnd(KvSnapshot snapshot, Span suffixes, int rowCount) {
+    BitSet projection = new BitSet();
+    table.layout().columnGroups().getFirst().forEach(projection::set);
+    Span remainder =
+        readRows(
+            snapshot,
+            new TableScan(table, table.getClusteredIndex(), projection, false, false),
+            suffixes,
+            rowCount,
+            _ -> 0);
+    return remainder == null ? suffixes.end() : remainder.start();
+  }
+
+  /**
+   * Processes about {@code rowCount} rows from the start of {@code suffixes}, and locks all of that
+   * span.
+   */
+  public Batch processBatch(
+      KvTransaction transaction, EvaluationContext evaluation, Span suffixes, int rowCount) {
+    boolean updatesRows = pass == Pass.COPY && !table.listUnfilledColumns().isEmpty();
+    TableWriter writer =
+        new TableWriter(catalog, transaction, KeyHints.NONE, evaluation, DeferredChecks.NONE);
+    Consumer<@Nullable Object[]> filler = createColumnFiller(table, evaluation);
+    Shadow shadow = requireNonNull(table.shadow());
+    List<IndexDescriptor> newIndexes =
+        pass == Pass.TRIM
+            ? List.of()
+            : shadow.table().indexes().stream()
+                .filter(index -> !table.indexes().contains(index))
+                .toList();
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    List<@Nullable Object[]> newRows = new ArrayList<>();
+    Span remainder =
+        readRows(
+            transaction,
+            TableScan.ofWholeRows(table, updatesRows),
+            suffixes,
+            rowCount,
+            row -> {
+              @Nullable Object[] newRow = updatesRows ? row.clone() : row;
+              filler.accept(newRow);
+              rows.add(row);
+              newRows.add(newRow);
+              return estimateAddedBytes(row, newRow, newIndexes);
+            });
+    if (updatesRows) {
+      writer.replaceEntries(table, rows, newRows);
+    }
+    ShadowWriter shadows = writer.getShadowWriter(shadow);
+    if (pass == Pass.TRIM) {
+      // After the switch the shadow is delete-only, so an update without a change trims the row.
+      shadows.replaceRows(table, rows, rows);
+    } else {
+      try {
+        shadows.backfillRows(table, newRows);
+      } catch (ConstraintViolationException e) {
+        throw ViolationFactory.describeStoredRow(e);
+      }
+    }
+    return new Batch(remainder, shadows.getWrittenBytes());
+  }
+
+  /**
+   * Returns the action that gives a row's NULLs in the columns that are being added their defaults,
+   * and erases its dropped columns.
+   */
+  public static Consumer<@Nullable Object[]> createColumnFiller(
+      TableDescriptor table, EvaluationContext evaluation) {
+    List<Integer> columns = table.listUnfilledColumns();
+    List<Evaluator> defaults = new ArrayList<>(columns.size());
+    for (int column : columns) {
+      defaults.add(
+          ExpressionCompiler.compile(requireNonNull(table.columns().get(column).defaultValue())));
+    }
+    List<Integer> droppedColumns = table.listDroppedColumns();
+    return row -> {
+      droppedColumns.forEach(column -> row[column] = null);
+      for (int index = 0; index < columns.size(); index++) {
+        if (row[columns.get(index)] == null) {
+          row[columns.get(index)] = defaults.get(index).evaluate(row, evaluation);
+        }
+      }
+    };
+  }
+
+  /** Returns the size of the filled values of {@code newRow} and of its keys in {@code indexes}. */
+  private static long estimateAddedBytes(
+      @Nullable Object[] row, @Nullable Object[] newRow, List<IndexDescriptor> indexes) {
+    long heapBytes =
+        estimateHeapBytes(Arrays.asList(newRow)) - estimateHeapBytes(Arrays.asList(row));
+    for (IndexDescriptor index : indexes) {
+      if (IndexExpressions.hasEntry(index, newRow)) {
+        heapBytes += estimateHeapBytes(IndexExpressions.computeKey(index, newRow));
+      }
+    }
+    return heapBytes;
+  }
+
+  private static long estimateHeapBytes(List<@Nullable Object> values) {
+    long heapBytes = 0;
+    for (Object value : values) {
+      heapBytes += Values.estimateHeapBytes(value);
+    }
+    return heapBytes;
+  }
+
+  private @Nullable Span readRows(
+      KvReader source,
+      TableScan scan,
+      Span suffixes,
+      int rowCount,
+      ToLongFunction<@Nullable Object[]> consumer) {
+    return readBatch(
+        new TableReader(catalog, source, KeyHints.NONE),
+        scan.withSlices(findSlices()),
+        suffixes,
+        rowCount,
+        consumer);
+  }
+
+  /**
+   * Passes a batch to {@code consumer}, which returns the heap bytes that it has derived from a
+   * row. Returns the suffixes after the batch, or null at the end.
+   */
+  static @Nullable Span readBatch(
+      TableReader reader,
+      TableScan scan,
+      Span suffixes,
+      int rowCount,
+      ToLongFunction<@Nullable Object[]> consumer) {
+    TableCursor cursor = reader.scanSuffixes(scan, suffixes);
+    long heapBytes = 0;
+    int remainingCount = rowCount;
+    for (var page = cursor.readNext(rowCount);
+        page != null;
+        page = cursor.readNext(remainingCount)) {
+      for (TableCursor.Match match : page) {
+        @Nullable Object[] row = match.getRow();
+        heapBytes += estimateHeapBytes(Arrays.asList(row)) + consumer.applyAsLong(row);
+        if (--remainingCount == 0 || heapBytes >= MAX_BATCH_BYTES) {
+          return new Span(IndexKeys.getSuffix(row).successor(), suffixes.end());
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns the slices that have rows to process. */
+  private SliceRange findSlices() {
+    TableDescriptor form = requireNonNull(table.shadow()).table();
+    if (pass == Pass.COPY && needsEveryRow(form)) {
+      return SliceRange.ALL;
+    }
+    return findMovedSlices(form);
+  }
+
+  /** Returns the slices with rows that {@code form} stores in another key space. */
+  SliceRange findMovedSlices(TableDescriptor form) {
+    TableLayout layout = table.layout();
+    int start = Integer.MAX_VALUE;
+    int end = 0;
+    for (int slice = 0; slice < layout.slices().size(); slice++) {
+      for (int other = 0; other < form.layout().slices().size(); other++) {
+        boolean sharesRows =
+            layout.sliceColumn() != form.layout().sliceColumn()
+                || layout.getSliceValues(slice).overlaps(form.layout().getSliceValues(other));
+        if (sharesRows
+            && needsPass(layout.slices().get(slice), form.layout().slices().get(other))) {
+          start = Math.min(start, slice);
+          end = slice + 1;
+        }
+      }
+    }
+    return new SliceRange(start, end);
+  }
+
+  /**
+   * Returns whether the rows of both slices must be put into, or deleted from, a key space of
+   * {@code shadowSlice}.
+   */
+  private boolean needsPass(TableLayout.Slice slice, TableLayout.Slice shadowSlice) {
+    List<Integer> used = table.listKeySpaces();
+    return shadowSlice.keySpaceIds().stream()
+        .filter(id -> id != table.id() && !slice.keySpaceIds().contains(id))
+        .anyMatch(id -> pass != Pass.TRIM || used.contains(id));
+  }
+
+  private boolean needsEveryRow(TableDescriptor form) {
+    List<Integer> used = table.listKeySpaces();
+    return form.indexes().stream().anyMatch(index -> !used.contains(index.keySpaceId()))
+        || !table.checks().containsAll(form.checks())
+        || !form.listForeignKeysNotIn(table).isEmpty()
+        || !table.listUnfilledColumns().isEmpty()
+        || IntStream.range(0, form.columns().size())
+            .anyMatch(
+                column ->
+                    form.columns().get(column).notNull() && !table.columns().get(column).notNull());
+  }
+}

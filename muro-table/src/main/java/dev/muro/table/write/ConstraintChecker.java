@@ -1,0 +1,369 @@
+package dev.muro.table.write;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CheckConstraint;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.Shadow;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.table.IndexKeys;
+import dev.muro.table.OrphanPaths;
+import dev.muro.table.read.IndexRange;
+import dev.muro.table.read.TableCursor;
+import dev.muro.table.read.TableReader;
+import dev.muro.table.read.TableScan;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionCompiler;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** Checks NOT NULL, CHECK and foreign key constraints within a transaction. */
+public final class ConstraintChecker {
+  private final Catalog catalog;
+  private final TableReader reader;
+  private final EvaluationContext evaluation;
+  private final ViolationFactory violations;
+  private final IdentityHashMap<CheckConstraint, Evaluator> conditions = new IdentityHashMap<>(2);
+
+  ConstraintChecker(
+      Catalog catalog,
+      TableReader reader,
+      EvaluationContext evaluation,
+      ViolationFactory violations) {
+    this.catalog = catalog;
+    this.reader = reader;
+    this.evaluation = evaluation;
+    this.violations = violations;
+  }
+
+  public void checkValues(TableDescriptor table, List<@Nullable Object[]> rows) {
+    checkValues(table, rows, null);
+  }
+
+  /** Checks the constraints within {@code loadedColumns}, or all if that is null. */
+  void checkValues(
+      TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns) {
+    List<CheckConstraint> checks =
+        loadedColumns == null
+            ? table.checks()
+            : table.checks().stream()
+                .filter(check -> check.listColumns().stream().allMatch(loadedColumns::get))
+                .toList();
+    for (@Nullable Object[] row : rows) {
+      for (int column = 0; column < table.columns().size(); column++) {
+        ColumnDescriptor descriptor = table.columns().get(column);
+        if (row[column] == null
+            && descriptor.notNull()
+            && !descriptor.hidden()
+            && (loadedColumns == null || loadedColumns.get(column))) {
+          throw violations.createNotNullViolation(table, descriptor, row);
+        }
+      }
+      for (CheckConstraint check : checks) {
+        Evaluator condition =
+            conditions.computeIfAbsent(check, key -> ExpressionCompiler.compile(key.condition()));
+        if (condition.evaluate(row, evaluation) instanceof Boolean result && !result) {
+          throw violations.createCheckViolation(table, check, row);
+        }
+      }
+    }
+  }
+
+  /**
+   * As {@link #checkValues}, for updated rows. An error also shows their columns outside {@code
+   * loadedColumns}.
+   */
+  void checkUpdatedValues(
+      TableDescriptor table, List<@Nullable Object[]> rows, @Nullable BitSet loadedColumns) {
+    try {
+      checkValues(table, rows, loadedColumns);
+    } catch (ConstraintViolationException violation) {
+      if (loadedColumns != null && rows.size() > 1) {
+        rows.forEach(
+            row -> checkUpdatedValues(table, Collections.singletonList(row), loadedColumns));
+      } else if (loadedColumns != null) {
+        @Nullable Object[] row = rows.getFirst();
+        List<@Nullable Object[]> wholeRows =
+            reader
+                .scanSuffixes(
+                    TableScan.ofWholeRows(table, false), Span.ofKey(IndexKeys.getSuffix(row)))
+                .readAllRows();
+        wholeRows.forEach(
+            whole -> loadedColumns.stream().forEach(column -> whole[column] = row[column]));
+        checkValues(table, wholeRows, loadedColumns);
+      }
+      throw violation;
+    }
+  }
+
+  /** Returns those of {@code rows} whose clustering parent exists or need not. */
+  List<@Nullable Object[]> selectRowsWithParent(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
+    ForeignKey key = table.parentKey();
+    if (key == null || reader.mayHaveOrphans(table)) {
+      return rows;
+    }
+    List<@Nullable Bytes> suffixes =
+        reader.findSuffixes(
+            catalog.getTable(key.referencedTableId()),
+            key.referencedColumns(),
+            selectKeys(rows, key.columns()));
+    return IntStream.range(0, rows.size())
+        .filter(index -> suffixes.get(index) != null)
+        .mapToObj(rows::get)
+        .toList();
+  }
+
+  /** Returns the suffix that each of {@code rows} without a NULL in {@code key} references. */
+  public List<Bytes> resolveReferences(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
+    return resolveReferences(table, key, rows, key.isInferred());
+  }
+
+  /** With {@code allowsOrphans}, a missing row has its orphan suffix. */
+  List<Bytes> resolveReferences(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows, boolean allowsOrphans) {
+    TableDescriptor target = catalog.getTable(key.referencedTableId());
+    List<List<Object>> keys = selectKeys(rows, key.columns());
+    List<Bytes> suffixes = new ArrayList<>();
+    for (Bytes suffix : reader.findSuffixes(target, key.referencedColumns(), keys)) {
+      if (suffix == null && !allowsOrphans) {
+        throw violations.createMissingKeyViolation(
+            table, key, selectRowsWithKey(rows, key.columns()).get(suffixes.size()));
+      }
+      suffixes.add(
+          suffix != null
+              ? suffix
+              : OrphanPaths.encodeSuffix(catalog, target, keys.get(suffixes.size())));
+    }
+    return suffixes;
+  }
+
+  /**
+   * Returns the foreign keys that only the written shadow of {@code table} has, with the targets'
+   * forms that readers use. A key that was dropped with its unique index is omitted.
+   */
+  public List<ForeignKey> listShadowForeignKeys(TableDescriptor table) {
+    Shadow shadow = table.shadow();
+    if (shadow == null || !shadow.isWritten()) {
+      return List.of();
+    }
+    return shadow.table().listForeignKeysNotIn(table).stream()
+        .map(key -> Rewrites.redirectToReadForm(catalog, key))
+        .filter(key -> !table.foreignKeys().contains(key))
+        .filter(this::hasUniqueTarget)
+        .toList();
+  }
+
+  private boolean hasUniqueTarget(ForeignKey key) {
+    TableDescriptor target = catalog.getTable(key.referencedTableId());
+    return key.referencedColumns().containsAll(target.primaryKey())
+        || target.findUniqueIndex(key.referencedColumns()).isPresent();
+  }
+
+  /**
+   * Checks that no row references a key that {@code oldRows} lose by becoming {@code newRows}, or
+   * by a deletion. Without RESTRICT, any of {@code presentRows} can take over such a key.
+   */
+  void checkUnreferenced(
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      List<@Nullable Object[]> presentRows) {
+    for (TableDescriptor source : catalog.tables().values()) {
+      List<ForeignKey> keys =
+          source.shadow() == null
+              ? source.foreignKeys()
+              : Stream.concat(source.foreignKeys().stream(), listShadowForeignKeys(source).stream())
+                  .toList();
+      for (ForeignKey key : keys) {
+        if (key.referencedTableId() == table.id()) {
+          Map<Bytes, @Nullable Object[]> removedRows =
+              indexByKey(selectRemovedRows(key, oldRows, newRows), key);
+          if (!isRestricted(key, newRows)) {
+            presentRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
+          }
+          if (!removedRows.isEmpty()) {
+            checkUnreferenced(source, key, removedRows);
+          }
+        }
+      }
+    }
+  }
+
+  private void checkUnreferenced(
+      TableDescriptor source, ForeignKey key, Map<Bytes, @Nullable Object[]> removedRows) {
+    @Nullable Object[] referencedRow = findReferencedRow(source, key, removedRows);
+    if (referencedRow != null) {
+      throw violations.createReferencedKeyViolation(source, key, referencedRow);
+    }
+  }
+
+  /** Checks RESTRICT for the rows that now have a key which {@code oldRows} have lost. */
+  void checkRestrictedSuccessors(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    for (TableDescriptor source : catalog.tables().values()) {
+      for (ForeignKey key : source.foreignKeys()) {
+        if (key.referencedTableId() == table.id() && isRestricted(key, newRows)) {
+          List<@Nullable Object[]> successors = new ArrayList<>();
+          reader
+              .findRows(
+                  table,
+                  key.referencedColumns(),
+                  selectKeys(selectRemovedRows(key, oldRows, newRows), key.referencedColumns()),
+                  TableScan.ofWholeRows(table, false).projection())
+              .stream()
+              .filter(Objects::nonNull)
+              .forEach(successors::add);
+          if (!successors.isEmpty()) {
+            checkUnreferenced(source, key, indexByKey(successors, key));
+          }
+        }
+      }
+    }
+  }
+
+  private static boolean isRestricted(ForeignKey key, List<@Nullable Object[]> newRows) {
+    return newRows.isEmpty() ? key.restrictsDelete() : key.restrictsUpdate();
+  }
+
+  /** Returns those of {@code oldRows} that lose a value which {@code key} can reference. */
+  private static List<@Nullable Object[]> selectRemovedRows(
+      ForeignKey key, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    return selectRowsWithKey(
+        newRows.isEmpty()
+            ? oldRows
+            : IndexKeys.selectChanged(
+                /* oldRows= */ newRows, /* newRows= */ oldRows, key.referencedColumns()),
+        key.referencedColumns());
+  }
+
+  private static Map<Bytes, @Nullable Object[]> indexByKey(
+      List<@Nullable Object[]> rows, ForeignKey key) {
+    Map<Bytes, @Nullable Object[]> rowsByKey = new LinkedHashMap<>();
+    rows.forEach(row -> rowsByKey.put(encodeKey(row, key.referencedColumns()), row));
+    return rowsByKey;
+  }
+
+  private @Nullable Object @Nullable [] findReferencedRow(
+      TableDescriptor source, ForeignKey key, Map<Bytes, @Nullable Object[]> removedRows) {
+    TableCursor cursor = openReferencingRows(source, key, List.copyOf(removedRows.values()));
+    for (var rows = cursor.readNext(1024); rows != null; rows = cursor.readNext(1024)) {
+      for (TableCursor.Match match : rows) {
+        @Nullable Object[] removedRow = removedRows.get(encodeKey(match.getRow(), key.columns()));
+        if (removedRow != null) {
+          return removedRow;
+        }
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns {@code rows}, or none if {@code table} no longer has any of their dangling references.
+   */
+  List<@Nullable Object[]> selectCurrentReferences(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
+    // Only a routine can change a row that its statement has written.
+    if (!reader.allowsOrphans()) {
+      return rows;
+    }
+    TableDescriptor target = catalog.getTable(key.referencedTableId());
+    List<List<Object>> keys = selectKeys(rows, key.columns());
+    List<@Nullable Bytes> suffixes = reader.findSuffixes(target, key.referencedColumns(), keys);
+    List<@Nullable Object[]> missingRows = new ArrayList<>();
+    for (int position = 0; position < keys.size(); position++) {
+      if (suffixes.get(position) == null) {
+        missingRows.add(new Object[target.columns().size()]);
+        for (int index = 0; index < key.columns().size(); index++) {
+          missingRows.getLast()[key.referencedColumns().get(index)] = keys.get(position).get(index);
+        }
+      }
+    }
+    Map<Bytes, @Nullable Object[]> missingByKey = indexByKey(missingRows, key);
+    return missingRows.isEmpty() || findReferencedRow(table, key, missingByKey) == null
+        ? List.of()
+        : rows;
+  }
+
+  /** Opens a superset of the rows of {@code source} that reference one of {@code targetRows}. */
+  private TableCursor openReferencingRows(
+      TableDescriptor source, ForeignKey key, List<@Nullable Object[]> targetRows) {
+    BitSet projection = new BitSet();
+    key.columns().forEach(projection::set);
+    TableScan scan = new TableScan(source, source.getClusteredIndex(), projection, false, false);
+    if (key.hasSameReference(source.parentKey()) && reader.allowsOrphans()) {
+      return reader.seek(
+          scan,
+          selectKeys(targetRows, key.referencedColumns()).stream().map(IndexRange::of).toList());
+    }
+    if (key.hasSameReference(source.parentKey())) {
+      return reader.scanSuffixes(
+          scan, targetRows.stream().map(IndexKeys::getDescendantSuffixes).toList());
+    }
+    List<Expression> nonNullConditions =
+        key.columns().stream()
+            .map(
+                column ->
+                    new Expression.ColumnReference(column, source.columns().get(column).type()))
+            .<Expression>map(column -> new Expression.Not(new Expression.IsNull(column)))
+            .toList();
+    for (IndexDescriptor index : source.indexes()) {
+      List<Integer> targetColumns =
+          index.columns().stream()
+              .takeWhile(key.columns()::contains)
+              .map(column -> key.referencedColumns().get(key.columns().indexOf(column)))
+              .toList();
+      // Other indexes are reached through the parent row, which this statement may have moved.
+      if (index.requiredEqualityColumns() == 0
+          && targetColumns.size() == key.columns().size()
+          && index.hasAllRowsOf(nonNullConditions)) {
+        return reader.seek(
+            new TableScan(source, index, projection, false, false),
+            selectKeys(targetRows, targetColumns).stream().map(IndexRange::of).toList());
+      }
+    }
+    return reader.scanSuffixes(scan, StorageKeys.ALL_SUFFIXES);
+  }
+
+  private static List<@Nullable Object[]> selectRowsWithKey(
+      List<@Nullable Object[]> rows, List<Integer> columns) {
+    return rows.stream()
+        .filter(row -> !IndexKeys.selectValues(row, columns).contains(null))
+        .toList();
+  }
+
+  public static Bytes encodeKey(@Nullable Object[] row, List<Integer> columns) {
+    return KeyCodec.encode(IndexKeys.selectValues(row, columns).toArray());
+  }
+
+  public static List<List<Object>> selectKeys(
+      List<@Nullable Object[]> rows, List<Integer> columns) {
+    List<List<Object>> keys = new ArrayList<>(rows.size());
+    for (@Nullable Object[] row : rows) {
+      List<Object> values = IndexKeys.selectValues(row, columns);
+      if (!values.contains(null)) {
+        keys.add(values);
+      }
+    }
+    return keys;
+  }
+}

@@ -1,0 +1,117 @@
+package dev.muro.table.write;
+
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.table.IndexKeys;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.types.RowCodec;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** Encodes the stored entries of rows whose last element is their storage key. */
+public final class RowEncoder {
+  /** Keys are also held in lock tables, hints and group boundaries. */
+  private static final int MAX_KEY_BYTES = 16 << 10;
+
+  private RowEncoder() {}
+
+  /** Returns the entry of {@code row} in {@code index}. */
+  public static KeyValue encodeEntry(
+      TableDescriptor table, IndexDescriptor index, @Nullable Object[] row) {
+    Bytes rowKey = IndexKeys.getStorageKey(row);
+    if (index.kind() != IndexDescriptor.Kind.CLUSTERED) {
+      Bytes suffix = StorageKeys.getSuffix(rowKey);
+      Bytes parentSuffix = StorageKeys.truncateSuffix(suffix, table.getParentDepth());
+      return new KeyValue(
+          checkKeySize(index, IndexKeys.encodeEntry(table, index, parentSuffix, row)), suffix);
+    }
+    Bytes value =
+        table.layout().isFragmented()
+            ? encodeColumns(row, table.listStoredColumns(table.id()))
+            : encodeValues(row, row.length - 1);
+    return new KeyValue(checkKeySize(index, rowKey), value);
+  }
+
+  /**
+   * Returns the entries of {@code rows} in the parts of {@code table} other than its clustered
+   * index.
+   */
+  public static Map<Bytes, Bytes> encodeParts(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
+    TableLayout layout = table.layout();
+    Map<Bytes, Bytes> entries = new LinkedHashMap<>();
+    for (@Nullable Object[] row : rows) {
+      for (int group = layout.isSliced() ? 0 : 1; group < layout.columnGroups().size(); group++) {
+        List<Integer> columns = layout.columnGroups().get(group);
+        if (group == 0 || columns.stream().anyMatch(column -> row[column] != null)) {
+          entries.put(createPartKey(layout, row, group), encodeColumns(row, columns));
+        }
+      }
+    }
+    return entries;
+  }
+
+  /**
+   * Returns every key that {@code rows} can have in those parts. A part that was cut from a wider
+   * one can have an entry even if its own columns are NULL.
+   */
+  public static Set<Bytes> listPartKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
+    TableLayout layout = table.layout();
+    Set<Bytes> keys = new LinkedHashSet<>();
+    for (@Nullable Object[] row : rows) {
+      for (int group = layout.isSliced() ? 0 : 1; group < layout.columnGroups().size(); group++) {
+        keys.add(createPartKey(layout, row, group));
+      }
+    }
+    return keys;
+  }
+
+  private static Bytes createPartKey(TableLayout layout, @Nullable Object[] row, int group) {
+    return StorageKeys.createKey(
+        layout.getKeySpaceId(layout.findSlice(row), group), IndexKeys.getSuffix(row));
+  }
+
+  private static Bytes encodeColumns(@Nullable Object[] row, List<Integer> columns) {
+    @Nullable Object[] values = new Object[row.length - 1];
+    for (int column : columns) {
+      values[column] = row[column];
+    }
+    return encodeValues(values, values.length);
+  }
+
+  private static Bytes encodeValues(@Nullable Object[] values, int valueCount) {
+    BytesWriter writer = new BytesWriter();
+    RowCodec.writeRow(writer, values, valueCount);
+    checkRowSize(writer.size());
+    return writer.toBytes();
+  }
+
+  private static void checkRowSize(int byteCount) {
+    if (byteCount > TableWriter.MAX_ROW_BYTES) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "row size %d exceeds the maximum of %d bytes"
+              .formatted(byteCount, TableWriter.MAX_ROW_BYTES));
+    }
+  }
+
+  private static Bytes checkKeySize(IndexDescriptor index, Bytes key) {
+    if (key.length() > MAX_KEY_BYTES) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "key size %d exceeds the maximum of %d bytes for index \"%s\""
+              .formatted(key.length(), MAX_KEY_BYTES, index.name()));
+    }
+    return key;
+  }
+}

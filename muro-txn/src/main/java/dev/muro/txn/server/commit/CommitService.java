@@ -1,0 +1,385 @@
+package dev.muro.txn.server.commit;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.TransactionId;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.routing.LoadThrottle;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.server.Call;
+import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.LeaderGate;
+import dev.muro.txn.server.LeaderLog;
+import dev.muro.txn.server.LimitAdvancer;
+import dev.muro.txn.server.delta.DeltaAdmission;
+import dev.muro.txn.server.lease.ReadLeaseGranter;
+import dev.muro.txn.server.read.LatestReader;
+import dev.muro.txn.state.Command;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/** Serves commits at a leader: it locks and checks a part, and appends its commit or prepare. */
+public final class CommitService {
+  private static final long MAX_BLOCKING_PAUSE_NANOS = 2 * Timeouts.HOLD_NANOS;
+
+  private final GroupContext group;
+  private final NodeServices node;
+  private final LeaderGate gate;
+  private final LeaderLog log;
+  private final PrepareTracker prepares;
+  private final ReadLeaseGranter leases;
+  private final LimitAdvancer advancer;
+  private final LockTable locks;
+  private final LatestReader reader;
+  private final LockWaiter waiter;
+  private final DeltaAdmission admission;
+  private final StagingService staging;
+
+  /**
+   * The commits that wait for log capacity, a split or read leases, and so not in the lock table.
+   */
+  private final Map<TransactionId, Call> heldCommits = new HashMap<>();
+
+  public CommitService(
+      GroupContext group,
+      LeaderGate gate,
+      LeaderLog log,
+      PrepareTracker prepares,
+      DeltaAdmission admission,
+      ReadLeaseGranter leases,
+      LimitAdvancer advancer,
+      StagingService staging) {
+    this.group = group;
+    this.node = group.node();
+    this.gate = gate;
+    this.log = log;
+    this.prepares = prepares;
+    this.leases = leases;
+    this.advancer = advancer;
+    this.staging = staging;
+    locks = prepares.getLocks();
+    waiter = new LockWaiter(group, gate, prepares);
+    this.admission = admission;
+    reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
+  }
+
+  public void commit(Request.Commit request, Call call) {
+    List<Write> writes = request.part().writes();
+    if (writes.size() <= LoadThrottle.MAX_SMALL_WRITE_COUNT) {
+      commit(request, List.of(), call);
+    } else if (mayStartLoad(request) || prepares.isRefused(request.id())) {
+      long startNanos = node.getMonotonicNanos();
+      if (group.replica().areLoadsPaused() || group.replica().areAllLoadsPaused()) {
+        node.getLoadThrottle().recordCommitInPause(startNanos, writes.size());
+      }
+      commit(request, List.of(), call);
+      node.getLoadThrottle().recordCommit(startNanos, node.getMonotonicNanos());
+    } else {
+      holdCommit(request, call, () -> mayStartLoad(request));
+    }
+  }
+
+  private boolean mayStartLoad(Request.Commit request) {
+    // Its locks, and the prepares of its other participants, block others for as long as it waits.
+    boolean blocksOthers = request.participants().size() > 1 || !request.part().reads().isEmpty();
+    boolean isOverdue =
+        node.getClock().getTimestamp() - request.id().startTimestamp() >= MAX_BLOCKING_PAUSE_NANOS;
+    boolean isPaused =
+        (group.replica().areLoadsPaused() && !(blocksOthers && isOverdue))
+            || group.replica().areAllLoadsPaused();
+    if ((isPaused
+            && !(isOverdue && node.getLoadThrottle().mayStartInPause(node.getMonotonicNanos())))
+        || !node.getLoadThrottle().mayStart(node.getMonotonicNanos())) {
+      log.scheduleCapacityPoll();
+      return false;
+    }
+    return log.hasCapacity(request.part().writes());
+  }
+
+  /** Ends the locks and the waiting requests of {@code transaction}, unless it has prepared. */
+  public void releaseTransaction(TransactionId transaction) {
+    Call held = heldCommits.remove(transaction);
+    if (held != null) {
+      held.sendReply(new Response.Conflict("the commit was cancelled"));
+    }
+    prepares.releaseUnprepared(transaction);
+  }
+
+  public void runTick() {
+    heldCommits.values().removeIf(Call::isAnswered);
+  }
+
+  private void commit(Request.Commit request, List<Lock> escalated, Call call) {
+    PartLocks partLocks = PartLocks.ofPart(request.part());
+    if (escalated.isEmpty() && tryCommitUnderCoveringLocks(request, partLocks, call)) {
+      return;
+    }
+    List<Lock> requested =
+        PartLocks.concatenate(
+            PartLocks.chainLocks(partLocks.listLocks(), listChainedKeys(request)), escalated);
+    List<KeyRange> ranges = PartLocks.listRanges(requested);
+    if (!admitCommit(request, ranges, call)) {
+      return;
+    }
+    LockHolder holder = locks.openHolder(request.getContender(), node.getMonotonicNanos());
+    waiter.awaitLocks(
+        holder,
+        requested,
+        !request.participants().isEmpty(),
+        call,
+        () -> {
+          if (admitCommit(request, ranges, call)) {
+            commitUnderLocks(request, partLocks, escalated, holder, call);
+          }
+        });
+  }
+
+  /**
+   * Spares a large commit the test of a lock per key if its spans are free. Returns false if they
+   * are not.
+   */
+  private boolean tryCommitUnderCoveringLocks(
+      Request.Commit request, PartLocks partLocks, Call call) {
+    // A covering lock is compared with all key locks, for which those must be kept sorted.
+    if (!(request.part().writes() instanceof PackedWrites packed)
+        || locks.getLockedKeyCount() > 2 * packed.size()) {
+      return false;
+    }
+    List<Lock> covering = partLocks.listCoveringLocks(packed);
+    List<KeyRange> ranges = PartLocks.listRanges(covering);
+    if (gate.findRejection(ranges, request.schemaVersion()) != null || gate.isDraining()) {
+      return false;
+    }
+    if (!admitCommit(request, ranges, call)) {
+      return true;
+    }
+    LockHolder holder = locks.openHolder(request.getContender(), node.getMonotonicNanos());
+    boolean available = locks.isAvailable(holder, covering);
+    if (available) {
+      commitUnderLocks(request, partLocks, List.of(), holder, call);
+    }
+    return available;
+  }
+
+  /** Returns whether the commit can go on now. Otherwise it was rejected or will be retried. */
+  private boolean admitCommit(Request.Commit request, List<KeyRange> ranges, Call call) {
+    Response rejection = gate.findRejection(ranges, request.schemaVersion());
+    if (rejection == null
+        && request.appendsEntry()
+        && (prepares.isRefused(request.id())
+            || request.id().startTimestamp() < advancer.getOutcomeHorizon())) {
+      rejection = new Response.Refused();
+    }
+    if (rejection == null && request.staged() != null) {
+      rejection = staging.findStagingRejection(request);
+    }
+    if (rejection == null && request.appendsEntry() && !group.hasDiskSpace()) {
+      rejection = new Response.DiskFull();
+    }
+    if (rejection != null) {
+      call.sendReply(rejection);
+      return false;
+    }
+
+    BooleanSupplier admissible =
+        () ->
+            log.hasCapacity(request.part().writes())
+                && !gate.overlapsDrain(ranges)
+                && revokeLeases(request)
+                && (!request.appendsEntry() || gate.coversEarlierReads());
+    if (admissible.getAsBoolean()) {
+      return true;
+    }
+    holdCommit(request, call, admissible);
+    return false;
+  }
+
+  private List<Bytes> listChainedKeys(Request.Commit request) {
+    return request.participants().isEmpty() || request.staged() != null
+        ? List.of()
+        : PrepareChains.listChainedKeys(
+            request.part(), locks.findHolder(request.id().transaction()));
+  }
+
+  private boolean revokeLeases(Request.Commit request) {
+    List<Write> writes = request.part().writes();
+    return request.staged() == null
+        ? writes.isEmpty() || leases.excludeKeys(writes)
+        : leases.revokeLeases();
+  }
+
+  private void holdCommit(Request.Commit request, Call call, BooleanSupplier admissible) {
+    heldCommits.put(request.id().transaction(), call);
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            admissible,
+            () -> {
+              if (heldCommits.remove(request.id().transaction(), call)) {
+                commit(request, call);
+              }
+            });
+  }
+
+  private void commitUnderLocks(
+      Request.Commit request,
+      PartLocks partLocks,
+      List<Lock> escalated,
+      LockHolder holder,
+      Call call) {
+    CommitPart part = request.part();
+    Response rejection = reader.validateReads(part.reads(), holder, locks);
+    if (rejection != null) {
+      waiter.replyToValidation(rejection, holder, !request.participants().isEmpty(), call);
+      return;
+    }
+    Bytes excessKey = admission.findExcessDelta(part);
+    if (excessKey != null) {
+      waiter.replyWithoutEntry(new Response.ConditionFailed(excessKey), 0, 0, holder, call);
+      return;
+    }
+    List<Write> writes =
+        part.writes() instanceof PackedWrites ? part.writes() : new ArrayList<>(part.writes());
+    Condition failed = reader.applyConditions(part, writes);
+    Bytes failedKey = failed == null ? null : failed.key();
+    List<Write> results = null;
+    if (failedKey == null && writes instanceof PackedWrites packed) {
+      InsertCheck check = InsertCheck.checkInserts(group, log, packed);
+      failedKey = check.presentKey();
+      writes = check.writes();
+    } else if (failedKey == null) {
+      results = request.participants().isEmpty() ? new ArrayList<>(writes) : null;
+      failedKey = admission.admitDeltas(part, holder, results);
+    }
+
+    if (failedKey != null) {
+      if (!admission.retryIfUncertain(
+          part,
+          failedKey,
+          escalated,
+          holder,
+          !request.participants().isEmpty(),
+          call,
+          stronger -> commit(request, stronger, call))) {
+        replyFailedKey(
+            failedKey, failed == null && !(writes instanceof PackedWrites), holder, call);
+      }
+    } else if (!request.appendsEntry()) {
+      replyValidated(request, holder, call);
+    } else {
+      long timestamp = node.getClock().nextTimestamp();
+      if (timestamp > request.maxTimestamp()) {
+        waiter.replyWithoutEntry(new Response.Refused(), 0, 0, holder, call);
+      } else if (request.participants().isEmpty()) {
+        appendCommit(request, timestamp, writes, results, holder, call);
+      } else {
+        appendPrepare(request, timestamp, writes, partLocks, holder, call);
+      }
+    }
+  }
+
+  private void replyFailedKey(Bytes key, boolean isDelta, LockHolder holder, Call call) {
+    Bytes value = isDelta ? log.readLatestValue(key) : null;
+    long index = isDelta ? log.findOverlay(KeyRange.ofKey(key)).index() : log.getLastIndex();
+    waiter.replyWithoutEntry(
+        value == null ? new Response.ConditionFailed(key) : new Response.Declined(key, value),
+        index,
+        0,
+        holder,
+        call);
+  }
+
+  private void replyValidated(Request.Commit request, LockHolder holder, Call call) {
+    CommitPart part = request.part();
+    // Later writers must be ordered after everything that this transaction read in any group.
+    long timestamp = request.readTimestamp();
+    advancer.requestCeiling(timestamp);
+    long dependencyIndex =
+        part.conditions().isEmpty()
+            ? part.reads().stream()
+                .mapToLong(read -> read.stamp().dependencyIndex())
+                .max()
+                .orElse(0)
+            : log.getLastIndex();
+    waiter.replyWithoutEntry(
+        new Response.Committed(timestamp), dependencyIndex, timestamp, holder, call);
+  }
+
+  /** {@code results} has the new values in place of deltas, or is null for packed writes. */
+  private void appendCommit(
+      Request.Commit request,
+      long timestamp,
+      List<Write> writes,
+      @Nullable List<Write> results,
+      LockHolder holder,
+      Call call) {
+    if (results != null) {
+      writes.replaceAll(
+          write ->
+              write.isDelta()
+                  ? new Write(
+                      write.key(),
+                      group.transformer().stripConditions(write.getDelta()),
+                      Write.Kind.DELTA)
+                  : write);
+    }
+    if (log.appendCommit(
+        new Command.Commit(request.id(), timestamp, writes),
+        results == null ? writes : results,
+        call)) {
+      prepares.getReservations().commitDeltas(writes, request.id(), timestamp);
+      locks.releaseHolder(holder);
+      return;
+    }
+    call.sendReply(group.createNotLeader());
+  }
+
+  private void appendPrepare(
+      Request.Commit request,
+      long timestamp,
+      List<Write> writes,
+      PartLocks partLocks,
+      LockHolder holder,
+      Call call) {
+    List<Bytes> chainedKeys = listChainedKeys(request);
+    Command.Prepare prepare =
+        new Command.Prepare(
+            request.id(),
+            timestamp,
+            request.priority(),
+            request.schemaVersion(),
+            request.participants(),
+            writes,
+            partLocks.readRanges(),
+            partLocks.presentKeys(),
+            request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()),
+            chainedKeys.isEmpty() ? 0 : request.maxTimestamp());
+
+    Call voteCall =
+        chainedKeys.isEmpty() ? call : prepares.getChains().withholdVote(request.id(), call, true);
+    if (log.appendPrepare(prepare, voteCall)) {
+      prepares.openPrepare(prepare);
+      if (!chainedKeys.isEmpty()) {
+        prepares.getChains().addLink(prepare, chainedKeys, timestamp);
+        locks.passOnLocks(
+            holder, chainedKeys.stream().filter(prepares.getChains()::mayGrow).toList());
+      }
+      return;
+    }
+    call.sendReply(group.createNotLeader());
+  }
+}

@@ -1,0 +1,188 @@
+package dev.muro.txn.server.commit;
+
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockRequest;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.server.Call;
+import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.LeaderGate;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Times a leader's lock waits: the delay before a wound, the hold time and the lock timeout. */
+final class LockWaiter {
+  /** How long an older request waits before it wounds. It exceeds a home transaction's hold. */
+  private static final long WOUND_GRACE_NANOS = 20 * Timeouts.MILLISECOND;
+
+  private static final int MAX_BLOCKER_CHAIN_LENGTH = 8;
+
+  private final GroupContext group;
+  private final NodeServices node;
+  private final LeaderGate gate;
+  private final PrepareTracker prepares;
+  private final LockTable locks;
+
+  LockWaiter(GroupContext group, LeaderGate gate, PrepareTracker prepares) {
+    this.group = group;
+    this.node = group.node();
+    this.gate = gate;
+    this.prepares = prepares;
+    locks = prepares.getLocks();
+  }
+
+  /** Runs {@code next} once {@code requested} is available, or else answers {@code call}. */
+  void awaitLocks(
+      LockHolder holder, List<Lock> requested, boolean multiGroupCommit, Call call, Runnable next) {
+    if (!holder.mayWait()) {
+      if (locks.isUncontended(holder, requested)) {
+        next.run();
+      } else {
+        call.sendReply(new Response.LockTimeout());
+      }
+      return;
+    }
+    LockWaitTimer timer = new LockWaitTimer(node);
+    LockRequest request =
+        new LockRequest(
+            requested,
+            timer.stopBefore(
+                () -> {
+                  holder.endWait();
+                  next.run();
+                }),
+            timer.stopBefore(
+                () ->
+                    call.sendReply(
+                        gate.isClosed()
+                            ? group.createNotLeader()
+                            : new Response.Conflict("an older transaction needed its locks"))));
+    locks.requestLocks(holder, request);
+    if (!locks.isWaiting(holder, request)) {
+      return;
+    }
+    timer.start();
+    long nowNanos = node.getMonotonicNanos();
+    long timeoutNanos = holder.continueWait(nowNanos);
+    long holdNanos = Math.max(WOUND_GRACE_NANOS, call.getRemainingHoldNanos(nowNanos));
+    if (timeoutNanos <= holdNanos) {
+      scheduleWhileWaiting(
+          holder,
+          request,
+          timeoutNanos,
+          timer.stopBefore(() -> endHold(holder, new Response.LockTimeout(), call)));
+    }
+    scheduleWhileWaiting(
+        holder,
+        request,
+        WOUND_GRACE_NANOS,
+        () -> {
+          locks.allowWounding(holder);
+          scheduleWhileWaiting(
+              holder,
+              request,
+              holdNanos - WOUND_GRACE_NANOS,
+              timer.stopBefore(
+                  () ->
+                      endHold(
+                          holder,
+                          multiGroupCommit
+                              ? new Response.Blocked()
+                              : new Response.Waiting(isBehindStuckPrepare(holder)),
+                          call)));
+        });
+  }
+
+  private void scheduleWhileWaiting(
+      LockHolder holder, LockRequest request, long delayNanos, Runnable task) {
+    node.schedule(
+        delayNanos,
+        () -> {
+          if (locks.isWaiting(holder, request)) {
+            task.run();
+          }
+        });
+  }
+
+  private boolean isBehindStuckPrepare(LockHolder holder) {
+    LockHolder blocker = holder.getBlocker();
+    for (int length = 0; length < MAX_BLOCKER_CHAIN_LENGTH && blocker != null; length++) {
+      if (prepares.isStuck(blocker.getContender().id())) {
+        return true;
+      }
+      blocker = blocker.getBlocker();
+    }
+    return false;
+  }
+
+  private void endHold(LockHolder holder, Response reply, Call call) {
+    holder.setLastActiveNanos(node.getMonotonicNanos());
+    call.sendReply(gate.hasLease() ? reply : group.createNotLeader());
+    locks.cancelRequest(holder);
+  }
+
+  /**
+   * Runs {@code onAvailable} once nothing conflicts with the locks, or else answers {@code call}.
+   */
+  void acquireLocks(
+      Contender contender,
+      long schemaVersion,
+      List<Lock> requested,
+      Call call,
+      Consumer<LockHolder> beforeRequest,
+      Consumer<LockHolder> onAvailable) {
+    List<KeyRange> ranges = PartLocks.listRanges(requested);
+    Runnable retry =
+        () -> acquireLocks(contender, schemaVersion, requested, call, beforeRequest, onAvailable);
+    if (!gate.admitRead(ranges, schemaVersion, call, retry)) {
+      return;
+    }
+    LockHolder holder = locks.openHolder(contender, node.getMonotonicNanos());
+    if (holder.isPrepared()) {
+      call.sendReply(new Response.Conflict("the request arrived after its transaction's prepare"));
+      return;
+    }
+    beforeRequest.accept(holder);
+    awaitLocks(
+        holder,
+        requested,
+        /* multiGroupCommit= */ false,
+        call,
+        () -> {
+          if (gate.admitRead(ranges, schemaVersion, call, retry)) {
+            onAvailable.accept(holder);
+          }
+        });
+  }
+
+  /** Sends a result that appends nothing, once {@code index} and {@code ceiling} are applied. */
+  void replyWithoutEntry(Response reply, long index, long ceiling, LockHolder holder, Call call) {
+    locks.releaseHolder(holder);
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            () ->
+                group.replica().getAppliedIndex() >= index
+                    && group.getLimits().ceiling() >= ceiling,
+            () -> call.sendReply(reply));
+  }
+
+  /**
+   * Sends {@code response}. An incomplete validation keeps its locks for the repeated request. A
+   * {@code multiGroupCommit} completes it before it prepares again.
+   */
+  void replyToValidation(
+      Response response, LockHolder holder, boolean multiGroupCommit, Call call) {
+    if (response instanceof Response.Waiting) {
+      call.sendReply(multiGroupCommit ? new Response.Blocked() : response);
+    } else {
+      replyWithoutEntry(response, 0, 0, holder, call);
+    }
+  }
+}

@@ -1,0 +1,187 @@
+package dev.muro.txn.server.commit;
+
+import dev.muro.common.Bytes;
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockMode;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.server.Call;
+import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.LeaderGate;
+import dev.muro.txn.server.LeaderLog;
+import dev.muro.txn.server.LimitAdvancer;
+import dev.muro.txn.server.delta.DeltaAdmission;
+import dev.muro.txn.server.delta.DeltaReservations;
+import dev.muro.txn.server.read.LatestReader;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Serves the locked reads, validations and reservations of transactions at a leader. */
+public final class LockingService {
+  private final GroupContext group;
+  private final LeaderLog log;
+  private final LimitAdvancer advancer;
+  private final LockTable locks;
+  private final LatestReader reader;
+  private final DeltaReservations reservations;
+  private final LockWaiter waiter;
+  private final DeltaAdmission admission;
+
+  public LockingService(
+      GroupContext group,
+      LeaderGate gate,
+      LeaderLog log,
+      PrepareTracker prepares,
+      DeltaAdmission admission,
+      LimitAdvancer advancer) {
+    this.group = group;
+    this.log = log;
+    this.advancer = advancer;
+    locks = prepares.getLocks();
+    waiter = new LockWaiter(group, gate, prepares);
+    this.admission = admission;
+    reservations = prepares.getReservations();
+    reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
+  }
+
+  public void readLocked(Request.LockedRead request, Call call) {
+    List<KeyRange> ranges = request.listRanges();
+    List<Lock> requested = new ArrayList<>(ranges.size());
+    LockMode mode =
+        switch (request.mode()) {
+          case SHARED -> LockMode.SHARED;
+          case EXCLUSIVE -> LockMode.WRITE;
+          case CHAINED, FIRST_CHAINED -> LockMode.CHAINED;
+        };
+    ranges.forEach(range -> requested.add(new Lock(range, mode)));
+    waiter.acquireLocks(
+        request.contender(),
+        request.schemaVersion(),
+        requested,
+        call,
+        holder -> {
+          dropDeltas(holder, ranges);
+          if (request.mode() == Request.LockedRead.Mode.FIRST_CHAINED) {
+            holder.forbidWounding();
+          }
+        },
+        holder -> {
+          locks.holdLocks(holder, requested);
+          if (mode == LockMode.CHAINED) {
+            ranges.forEach(range -> holder.addChainedKey(range.start()));
+          }
+          call.sendReply(
+              reader.readRows(
+                  request.reads(),
+                  holder,
+                  mode == LockMode.CHAINED && requested.stream().anyMatch(locks::hasQueue)));
+        });
+  }
+
+  /** The gateway replaces a delta with an ordinary write when its transaction reads the key. */
+  private void dropDeltas(LockHolder holder, List<KeyRange> ranges) {
+    for (Write delta : List.copyOf(reservations.listReserved(holder))) {
+      if (ranges.contains(KeyRange.ofKey(delta.key()))) {
+        reservations.releaseDelta(holder, delta);
+        locks.dropDeltaLock(holder, delta.key());
+      }
+    }
+  }
+
+  public void releaseSavepoint(Request.ReleaseSavepoint request) {
+    LockHolder holder = locks.findHolder(request.transaction());
+    if (holder != null) {
+      locks.releaseSavepointLocks(
+          holder,
+          request::containsNumber,
+          deltaKeys ->
+              List.copyOf(reservations.listReserved(holder)).stream()
+                  .filter(delta -> !deltaKeys.contains(delta.key()))
+                  .forEach(delta -> reservations.releaseDelta(holder, delta)));
+    }
+  }
+
+  public void lockPart(Request.LockPart request, Call call) {
+    lockPart(request, List.of(), call);
+  }
+
+  private void lockPart(Request.LockPart request, List<Lock> escalated, Call call) {
+    CommitPart part = request.part();
+    List<Lock> needed = PartLocks.ofPart(part).listLocks();
+    waiter.acquireLocks(
+        request.contender(),
+        request.schemaVersion(),
+        PartLocks.concatenate(needed, escalated),
+        call,
+        _ -> {},
+        holder -> {
+          Response rejection = reader.validateReads(part.reads(), holder, locks);
+          if (rejection != null) {
+            waiter.replyToValidation(rejection, holder, /* multiGroupCommit= */ false, call);
+            return;
+          }
+          Bytes excessKey = admission.findExcessDelta(part);
+          if (excessKey != null) {
+            call.sendReply(new Response.ConditionFailed(excessKey));
+            return;
+          }
+          Bytes failedKey = findFailedKey(part);
+          failedKey = failedKey == null ? admission.admitDeltas(part, holder, null) : failedKey;
+          if (failedKey != null) {
+            if (!admission.retryIfUncertain(
+                part,
+                failedKey,
+                escalated,
+                holder,
+                /* multiGroupCommit= */ false,
+                call,
+                stronger -> lockPart(request, stronger, call))) {
+              holder.endAdmissionWait();
+              replyFailedKey(failedKey, call);
+            }
+          } else {
+            holder.endAdmissionWait();
+            locks.holdLocks(holder, needed);
+            reservations.reserveDeltas(holder, part.writes());
+            advancer.requestCeiling(request.readTimestamp());
+            group
+                .waitList()
+                .waitUntil(
+                    call,
+                    () -> group.getLimits().ceiling() >= request.readTimestamp(),
+                    () -> call.sendReply(new Response.Done()));
+          }
+        });
+  }
+
+  private void replyFailedKey(Bytes key, Call call) {
+    Bytes value = log.readLatestValue(key);
+    if (value == null) {
+      call.sendReply(new Response.ConditionFailed(key));
+      return;
+    }
+    long index = log.findOverlay(KeyRange.ofKey(key)).index();
+    group
+        .waitList()
+        .waitUntil(
+            call,
+            () -> log.isApplied(index),
+            () -> call.sendReply(new Response.Declined(key, value)));
+  }
+
+  private @Nullable Bytes findFailedKey(CommitPart part) {
+    for (Condition condition : part.conditions()) {
+      if (condition.present() == (log.readLatestValue(condition.key()) == null)) {
+        return condition.key();
+      }
+    }
+    return null;
+  }
+}

@@ -1,0 +1,5 @@
+/** Owns read leases, at their leader and at their holders. */
+@NullMarked
+package dev.muro.txn.server.lease;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,108 @@
+package dev.muro.txn.server.mirror;
+
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.replica.GroupRoute;
+import dev.muro.storage.Store;
+import dev.muro.txn.api.CachePolicy;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.server.read.DirectReads;
+import dev.muro.txn.server.read.SiteReads;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/** Starts a {@link Mirror} of each neighbor's group that this node reads often, while it pays. */
+public final class Mirrors {
+
+  /** Long enough for a cache to fill. A mirror that does not pay then stays closed as long. */
+  private static final long REVIEW_INTERVAL_NANOS = 60_000 * Timeouts.MILLISECOND;
+
+  private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
+
+  private final NodeServices node;
+  private final CachePolicy policy;
+  private final Store store;
+  private final DirectReads permits;
+  private final Map<GroupId, LongAdder> callCounts = new ConcurrentSkipListMap<>();
+  private final Map<GroupId, Subscription> subscriptions = new LinkedHashMap<>();
+  private long lastMirrorId;
+
+  private static final class Subscription {
+    final Mirror mirror;
+    long reviewNanos;
+
+    /** When a closed mirror may be replaced. */
+    long retryNanos;
+
+    Subscription(Mirror mirror, long nowNanos) {
+      this.mirror = mirror;
+      reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+      retryNanos = nowNanos + RETRY_INTERVAL_NANOS;
+    }
+  }
+
+  public Mirrors(NodeServices node, CachePolicy policy, Store store, DirectReads permits) {
+    this.node = node;
+    this.policy = policy;
+    this.store = store;
+    this.permits = permits;
+    lastMirrorId = node.getIncarnation();
+  }
+
+  /** Counts a round that had to ask another node about {@code groupId}. Thread-safe. */
+  public void countCall(GroupId groupId) {
+    callCounts.computeIfAbsent(groupId, _ -> new LongAdder()).increment();
+  }
+
+  public void runTick() {
+    long nowNanos = node.getMonotonicNanos();
+    subscriptions.forEach(
+        (groupId, subscription) -> {
+          if (!subscription.mirror.getSource().equals(findSource(groupId))) {
+            subscription.mirror.close();
+          }
+        });
+    for (Subscription subscription : subscriptions.values()) {
+      if (nowNanos >= subscription.reviewNanos && !subscription.mirror.isClosed()) {
+        subscription.reviewNanos = nowNanos + REVIEW_INTERVAL_NANOS;
+        if (subscription.mirror.takeSavingRatio() < policy.minSavingRatio()) {
+          subscription.mirror.close();
+          subscription.retryNanos = subscription.reviewNanos;
+        }
+      }
+    }
+    subscriptions
+        .values()
+        .removeIf(ended -> ended.mirror.isClosed() && nowNanos >= ended.retryNanos);
+    double minCallCount = policy.minReadsPerSecond() * (Timeouts.TICK_NANOS / 1e9);
+    callCounts.forEach(
+        (groupId, count) -> {
+          NodeId source = findSource(groupId);
+          if (count.sum() >= minCallCount
+              && !subscriptions.containsKey(groupId)
+              && source != null) {
+            Mirror mirror = new Mirror(node, groupId, source, ++lastMirrorId, store, permits);
+            subscriptions.put(groupId, new Subscription(mirror, nowNanos));
+            mirror.sendPoll();
+          }
+        });
+    callCounts.clear();
+  }
+
+  private @Nullable NodeId findSource(GroupId groupId) {
+    GroupRoute route = node.getLayout().findGroup(groupId);
+    if (route == null) {
+      return null;
+    }
+    NodeId holder = SiteReads.findHolderInSite(node, route);
+    List<NodeId> voters = route.descriptor().voters();
+    // A commit that needs no other site would have to wait for the mirror.
+    boolean commitsInSite = 2 * voters.stream().filter(node::isInSameSite).count() > voters.size();
+    return commitsInSite || node.getSelf().equals(holder) ? null : holder;
+  }
+}

@@ -1,0 +1,129 @@
+package dev.muro.txn.server.read;
+
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.cache.RowCache;
+import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.commit.PendingKeys;
+import dev.muro.txn.server.mirror.Mirror;
+import dev.muro.txn.state.SchemaFences;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a leader, the holder of a read lease or a mirror publishes so that other threads can run a
+ * {@link DirectRead}. Only the getters are thread-safe.
+ */
+public final class DirectReadPermit {
+  /**
+   * The conditions of a read.
+   *
+   * @param epoch changes whenever the keys may have been lost or fenced, even if they are back
+   * @param minTimestamp older versions may be collected
+   * @param readTimestamp the one to pick: not above the node's clock, and below unapplied commits
+   * @param maxTimestamp no other leader will write at or below it
+   * @param lease thread-safe; returns whether the lease is valid now
+   */
+  public record Terms(
+      long epoch,
+      GroupDescriptor descriptor,
+      SchemaFences fences,
+      long minTimestamp,
+      long readTimestamp,
+      long maxTimestamp,
+      BooleanSupplier lease) {}
+
+  private final DirectReads permits;
+  private final StoreReader store;
+  private final PendingKeys pendingKeys;
+  private final @Nullable Mirror mirror;
+  private final @Nullable RowCache cache;
+  private final Map<CacheLoads.Shape, Long> sampleCounts = new HashMap<>();
+
+  /** The descriptor whose spans lead to this permit; null while it is revoked. */
+  private @Nullable GroupDescriptor registered;
+
+  private long epoch;
+  private volatile @Nullable Terms terms;
+
+  /** Creates a permit to read this node's store. */
+  public DirectReadPermit(GroupContext group, PendingKeys pendingKeys) {
+    this(
+        group.directReads(),
+        group.replica().getStore().getNonBlockingReader(),
+        group.replica().getStore().getRowCache(),
+        pendingKeys,
+        null);
+  }
+
+  public DirectReadPermit(
+      DirectReads permits,
+      StoreReader store,
+      @Nullable RowCache cache,
+      PendingKeys pendingKeys,
+      @Nullable Mirror mirror) {
+    this.permits = permits;
+    this.store = store;
+    this.cache = cache;
+    this.pendingKeys = pendingKeys;
+    this.mirror = mirror;
+  }
+
+  /** Returns null while reads must go through the node loop. */
+  public @Nullable Terms getTerms() {
+    return terms;
+  }
+
+  PendingKeys getPendingKeys() {
+    return pendingKeys;
+  }
+
+  /** Returns a reader that throws {@link dev.muro.storage.ColdReadException} instead of waiting. */
+  StoreReader getStore() {
+    return store;
+  }
+
+  @Nullable RowCache getCache() {
+    return cache;
+  }
+
+  /** Returns the counts of {@link CacheLoads}, which are confined to the node loop. */
+  Map<CacheLoads.Shape, Long> getSampleCounts() {
+    return sampleCounts;
+  }
+
+  /** Returns null if the keys are in this node's store. */
+  @Nullable Mirror getMirror() {
+    return mirror;
+  }
+
+  /** Allows reads of the keys of {@code descriptor}. See {@link Terms} for the other parameters. */
+  public void publishTerms(
+      GroupDescriptor descriptor,
+      SchemaFences fences,
+      long minTimestamp,
+      long readTimestamp,
+      long maxTimestamp,
+      BooleanSupplier lease) {
+    if (registered == null || registered.generation() != descriptor.generation()) {
+      revokeTerms();
+      registered = descriptor;
+      epoch = permits.nextEpoch();
+      permits.addPermit(this, epoch, descriptor.spans());
+    }
+    permits.observeTimestamp(readTimestamp);
+
+    terms = new Terms(epoch, descriptor, fences, minTimestamp, readTimestamp, maxTimestamp, lease);
+  }
+
+  /** Fails the reads in progress, and refuses others until the next {@link #publishTerms}. */
+  public void revokeTerms() {
+    if (registered != null) {
+      terms = null;
+      permits.removePermit(this);
+      registered = null;
+    }
+  }
+}

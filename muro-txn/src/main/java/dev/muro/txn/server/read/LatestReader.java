@@ -1,0 +1,240 @@
+package dev.muro.txn.server.read;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.storage.Direction;
+import dev.muro.storage.Store;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.storage.mvcc.ScanResult;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockMode;
+import dev.muro.txn.lock.LockTable;
+import dev.muro.txn.lock.ValidatedRead;
+import dev.muro.txn.protocol.CommitPart;
+import dev.muro.txn.protocol.Condition;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.ReadStamp;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Write;
+import dev.muro.txn.server.GroupContext;
+import dev.muro.txn.server.LeaderGate;
+import dev.muro.txn.server.LeaderLog;
+import dev.muro.txn.server.commit.PrepareChains;
+import dev.muro.txn.state.GroupLimits;
+import dev.muro.txn.state.SortedWrites;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the newest versions at a leader, unapplied writes included. The caller holds the locks. */
+public final class LatestReader {
+  static final Response CHANGED =
+      new Response.Conflict("a row that it read was changed concurrently");
+
+  /** The bytes that the scans of one request may read, since they run on the node loop. */
+  public static final int MAX_SCAN_BYTES = 256 << 10;
+
+  /** The bytes that one step of a validation scans on the node loop. */
+  public static final int MAX_VALIDATION_BYTES = 8 << 20;
+
+  /** The gateway could not count these values toward the limit on a log entry. */
+  private static final int MAX_TRANSFORMED_BYTES = 256 << 10;
+
+  private final GroupContext group;
+  private final LeaderGate gate;
+  private final LeaderLog log;
+  private final PrepareChains chains;
+  private final long term;
+
+  public LatestReader(
+      GroupContext group, LeaderGate gate, LeaderLog log, PrepareChains chains, long term) {
+    this.chains = chains;
+    this.group = group;
+    this.gate = gate;
+    this.log = log;
+    this.term = term;
+  }
+
+  public Response readRows(List<ReadRequest> reads, LockHolder holder, boolean hasWaiters) {
+    GroupLimits limits = group.getLimits();
+    long newestTimestamp = limits.collectionThreshold();
+    long dependencyIndex = 0;
+    boolean speculative = false;
+    VersionReader stored =
+        new VersionReader(group.replica().getStore(), Mvcc.MAX_TIMESTAMP, MAX_SCAN_BYTES);
+    List<ReadResult> results = new ArrayList<>(reads.size());
+    for (ReadRequest read : reads) {
+      if (read instanceof ReadRequest.Get(Bytes key, _) && chains.hasChain(key)) {
+        speculative = true;
+        results.add(ReadResult.ofValue(key, chains.readPreparedValue(key, holder)));
+        continue;
+      }
+      LeaderLog.Overlay overlay = log.findOverlay(KeyRange.ofRead(read));
+      newestTimestamp = Math.max(newestTimestamp, overlay.timestamp());
+      dependencyIndex = Math.max(dependencyIndex, overlay.index());
+      results.add(
+          switch (read) {
+            case ReadRequest.Get get ->
+                overlay.writes().isEmpty()
+                    ? stored.read(get)
+                    : ReadResult.ofValue(get.key(), overlay.writes().getFirst().value());
+            case ReadRequest.Scan scan ->
+                SortedWrites.overlayScan(scan, stored.read(scan), overlay.writes());
+          });
+    }
+    newestTimestamp = Math.max(newestTimestamp, stored.getNewestTimestamp());
+    // This leader writes above its clock, and any later leader above that clock or the ceiling.
+    long timestamp =
+        Math.max(
+            newestTimestamp, Math.min(group.node().getClock().getTimestamp(), limits.ceiling()));
+    holder.addReadBytes(stored.getReadBytes());
+    if (stored.isOversized()) {
+      return VersionReader.OVERSIZED;
+    }
+    return new Response.LockedRows(
+        new ReadStamp(
+            group.getGroupId(), term, holder.getGrantId(), timestamp, dependencyIndex, speculative),
+        gate.getLockGeneration(),
+        newestTimestamp,
+        speculative || hasWaiters,
+        results);
+  }
+
+  /**
+   * Checks the conditions of {@code part}, and puts the results of their operations in place of the
+   * placeholders in {@code writes}, a copy of its writes unless those are packed.
+   *
+   * @return the first condition that does not hold, or null
+   */
+  public @Nullable Condition applyConditions(CommitPart part, List<Write> writes) {
+    long transformedBytes = 0;
+    for (Condition condition : part.conditions()) {
+      Bytes value = log.readLatestValue(condition.key());
+      if ((value != null) != condition.present()) {
+        return condition;
+      }
+      if (value == null && !(writes instanceof PackedWrites)) {
+        SortedWrites.selectRange(writes, KeyRange.ofKey(condition.key()))
+            .replaceAll(LatestReader::markInsert);
+      } else if (value != null && condition.operation() != null) {
+        transformedBytes += value.length();
+        Bytes result =
+            transformedBytes > MAX_TRANSFORMED_BYTES
+                ? null
+                : group.transformer().transformValue(value, condition.operation());
+        if (result == null) {
+          return condition;
+        }
+        SortedWrites.selectRange(writes, KeyRange.ofKey(condition.key()))
+            .set(0, new Write(condition.key(), result));
+      }
+    }
+    return null;
+  }
+
+  private static Write markInsert(Write write) {
+    return new Write(write.key(), write.value(), Write.Kind.INSERT);
+  }
+
+  /**
+   * Returns null if {@code reads} would return the same now, whether or not their locks survived,
+   * and {@link #CHANGED} if not. Their locks must be available. Large spans take several steps: the
+   * holder then locks what this one has checked, and the result is {@code Waiting}.
+   */
+  public @Nullable Response validateReads(
+      List<ObservedRead> reads, LockHolder holder, LockTable locks) {
+    long remainingBytes = MAX_VALIDATION_BYTES;
+    Map<ValidatedRead, Bytes> validatedEnds = new LinkedHashMap<>();
+    for (ObservedRead read : reads) {
+      if (isLockedSinceRead(read.stamp(), holder)) {
+        continue;
+      }
+      long timestamp = read.stamp().timestamp();
+      if (!dependsOnlyOnStore(read)) {
+        return CHANGED;
+      }
+      if (group.getLimits().lastCommitTimestamp() <= timestamp) {
+        continue;
+      }
+      Store store = group.replica().getStore();
+      Bytes end = read.range().end();
+      if (end == null) {
+        if (Mvcc.get(store, read.range().start(), Mvcc.MAX_TIMESTAMP).newestTimestamp()
+            > timestamp) {
+          return CHANGED;
+        }
+        continue;
+      }
+      ValidatedRead validated =
+          new ValidatedRead(
+              read.range(), timestamp, holder.getGrantId(), group.state().getMergeTimestamp());
+      Bytes start =
+          Objects.requireNonNullElse(holder.findValidatedEnd(validated), read.range().start());
+      if (start.equals(end)) {
+        continue;
+      }
+      ScanResult scan =
+          Mvcc.scan(
+              store,
+              new Span(start, end),
+              Mvcc.MAX_TIMESTAMP,
+              Direction.FORWARD,
+              Long.MAX_VALUE,
+              Math.max(1, remainingBytes));
+      if (scan.newestTimestamp() > timestamp) {
+        return CHANGED;
+      }
+      Span resumeSpan = scan.resumeSpan();
+      validatedEnds.put(validated, resumeSpan == null ? end : resumeSpan.start());
+      if (resumeSpan != null) {
+        lockValidatedReads(validatedEnds, holder, locks);
+        return new Response.Waiting(false);
+      }
+      remainingBytes -=
+          scan.rows().stream().mapToLong(row -> row.key().length() + row.value().length()).sum();
+    }
+    return holder.hasAbortedRead() ? CHANGED : null;
+  }
+
+  private static void lockValidatedReads(
+      Map<ValidatedRead, Bytes> validatedEnds, LockHolder holder, LockTable locks) {
+    validatedEnds.forEach(
+        (read, end) -> {
+          if (holder.findValidatedEnd(read) == null) {
+            locks.holdLocks(holder, List.of(new Lock(read.range(), LockMode.SHARED)));
+          }
+          holder.recordValidatedEnd(read, end);
+        });
+  }
+
+  private boolean isSameTerm(ReadStamp stamp) {
+    return stamp.group().equals(group.getGroupId()) && stamp.term() == term;
+  }
+
+  private boolean isLockedSinceRead(ReadStamp stamp, LockHolder holder) {
+    // A lock does not protect a key that was split off, written and merged back since the read.
+    return isSameTerm(stamp)
+        && stamp.grantId() == holder.getGrantId()
+        && stamp.timestamp() >= group.state().getMergeTimestamp();
+  }
+
+  /** Returns whether {@code read} is unchanged unless the store has a newer version. */
+  private boolean dependsOnlyOnStore(ObservedRead read) {
+    ReadStamp stamp = read.stamp();
+    if (stamp.speculative()
+        || chains.hasChain(read.range().start())
+        || (!isSameTerm(stamp) && stamp.dependencyIndex() != 0)) {
+      return false;
+    }
+    return stamp.timestamp() >= group.getLimits().collectionThreshold()
+        && log.findOverlay(read.range()).timestamp() <= stamp.timestamp();
+  }
+}
