@@ -522,46 +522,7 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
     while (hasUnfetchedRow) {
       hasUnfetchedRow = cursor.nextRow() != null;
     }
-    return new StatementResult() {
-      private long rowCount;
-      private boolean isRecorded;
-
-      @Override
-      public @Nullable Object @Nullable [] fetchRow() {
-        try {
-          @Nullable Object[] row = cursor.nextRow();
-          if (row == null) {
-            recordExecution();
-          } else {
-            rowCount++;
-          }
-          return row;
-        } catch (MuroException e) {
-          throw translateError(e);
-        }
-      }
-
-      @Override
-      public String getCommandTag() {
-        return statement.formatCommandTag(cursor.getAffectedRowCount());
-      }
-
-      @Override
-      public void close() {
-        cursor.close();
-        recordExecution();
-      }
-
-      private void recordExecution() {
-        if (!isRecorded) {
-          isRecorded = true;
-          statement.recordExecution(
-              services.clock().getMonotonicNanos() - startedAtNanos,
-              Math.max(rowCount, cursor.getAffectedRowCount()),
-              cursor.getWideAreaBytes());
-        }
-      }
-    };
+    return new CursorResult(statement, cursor, services.clock(), startedAtNanos, this);
   }
 
   /** Turns a failure of the key-value layer into one in the terms of SQL. May block. */

@@ -58,6 +58,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(300);
 
   private final int attemptCount;
+  private @Nullable LedgerAccount copyMemory;
   private final AnalyticReads analyticReads = new AnalyticReads(services.queries());
   private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
 
@@ -97,8 +98,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   /** Set when a COPY, which can't be replayed, leaves its unique checks to the commit. */
   private @Nullable TableWriter copyWriter;
-
-  private @Nullable LedgerAccount copyMemory;
 
   public ReadWriteTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
@@ -518,7 +517,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void commit() {
     releaseMemory();
-
     long startNanos = services.clock().getMonotonicNanos();
     try {
       if (schemaChanges != null) {

@@ -48,34 +48,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HostedReplica implements Replica, StateMachine {
 
-  /** What a replica needs from the node that hosts it. */
-  interface Host {
-    /** Starts {@code child}, whose state {@code parent} has just written at {@code splitIndex}. */
-    void openChild(HostedReplica parent, long splitIndex, StoredReplica child);
-
-    /** Returns whether this node has a replica of {@code groupId}, or a transition for it. */
-    boolean isPresent(GroupId groupId);
-
-    CompletableFuture<?> sendSnapshot(HostedReplica replica, NodeId destination);
-
-    /** Returns whether the local replica of {@code source} has exactly that descriptor. */
-    boolean holdsReplica(GroupDescriptor source);
-
-    /** Returns a local group that overlaps {@code descriptor} and is no part of it, or null. */
-    @Nullable GroupId findConflict(GroupDescriptor descriptor);
-
-    /** Closes the replica of {@code sourceId}, whose state a merge is taking over in this turn. */
-    void closeMergedReplica(GroupId sourceId);
-
-    /** Ends the merge of the frozen {@code leader}, which may have {@code inherited} the freeze. */
-    void finishMerge(HostedReplica leader, boolean inherited);
-  }
-
   private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
   private final NodeContext context;
 
-  private final Host host;
+  private final ReplicaHost host;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
   private GroupDescriptor descriptor;
@@ -108,7 +85,7 @@ public final class HostedReplica implements Replica, StateMachine {
   private @Nullable GroupDescriptor missingSource;
 
   /** Creates a replica from {@code stored}, which must be durable. */
-  HostedReplica(NodeContext context, Host host, StoredReplica stored) {
+  HostedReplica(NodeContext context, ReplicaHost host, StoredReplica stored) {
     this.context = context;
     this.host = host;
     positionKey = StoreKeys.encodeAppliedPositionKey(stored.descriptor().groupId());

@@ -41,7 +41,7 @@ import org.slf4j.LoggerFactory;
  *       is flushed before a group is opened, and before its log is deleted.
  * </ol>
  */
-public final class ReplicaSet implements HostedReplica.Host {
+public final class ReplicaSet implements ReplicaHost {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaSet.class);
 
   private final NodeContext context;
