@@ -31,7 +31,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /**
    * Nodes of different versions do not connect. {@code FormatTest} pins each version's messages.
    */
-  static final int PROTOCOL_VERSION = 7;
+  static final int PROTOCOL_VERSION = 8;
 
   /** Also limits the handshake. An idle connection stays open until it fails a ping. */
   private static final int CLOSE_AFTER_SILENT_TICKS = 20;

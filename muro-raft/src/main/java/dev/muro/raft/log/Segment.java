@@ -32,7 +32,7 @@ record Segment(DiskFile file, int number, long salt, int previousLengthBytes) {
   static final int MARKER_BYTES = 8;
 
   /** "MRL" and the format version. Later versions must keep the header's size and checksum. */
-  private static final int FORMAT = 0x4D524C03;
+  private static final int FORMAT = 0x4D524C04;
 
   /** Its records are a subset of the current format's. */
   private static final int OLDEST_FORMAT = 0x4D524C01;

@@ -41,7 +41,7 @@ public record StoredCatalog(
 
   private static final int MAX_FINISHED_REWRITES = 32;
 
-  private static final int FORMAT_VERSION = 3;
+  private static final int FORMAT_VERSION = 4;
   private static final Codec<StoredCatalog> CODEC = Codec.ofStored(StoredCatalog.class);
 
   static StoredCatalog decode(Bytes bytes) {

@@ -16,7 +16,8 @@ final class StoreFormat {
   private static final String PREFIX = "format-";
 
   /** Oldest first. Each format only adds to the previous one, so an upgrade rewrites no data. */
-  private static final List<String> READABLE_NAMES = List.of(PREFIX + 1, PREFIX + 2, PREFIX + 3);
+  private static final List<String> READABLE_NAMES =
+      List.of(PREFIX + 1, PREFIX + 2, PREFIX + 3, PREFIX + 4);
 
   private StoreFormat() {}
 

@@ -146,18 +146,18 @@ final class RocksCorruptionTest {
 
   @Test
   void refusesUnknownFormatVersion() throws IOException {
-    Files.move(directory.resolve("format-3"), directory.resolve("format-99"));
+    Files.move(directory.resolve("format-4"), directory.resolve("format-99"));
     assertThatThrownBy(this::openStore).rootCause().hasMessageContaining("unknown format version");
     assertThat(reports).isEmpty();
   }
 
   @Test
   void refusesAStoreWithoutAFormatFile() throws IOException {
-    Files.delete(directory.resolve("format-3"));
-    Files.delete(directory.resolve("tables/format-3"));
+    Files.delete(directory.resolve("format-4"));
+    Files.delete(directory.resolve("tables/format-4"));
 
     assertThatThrownBy(this::openStore).rootCause().hasMessageContaining("release 0.1.0");
-    assertThat(directory.resolve("format-3")).doesNotExist();
+    assertThat(directory.resolve("format-4")).doesNotExist();
     assertThat(reports).isEmpty();
   }
 }
