@@ -30,9 +30,7 @@ public final class BenchOptions implements Cloneable {
   @Parameters(index = "0", paramLabel = "SCENARIO", description = "${COMPLETION-CANDIDATES}.")
   public Scenario scenario = Scenario.PAYDAY;
 
-  @Option(
-      names = "--profile",
-      description = "demo, small, wide, pinned, bank or full. Default: demo.")
+  @Option(names = "--profile", description = "${COMPLETION-CANDIDATES}. Default: demo.")
   public Profile profile = Profile.DEMO;
 
   @Option(

@@ -1,6 +1,5 @@
 package dev.muro.cli;
 
-import dev.muro.bench.bank.Profile;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.ClusterInitializer;
@@ -44,9 +43,11 @@ final class ClusterStartCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ClusterDirectory directory = directoryOption.getDirectory();
-    boolean pinsSingleCore = pinsNodes || options.profile == Profile.PINNED;
+    int defaultCoreCount = pinsNodes ? 1 : options.profile.pinnedCoresPerNode;
     Integer pinnedCoreCount =
-        coresPerNode == null && pinsSingleCore ? Integer.valueOf(1) : coresPerNode;
+        coresPerNode == null && defaultCoreCount > 0
+            ? Integer.valueOf(defaultCoreCount)
+            : coresPerNode;
     if (directory.isInitialized()) {
       requireSameOptions(directory.readDescription());
     } else {
