@@ -2,32 +2,68 @@ package dev.muro.common;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
-import java.util.TreeMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
-/** The static nodes and sites of a cluster. Immutable; lists are ordered by identifier. */
+/**
+ * A node's current view of its {@link Membership}. Thread-safe.
+ *
+ * <p>Lists are immutable, ordered by identifier, and omit removed members. Lookups by identifier
+ * also know those, so they never fail for an element of an earlier list. Code that needs several
+ * lists to agree takes a {@linkplain #getSnapshot snapshot}.
+ */
 public final class ClusterTopology {
-  private final Map<NodeId, NodeInfo> nodesById = new TreeMap<>();
-  private final Map<SiteId, List<NodeId>> nodesBySite = new TreeMap<>();
-  private final List<NodeInfo> nodes;
-  private final List<NodeId> nodeIds;
-  private final List<SiteId> sites;
+  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
+  private volatile Index index;
 
-  public ClusterTopology(Collection<NodeInfo> members) {
-    for (NodeInfo node : members) {
-      if (nodesById.put(node.id(), node) != null) {
-        throw new IllegalArgumentException("node " + node.id() + " is listed twice");
+  /** The lookup tables of one {@link Membership}. Immutable. */
+  private static final class Index {
+    final Membership membership;
+    final Map<NodeId, Member> membersById = new HashMap<>();
+    final Map<NodeId, NodeInfo> nodesById = new HashMap<>();
+    final Map<SiteId, String> siteNames = new HashMap<>();
+    final Map<SiteId, List<NodeId>> nodesBySite = new HashMap<>();
+    final List<NodeInfo> nodes;
+    final List<NodeId> nodeIds;
+    final List<SiteId> sites;
+    final ClusterTopology snapshot;
+
+    Index(Membership membership) {
+      this.membership = membership;
+      for (Member member : membership.members()) {
+        membersById.put(member.id(), member);
+        nodesById.put(member.id(), member.toNodeInfo());
+        siteNames.put(member.site(), member.siteName());
+        List<NodeId> siteNodes = nodesBySite.computeIfAbsent(member.site(), _ -> new ArrayList<>());
+        if (member.state() != MemberState.REMOVED) {
+          siteNodes.add(member.id());
+        }
       }
+      nodesBySite.replaceAll((_, siteNodes) -> List.copyOf(siteNodes));
+      nodes = membership.listCurrentMembers().stream().map(Member::toNodeInfo).toList();
+      nodeIds = nodes.stream().map(NodeInfo::id).toList();
+      sites = nodes.stream().map(NodeInfo::site).distinct().sorted().toList();
+      snapshot = new ClusterTopology(this);
     }
-    nodes = List.copyOf(nodesById.values());
-    nodeIds = List.copyOf(nodesById.keySet());
-    nodes.forEach(
-        node -> nodesBySite.computeIfAbsent(node.site(), _ -> new ArrayList<>()).add(node.id()));
-    nodesBySite.replaceAll((_, siteNodes) -> List.copyOf(siteNodes));
-    sites = List.copyOf(nodesBySite.keySet());
+  }
+
+  /** Creates the topology of a cluster without an identity, as in a simulation. */
+  public ClusterTopology(Collection<NodeInfo> nodes) {
+    this(Membership.createInitial(0, 0, nodes));
+  }
+
+  public ClusterTopology(Membership membership) {
+    this(new Index(membership));
+  }
+
+  private ClusterTopology(Index index) {
+    this.index = index;
   }
 
   /** Numbers sites from 0 (hq, r01, ...) and nodes from 1 (hq-1, hq-2, ...), site by site. */
@@ -47,31 +83,98 @@ public final class ClusterTopology {
     return new ClusterTopology(members);
   }
 
+  public Membership getMembership() {
+    return index.membership;
+  }
+
+  /** Returns a topology that never changes. It is the same object until this one changes. */
+  public ClusterTopology getSnapshot() {
+    return index.snapshot;
+  }
+
+  /** Returns the topology with which the cluster was created. */
+  public ClusterTopology createFoundingTopology() {
+    Membership membership = getMembership();
+    return new ClusterTopology(
+        membership.members().stream()
+            .limit(membership.founderCount())
+            .map(Member::toNodeInfo)
+            .toList());
+  }
+
+  /** Merges {@code received}, and runs the listeners after a change. Call it on the node loop. */
+  public void update(Membership received) {
+    Invariants.check(!equals(getSnapshot()), "a snapshot of the topology cannot be updated");
+    Membership merged = getMembership().merge(received);
+    if (!merged.equals(getMembership())) {
+      index = new Index(merged);
+      listeners.forEach(Runnable::run);
+    }
+  }
+
+  /** Has {@code listener} run on the node loop after each change. */
+  public void addListener(Runnable listener) {
+    listeners.add(listener);
+  }
+
   public List<NodeInfo> getNodes() {
-    return nodes;
+    return index.nodes;
   }
 
   public List<NodeId> getNodeIds() {
-    return nodeIds;
+    return index.nodeIds;
   }
 
+  /** Returns the sites that have a node. */
   public List<SiteId> getSites() {
-    return sites;
+    return index.sites;
+  }
+
+  public @Nullable Member findMember(NodeId node) {
+    return index.membersById.get(node);
+  }
+
+  /** Returns whether {@code node} counts as a lost disk. Once true, it stays true. */
+  public boolean isRemoved(NodeId node) {
+    return hasState(node, MemberState.REMOVED);
+  }
+
+  /** Returns whether {@code node} may get replicas and leaders. */
+  public boolean isActive(NodeId node) {
+    return hasState(node, MemberState.ACTIVE);
+  }
+
+  /** Returns whether {@code node} is a member whose messages are accepted. */
+  public boolean isAdmitted(NodeId node) {
+    Member member = findMember(node);
+    return member != null && !member.state().isRevoked();
+  }
+
+  private boolean hasState(NodeId node, MemberState state) {
+    Member member = findMember(node);
+    return member != null && member.state() == state;
+  }
+
+  /** Returns whether {@code included} holds for at least half of {@link #getNodeIds}. */
+  public boolean includesHalfOfMembers(Predicate<NodeId> included) {
+    List<NodeId> nodeIds = getNodeIds();
+    return 2 * nodeIds.stream().filter(included).count() >= nodeIds.size();
   }
 
   public NodeInfo getNode(NodeId node) {
-    return Objects.requireNonNull(nodesById.get(node), () -> "unknown node " + node);
+    return Objects.requireNonNull(index.nodesById.get(node), () -> "unknown node " + node);
   }
 
   public SiteId getSiteOf(NodeId node) {
     return getNode(node).site();
   }
 
+  /** Returns the nodes of {@code site}, which are none if all were removed. */
   public List<NodeId> getNodesOf(SiteId site) {
-    return Objects.requireNonNull(nodesBySite.get(site), () -> "unknown site " + site);
+    return Objects.requireNonNull(index.nodesBySite.get(site), () -> "unknown site " + site);
   }
 
   public String getSiteName(SiteId site) {
-    return getNode(getNodesOf(site).getFirst()).siteName();
+    return Objects.requireNonNull(index.siteNames.get(site), () -> "unknown site " + site);
   }
 }

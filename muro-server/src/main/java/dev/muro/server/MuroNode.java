@@ -23,8 +23,10 @@ import dev.muro.net.netty.FileDisk;
 import dev.muro.net.netty.NettyEventLoop;
 import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.netty.PeerAddress;
+import dev.muro.net.netty.PeerListener;
 import dev.muro.net.netty.SystemClock;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.net.operator.OperatorService;
 import dev.muro.pgwire.ClientTls;
 import dev.muro.pgwire.PgServer;
 import dev.muro.pgwire.PgServerConfig;
@@ -77,6 +79,7 @@ public final class MuroNode implements AutoCloseable {
   private final ClusterTopology topology;
   private final DataDirectory directory;
   private final FatalErrorHandler fatalErrors;
+  private final OperatorService operators;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
 
   /** What {@link #close} closes, the most recently opened first. */
@@ -93,6 +96,7 @@ public final class MuroNode implements AutoCloseable {
   private MuroNode(NodeConfig config, Runnable restartProcess) {
     this.config = config;
     this.topology = config.createTopology();
+    this.operators = new OperatorService(config.password(), this::executeUnlessClosed);
     this.directory = new DataDirectory(Path.of(config.dataDirectory()));
     this.fatalErrors = new FatalErrorHandler(directory, config.nodes().size() > 1, restartProcess);
   }
@@ -192,10 +196,9 @@ public final class MuroNode implements AutoCloseable {
     NettyTransport sockets =
         register(
             new NettyTransport(
-                loop,
+                new PeerListener(
+                    loop, new InetSocketAddress(config.host(), config.peerPort()), tls, operators),
                 new PeerGrid(topology, nodeId),
-                new InetSocketAddress(config.host(), config.peerPort()),
-                tls,
                 identity.createClusterIdentity(),
                 identity.createConfirmation(fatalErrors::restartIfRepairable)));
     PrometheusMetrics metrics = register(new PrometheusMetrics());

@@ -2,7 +2,11 @@ package dev.muro.cli.cluster;
 
 import dev.muro.cli.topology.Link;
 import dev.muro.cli.topology.Topology;
+import dev.muro.common.NodeAddress;
+import dev.muro.net.operator.OperatorSession;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -16,6 +20,8 @@ public record ClusterDescription(
   /**
    * A node.
    *
+   * @param peerPort if it is absent, as in the files of earlier releases, the port after {@code
+   *     httpPort}
    * @param pid the node's most recent process, which may have ended; 0 before the first start
    * @param dataDirectory null if the node runs on another machine
    */
@@ -24,10 +30,15 @@ public record ClusterDescription(
       String host,
       int sqlPort,
       int httpPort,
+      int peerPort,
       long pid,
       @Nullable String dataDirectory) {
+    public Node {
+      peerPort = peerPort == 0 && httpPort != 0 ? httpPort + 1 : peerPort;
+    }
+
     Node withPid(long newPid) {
-      return new Node(name, host, sqlPort, httpPort, newPid, dataDirectory);
+      return new Node(name, host, sqlPort, httpPort, peerPort, newPid, dataDirectory);
     }
   }
 
@@ -60,6 +71,14 @@ public record ClusterDescription(
               .formatted(target, listLocalNodes().stream().map(Node::name).toList()));
     }
     return nodes;
+  }
+
+  /** Returns a session for an operator's requests to the nodes. */
+  public OperatorSession openSession() {
+    Map<String, NodeAddress> addresses = new LinkedHashMap<>();
+    listNodes()
+        .forEach(node -> addresses.put(node.name(), new NodeAddress(node.host(), node.peerPort())));
+    return new OperatorSession(addresses, password);
   }
 
   /** Returns the topology that this cluster was created with. */

@@ -308,6 +308,7 @@ public final class ClusterInitializer {
         getAddress(member),
         ports.getSqlPort(member.index()),
         ports.getHttpPort(member.index()),
+        ports.getPeerPort(member.index()),
         0,
         isLocal(member) ? directory.getDataDirectory(member.name()).toString() : null);
   }

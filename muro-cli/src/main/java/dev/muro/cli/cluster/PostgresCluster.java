@@ -205,6 +205,7 @@ public final class PostgresCluster {
                       port,
                       0,
                       0,
+                      0,
                       getDataDirectory(0).toString()))));
     }
     return new ClusterDescription(sites, topology.links(), DATABASE, USER, password);

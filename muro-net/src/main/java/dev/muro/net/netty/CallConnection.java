@@ -5,7 +5,6 @@ import dev.muro.common.SocketPoller;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.Unpooled;
-import io.netty.handler.ssl.SslContext;
 import io.netty.util.ReferenceCountUtil;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -67,8 +66,8 @@ final class CallConnection {
   }
 
   /** Dials {@code peer}, and hands the socket to the poller. Blocks until then or a close. */
-  void connectToPeer(Bytes hello, PeerAddress peer, SslContext clientTls) {
-    SSLEngine engine = clientTls.newEngine(ByteBufAllocator.DEFAULT);
+  void connectToPeer(Bytes hello, PeerAddress peer, PeerListener listener) {
+    SSLEngine engine = listener.getClientTls().newEngine(ByteBufAllocator.DEFAULT);
     try {
       InetAddress address = InetAddress.getByName(peer.host());
       SocketChannel opened = SocketChannel.open();
@@ -77,7 +76,7 @@ final class CallConnection {
       opened.connect(new InetSocketAddress(address, peer.port()));
       TlsClientSocket socket = new TlsClientSocket(opened, engine);
       socket.performHandshake();
-      PeerConnection.verifyIdentity(engine, peer.node());
+      listener.getTrust().verifyIdentity(engine, peer.node());
       opened.configureBlocking(false);
       poller.submitTask(() -> registerSocket(opened, socket, hello));
     } catch (IOException e) {

@@ -14,7 +14,6 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslHandshakeCompletionEvent;
 import java.io.IOException;
 import java.util.List;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -136,10 +135,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** Closes the socket without waiting to send the TLS close message. */
   void abort() {
     failed = true;
-    ChannelHandlerContext tlsContext = channel.pipeline().context(tls);
-    if (tlsContext != null) {
-      tlsContext.close();
-    }
+    PeerListener.abortChannel(channel);
   }
 
   @Override
@@ -147,7 +143,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (event instanceof SslHandshakeCompletionEvent handshake
         && handshake.isSuccess()
         && link != null) {
-      verifyIdentity(tls.engine(), link.peer);
+      transport.getListener().getTrust().verifyIdentity(tls.engine(), link.peer);
       writeFrame(Frame.HELLO, admission.encodeHello(link.peer, link.trafficClass));
       channel.flush();
       link.attachConnection(this);
@@ -169,17 +165,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   public void channelReadComplete(ChannelHandlerContext context) {
     if (servesCalls) {
       channel.flush();
-    }
-  }
-
-  static void verifyIdentity(SSLEngine engine, NodeId expectedPeer) throws IOException {
-    String subject = engine.getSession().getPeerPrincipal().getName();
-    if (!subject.equals(TlsFiles.formatSubject(expectedPeer))) {
-      throw new SSLException(
-          "the peer's certificate is for "
-              + subject
-              + ", expected "
-              + TlsFiles.formatSubject(expectedPeer));
     }
   }
 
@@ -256,7 +241,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   /** The next tick closes the connection, so that the peer can read the reason from the hello. */
   private void refusePeer(String reason) {
     failed = true;
-    transport.logRejection(channel, new SSLException(reason));
+    transport.getListener().logRejection(channel, new SSLException(reason));
   }
 
   private void acceptHello(Frame frame) throws IOException {
@@ -269,7 +254,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
           "the peer has protocol version " + version + ", expected " + PROTOCOL_VERSION);
     }
     Hello hello = Codec.of(Hello.class).decode(frame.payload());
-    verifyIdentity(tls.engine(), hello.source());
+    transport.getListener().getTrust().verifyIdentity(tls.engine(), hello.source());
     PeerLink helloLink = transport.getLink(hello.source(), hello.trafficClass());
     String refusal = admission.admitPeer(hello, openedNanos);
     boolean acceptsLink = !dialed && frame.type() == Frame.HELLO;
@@ -305,10 +290,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-    if (cause instanceof IOException && !(cause instanceof SSLException)) {
-      LOG.debug("Closing the connection {}: {}", channel, cause.toString());
-    } else if (!failed) {
-      transport.logRejection(channel, cause);
+    if (!failed) {
+      transport.getListener().logRejection(channel, cause);
     }
     abort();
   }

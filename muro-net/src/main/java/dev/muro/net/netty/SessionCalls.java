@@ -5,7 +5,6 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
 import dev.muro.net.DirectCalls;
 import dev.muro.net.TrafficClass;
-import io.netty.handler.ssl.SslContext;
 import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -17,14 +16,14 @@ final class SessionCalls implements DirectCalls {
   private record Route(SocketPoller poller, NodeId peer) {}
 
   private final PeerAdmission admission;
-  private final SslContext clientTls;
+  private final PeerListener listener;
   private final Map<NodeId, PeerAddress> addresses = new ConcurrentHashMap<>();
   private final Map<Route, CallConnection> connections = new ConcurrentHashMap<>();
   private volatile UnaryOperator<Bytes> handler = _ -> Bytes.EMPTY;
 
-  SessionCalls(PeerAdmission admission, SslContext clientTls) {
+  SessionCalls(PeerAdmission admission, PeerListener listener) {
     this.admission = admission;
-    this.clientTls = clientTls;
+    this.listener = listener;
   }
 
   @Override
@@ -70,7 +69,7 @@ final class SessionCalls implements DirectCalls {
             Thread.ofPlatform()
                 .name("peer-call-connect")
                 .daemon()
-                .start(() -> connection.connectToPeer(hello, address, clientTls));
+                .start(() -> connection.connectToPeer(hello, address, listener));
           }
         });
   }

@@ -12,7 +12,9 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.KeyFactory;
+import java.security.KeyStore;
 import java.security.PrivateKey;
+import java.security.PublicKey;
 import java.security.cert.CertificateFactory;
 import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
@@ -21,11 +23,13 @@ import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 
 /**
  * A node's credentials as PEM files.
  *
- * @param certificate its subject must be {@code CN=node-<identifier>}
+ * @param certificate a founder's must have the subject {@code CN=node-<identifier>}
  * @param privateKey unencrypted PKCS #8
  */
 public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
@@ -58,20 +62,46 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     return "CN=node-" + node.value();
   }
 
-  SslContext createContext(boolean forServer, SslProvider provider) throws IOException {
+  public PublicKey readPublicKey() throws IOException {
+    try {
+      return readCertificates(certificate)[0].getPublicKey();
+    } catch (GeneralSecurityException e) {
+      throw createInvalidCredentialsException(e);
+    }
+  }
+
+  /** Returns a trust manager that accepts the certificates which the authority has signed. */
+  X509TrustManager createAuthorityTrust() throws IOException {
+    try {
+      KeyStore authorities = KeyStore.getInstance(KeyStore.getDefaultType());
+      authorities.load(null, null);
+      for (X509Certificate authority : readCertificates(caCertificate)) {
+        authorities.setCertificateEntry("authority-" + authorities.size(), authority);
+      }
+      TrustManagerFactory factory =
+          TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+      factory.init(authorities);
+      return (X509TrustManager) factory.getTrustManagers()[0];
+    } catch (GeneralSecurityException e) {
+      throw createInvalidCredentialsException(e);
+    }
+  }
+
+  SslContext createContext(boolean forServer, SslProvider provider, X509TrustManager trust)
+      throws IOException {
     return buildContext(
         (key, chain) -> {
-          // A peer's dial address can be a proxy's, so PeerConnection checks the subject, not the
+          // A peer's dial address can be a proxy's, so PeerTrust checks the member, not the
           // host name.
           SslContextBuilder builder =
               forServer
-                  ? SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.REQUIRE)
+                  ? SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.OPTIONAL)
                   : SslContextBuilder.forClient()
                       .keyManager(key, chain)
                       .endpointIdentificationAlgorithm(null);
           return builder
               .sslProvider(provider)
-              .trustManager(readCertificates(caCertificate))
+              .trustManager(trust)
               .protocols("TLSv1.3")
               .ciphers(List.of("TLS_AES_128_GCM_SHA256"));
         });

@@ -13,6 +13,7 @@ import dev.muro.net.LinkStatistics;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
+import dev.muro.net.operator.OperatorService;
 import io.netty.handler.ssl.JdkSslContext;
 import io.netty.handler.ssl.SslProvider;
 import java.io.IOException;
@@ -55,10 +56,12 @@ class NettyTransportTest {
     TestNode(NodeId id, int port, TlsFiles files) throws IOException {
       transport =
           new NettyTransport(
-              loop,
-              new PeerGrid(ClusterTopology.createUniform(2, 1), id),
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-              files);
+              new PeerListener(
+                  loop,
+                  new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                  files,
+                  new OperatorService("secret", Runnable::run)),
+              new PeerGrid(ClusterTopology.createUniform(2, 1), id));
       transport.register(Service.RAFT, (_, _, message) -> received.add(message));
       nodes.add(this);
     }
@@ -243,7 +246,10 @@ class NettyTransportTest {
   @Test
   void rejectsUnknownProtocolVersion() throws Exception {
     TestNode listener = startListener(0, getFiles(LISTENER));
-    JdkSslContext tls = (JdkSslContext) getFiles(DIALER).createContext(false, SslProvider.JDK);
+    JdkSslContext tls =
+        (JdkSslContext)
+            getFiles(DIALER)
+                .createContext(false, SslProvider.JDK, getFiles(DIALER).createAuthorityTrust());
     try (Socket socket =
         tls.context()
             .getSocketFactory()

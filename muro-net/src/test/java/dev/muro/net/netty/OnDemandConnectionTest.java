@@ -9,6 +9,7 @@ import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
+import dev.muro.net.operator.OperatorService;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -124,10 +125,12 @@ class OnDemandConnectionTest {
     NettyEventLoop loop = new NettyEventLoop("test", fatalError::complete);
     NettyTransport transport =
         new NettyTransport(
-            loop,
-            new PeerGrid(TOPOLOGY, id, 4),
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
-            TlsFiles.resolve(directory, id));
+            new PeerListener(
+                loop,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
+                TlsFiles.resolve(directory, id),
+                new OperatorService("secret", Runnable::run)),
+            new PeerGrid(TOPOLOGY, id, 4));
     TestNode node = new TestNode(loop, transport, new LinkedBlockingQueue<>());
     transport.register(Service.RAFT, (_, _, message) -> node.received().add(message));
     nodes.put(id, node);

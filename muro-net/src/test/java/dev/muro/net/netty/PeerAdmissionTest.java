@@ -9,6 +9,7 @@ import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
+import dev.muro.net.operator.OperatorService;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -56,10 +57,12 @@ final class PeerAdmissionTest {
       id = new NodeId(node);
       transport =
           new NettyTransport(
-              loop,
+              new PeerListener(
+                  loop,
+                  new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                  TlsFiles.resolve(directory, id),
+                  new OperatorService("secret", Runnable::run)),
               new PeerGrid(topology, id),
-              new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-              TlsFiles.resolve(directory, id),
               new ClusterIdentity(clusterId, adoptedClusterId::complete),
               new DirectoryConfirmation(DirectoryConfirmation.State.NEW, 0, () -> {}, () -> {}));
       transport.register(Service.RAFT, (_, _, bytes) -> received.add(bytes));

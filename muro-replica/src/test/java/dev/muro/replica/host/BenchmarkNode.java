@@ -15,8 +15,10 @@ import dev.muro.net.Service;
 import dev.muro.net.netty.FileDisk;
 import dev.muro.net.netty.NettyEventLoop;
 import dev.muro.net.netty.NettyTransport;
+import dev.muro.net.netty.PeerListener;
 import dev.muro.net.netty.SystemClock;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.net.operator.OperatorService;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.ReplicaStateMachine;
 import dev.muro.storage.WriteBatch;
@@ -50,10 +52,12 @@ record BenchmarkNode(
             });
     NettyTransport transport =
         new NettyTransport(
-            loop,
-            new PeerGrid(topology, id),
-            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-            TlsFiles.resolve(directory, id));
+            new PeerListener(
+                loop,
+                new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                TlsFiles.resolve(directory, id),
+                new OperatorService("secret", Runnable::run)),
+            new PeerGrid(topology, id));
     FileDisk disk = new FileDisk(directory.resolve(id + "-log"));
     Environment environment =
         new Environment(

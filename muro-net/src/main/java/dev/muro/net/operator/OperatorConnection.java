@@ -1,0 +1,107 @@
+package dev.muro.net.operator;
+
+import dev.muro.common.Bytes;
+import dev.muro.net.Transport;
+import dev.muro.net.operator.PasswordProof.Sender;
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import java.security.PublicKey;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** An accepted connection of the operator channel. Confined to the node loop. */
+@SuppressWarnings("FutureReturnValueIgnored") // Netty closes a channel whose write fails.
+final class OperatorConnection extends ByteToMessageDecoder {
+  private static final Logger LOG = LoggerFactory.getLogger(OperatorConnection.class);
+
+  /** The states in their order, each with the size of the longest message that it accepts. */
+  private enum State {
+    AWAITING_PROOF(PasswordProof.NONCE_BYTES + PasswordProof.PROOF_BYTES),
+    AWAITING_CALL(Transport.MAX_MESSAGE_BYTES),
+    ANSWERING(-1);
+
+    final int maxMessageBytes;
+
+    State(int maxMessageBytes) {
+      this.maxMessageBytes = maxMessageBytes;
+    }
+  }
+
+  private final OperatorService service;
+  private final PasswordProof proof;
+  private final PublicKey serverKey;
+  private final Runnable onAuthentication;
+  private final Bytes serverNonce = PasswordProof.generateNonce();
+  private State state = State.AWAITING_PROOF;
+
+  OperatorConnection(
+      OperatorService service,
+      PasswordProof proof,
+      PublicKey serverKey,
+      Runnable onAuthentication) {
+    this.service = service;
+    this.proof = proof;
+    this.serverKey = serverKey;
+    this.onAuthentication = onAuthentication;
+  }
+
+  @Override
+  public void handlerAdded(ChannelHandlerContext context) {
+    writeMessage(context, serverNonce);
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf input, List<Object> output) {
+    if (input.readableBytes() < Integer.BYTES) {
+      return;
+    }
+    long length = input.getUnsignedInt(input.readerIndex());
+    if (length > state.maxMessageBytes) {
+      state = State.ANSWERING;
+      input.skipBytes(input.readableBytes());
+      context.close();
+    } else if (input.readableBytes() >= Integer.BYTES + length) {
+      byte[] message = new byte[(int) length];
+      input.skipBytes(Integer.BYTES).readBytes(message);
+      if (state == State.AWAITING_PROOF) {
+        verifyClient(context, Bytes.wrap(message));
+      } else {
+        state = State.ANSWERING;
+        service.submitCall(Bytes.wrap(message), outcome -> writeLastMessage(context, outcome));
+      }
+    }
+  }
+
+  private void verifyClient(ChannelHandlerContext context, Bytes message) {
+    int nonceLength = Math.min(message.length(), PasswordProof.NONCE_BYTES);
+    Bytes nonces = serverNonce.concat(message.slice(0, nonceLength));
+    if (proof.isValid(
+        message.slice(nonceLength, message.length()), Sender.CLIENT, nonces, serverKey)) {
+      state = State.AWAITING_CALL;
+      onAuthentication.run();
+      writeMessage(context, proof.computeProof(Sender.SERVER, nonces, serverKey));
+    } else {
+      state = State.ANSWERING;
+      writeLastMessage(context, Bytes.EMPTY);
+    }
+  }
+
+  private static void writeLastMessage(ChannelHandlerContext context, Bytes message) {
+    writeMessage(context, message).addListener(ChannelFutureListener.CLOSE);
+  }
+
+  private static ChannelFuture writeMessage(ChannelHandlerContext context, Bytes message) {
+    return context.writeAndFlush(
+        context.alloc().buffer().writeInt(message.length()).writeBytes(message.unwrap()));
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    LOG.debug("Closing the operator's connection {}: {}", context.channel(), cause.toString());
+    context.close();
+  }
+}
