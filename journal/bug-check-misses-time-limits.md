@@ -4,9 +4,9 @@
 - **Symptom:** With all nodes and clients on six cores, some runs have a few late calls among about 200,000. No run lost an update or gave a wrong answer.
 - **State:** Partly open. [Shared waits](bug-shared-waits-miss-deadline.md), [refusals after a start](bug-late-refusal-after-start.md) and
   [slow prepares](bug-slow-prepare-causes-refusal.md) are fixed.
-- **Test:** `FaultRoundTest`. Its full round tolerates missed time limits, 57P03 and 40003 without a fault, a reader's 40001 (which has open bugs) and an
-  incomplete run, since a loaded machine can cause these. It fails on a report under P1 to P4, `NODE_EXITED`, an unexplained SQLSTATE, and a connection
-  that is dropped before its timeout. Its short run tolerates only `LATE_INTERRUPTION`.
+- **Test:** `FaultRoundTest`. Its full round lists what a loaded machine can cause: missed time limits, 57P03 and 40003 without a fault, and a reader's 40001,
+  which has open bugs. Any other anomaly fails it, as do an incomplete run, an unexplained SQLSTATE and a connection that is dropped before its timeout.
+  It once tolerated `NO_RECOVERY` and an unreadable final state, which skips the checks for lost updates. Its short run tolerates nothing.
 
 | Open report | Cause |
 |---|---|

@@ -152,6 +152,11 @@ public final class CheckRun {
     if (options.historyPath != null) {
       writeHistory(history, options.historyPath);
     }
+    if (history.finalState() == null && injector != null && isComplete) {
+      findings.add(
+          Anomaly.NO_RECOVERY,
+          "the final state is unreadable, so lost updates and serializability are unchecked");
+    }
     HistoryChecker.check(history, options.resolveClockTolerance(injector != null), findings);
     ReportPrinter.print(history, layout.describeMoves(clock.getStartTime()), findings, out);
     if (!findings.getAnomalies().isEmpty()) {

@@ -3,22 +3,22 @@ package dev.muro.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.check.checker.Anomaly;
 import dev.muro.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import picocli.CommandLine;
 
 /** Runs {@code muro check} against real processes. */
 class FaultRoundTest {
-  /** The reports that the expected failure does not cover. */
-  private static final String SAFETY_VIOLATION = "(?m)^(P\\d, |Availability, NODE_EXITED)|XX000";
+  private static final Pattern ANOMALY_HEADING = Pattern.compile("(?m)^\\w+, ([A-Z_]+): \\d+$");
 
   /** A reported call with an SQLSTATE that no missed time limit or open bug explains. */
   private static final String UNEXPLAINED_FAILURE =
@@ -28,7 +28,15 @@ class FaultRoundTest {
   private static final Pattern CONNECTION_LOSS =
       Pattern.compile("\\(([\\d.]+)-([\\d.]+) s, \\w+, 08006 ");
 
-  private record CheckResult(int exitCode, String report) {}
+  private record CheckResult(int exitCode, String report) {
+    List<Anomaly> listAnomalies() {
+      return ANOMALY_HEADING
+          .matcher(report)
+          .results()
+          .map(heading -> Anomaly.valueOf(heading.group(1)))
+          .toList();
+    }
+  }
 
   @TempDir Path directory;
 
@@ -45,9 +53,15 @@ class FaultRoundTest {
   void checkPassesOneRoundOfAllFaults() throws IOException {
     CheckResult result = runCheck("--workers=2", "--tellers=1");
 
-    assertThat(result.report())
-        .doesNotContainPattern(SAFETY_VIOLATION)
-        .doesNotContainPattern(UNEXPLAINED_FAILURE);
+    assertThat(result.listAnomalies())
+        .isSubsetOf(
+            Anomaly.LATE_REFUSAL,
+            Anomaly.LATE_INTERRUPTION,
+            Anomaly.SLOW_RECOVERY,
+            Anomaly.UNJUSTIFIED_REFUSAL,
+            Anomaly.UNEXPECTED_SQLSTATE,
+            Anomaly.CONNECTION_LOST);
+    assertThat(result.report()).doesNotContain("XX000").doesNotContainPattern(UNEXPLAINED_FAILURE);
     assertThat(
             CONNECTION_LOSS
                 .matcher(result.report())
@@ -59,10 +73,6 @@ class FaultRoundTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "check-misses-time-limits",
-      message = "exit code of muro check",
-      deterministic = false)
   void checkPassesWithARolledBackDisk() throws IOException {
     CheckResult result =
         runCheck(
@@ -71,9 +81,6 @@ class FaultRoundTest {
             "--faults=rollback",
             "--workloads=core,ledger,interruptions");
 
-    assertThat(result.report())
-        .doesNotContainPattern("(?m)^\\w+, (?!LATE_INTERRUPTION)[A-Z_]+: \\d+$");
-    assertThat(result.exitCode()).isIn(0, 1);
     assertThat(result.exitCode()).as("exit code of muro check").isZero();
   }
 
@@ -96,12 +103,14 @@ class FaultRoundTest {
     System.setOut(new PrintStream(report, true, UTF_8));
     try {
       int exitCode = Main.createCommandLine().execute(arguments);
-      assertThat(exitCode).isNotEqualTo(CommandLine.ExitCode.USAGE);
+      CheckResult result = new CheckResult(exitCode, report.toString(UTF_8));
+      assertThat(exitCode).as("the result of a complete run").isIn(0, 1);
       if (exitCode == 1) {
         // An exception in the checker has that exit code too.
-        assertThat(report.toString(UTF_8)).endsWith("FAILED\n");
+        assertThat(result.report()).endsWith("FAILED\n");
+        assertThat(result.listAnomalies()).isNotEmpty();
       }
-      return new CheckResult(exitCode, report.toString(UTF_8));
+      return result;
     } finally {
       System.setOut(standardOutput);
       standardOutput.print(report.toString(UTF_8));

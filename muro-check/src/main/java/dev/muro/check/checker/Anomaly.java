@@ -33,7 +33,9 @@ public enum Anomaly {
   /** A node closed a connection or did not answer, and no kill explains that. */
   CONNECTION_LOST("Availability"),
   NODE_EXITED("Availability"),
-  /** The cluster did not serve all clients again after a fault had ended. */
+  /** A restart during another site's outage left clients unserved for over 10 s. */
+  SLOW_RECOVERY("Availability"),
+  /** After the faults, the cluster did not serve all clients again, or the final read failed. */
   NO_RECOVERY("Availability");
 
   private final String promise;

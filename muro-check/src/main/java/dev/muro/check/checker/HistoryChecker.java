@@ -18,7 +18,8 @@ public final class HistoryChecker {
         meter
             .findLongest(fault.startMicros(), fault.endMicros(), fault.sites())
             .filter(outage -> outage.computeMicros() > MAX_RESTART_OUTAGE_MICROS)
-            .ifPresent(outage -> findings.add(Anomaly.NO_RECOVERY, "%s during %s", outage, fault));
+            .ifPresent(
+                outage -> findings.add(Anomaly.SLOW_RECOVERY, "%s during %s", outage, fault));
       }
     }
   }

@@ -31,7 +31,7 @@ class ResponseCheckerTest {
 
     history.addTransaction(history.createFailure(30_000, 34_000, "57P03"));
     history.addTransaction(history.createSuccess(41_000, 41_100));
-    assertThat(history.findAnomalies()).containsExactly(Anomaly.NO_RECOVERY);
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.SLOW_RECOVERY);
   }
 
   @Test
