@@ -1,5 +1,6 @@
 package dev.muro.pgwire;
 
+import dev.muro.common.resource.DescriptorShare;
 import java.net.InetSocketAddress;
 import java.time.InstantSource;
 import java.util.Map;
@@ -36,7 +37,8 @@ public record PgServerConfig(
         database,
         user,
         password,
-        DEFAULT_MAX_CONNECTIONS,
+        // The rest of the share is for logins and cancel requests.
+        Math.min(DEFAULT_MAX_CONNECTIONS, DescriptorShare.SQL_CONNECTIONS.computeLimit() / 16 * 15),
         Map.of(),
         InstantSource.system(),
         tls);

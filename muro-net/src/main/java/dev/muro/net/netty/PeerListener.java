@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import dev.muro.common.resource.DescriptorShare;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.Cancellable;
@@ -131,7 +132,7 @@ public final class PeerListener implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    if (unauthenticatedChannels.size() >= MAX_UNAUTHENTICATED_CONNECTIONS) {
+    if (unauthenticatedChannels.size() >= Math.min(MAX_UNAUTHENTICATED_CONNECTIONS, DescriptorShare.PEER_HANDSHAKES.computeLimit())) {
       abortChannel(unauthenticatedChannels.removeFirst());
     }
     unauthenticatedChannels.add(channel);

@@ -6,6 +6,7 @@ import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Futures;
+import dev.muro.common.resource.DescriptorShare;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.TrafficClass;
 import dev.muro.server.status.NodeStatus;
@@ -28,7 +29,8 @@ import java.util.function.IntSupplier;
  * data.
  */
 public final class HttpEndpoints implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT = 256;
+  private static final int MAX_CONNECTION_COUNT =
+      Math.min(256, DescriptorShare.HTTP_CONNECTIONS.computeLimit());
 
   // The port needs no login. The JDK's server takes its limits only from system properties.
   static {

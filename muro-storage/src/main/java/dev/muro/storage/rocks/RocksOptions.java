@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.resource.DescriptorShare;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -62,6 +63,7 @@ final class RocksOptions implements AutoCloseable {
     options =
         new Options()
             .setCreateIfMissing(true)
+            .setMaxOpenFiles(DescriptorShare.TABLE_FILES.computeLimit())
             .setTableFormatConfig(table)
             .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(MAX_MEMTABLES)

@@ -2,6 +2,7 @@ package dev.muro.exec.operator.spill;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.DescriptorShare;
 import dev.muro.exec.column.Checksums;
 import dev.muro.exec.operator.memory.MemoryPool;
 import java.io.IOException;
@@ -11,6 +12,7 @@ import java.nio.channels.ClosedChannelException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Objects;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +63,8 @@ public final class TemporaryFile implements AutoCloseable {
 
   /** Thread-safe, since an abandoned operation can run beside later ones. */
   private static final class FileHandle {
+    private static final AtomicInteger OPEN_FILE_COUNT = new AtomicInteger();
+
     private final Path directory;
     private @Nullable RandomAccessFile file;
     private boolean closed;
@@ -94,21 +98,36 @@ public final class TemporaryFile implements AutoCloseable {
         throw new ClosedChannelException();
       }
       if (file == null) {
-        Path path = Files.createTempFile(Files.createDirectories(directory), "muro-spill", null);
-        try {
-          file = new RandomAccessFile(path.toFile(), "rw");
-        } finally {
-          Files.delete(path);
-        }
+        file = openFile();
       }
       file.seek(offset);
       return file;
+    }
+
+    private RandomAccessFile openFile() throws IOException {
+      int maxFileCount = DescriptorShare.SPILL_FILES.computeLimit();
+      if (OPEN_FILE_COUNT.get() >= maxFileCount) {
+        throw new MuroException(
+            SqlState.CONFIGURATION_LIMIT_EXCEEDED,
+            "this node has reached its limit of "
+                + maxFileCount
+                + " spill files; raise RLIMIT_NOFILE");
+      }
+      Path path = Files.createTempFile(Files.createDirectories(directory), "muro-spill", null);
+      try {
+        RandomAccessFile opened = new RandomAccessFile(path.toFile(), "rw");
+        OPEN_FILE_COUNT.incrementAndGet();
+        return opened;
+      } finally {
+        Files.delete(path);
+      }
     }
 
     synchronized void close() {
       closed = true;
       try {
         if (file != null) {
+          OPEN_FILE_COUNT.decrementAndGet();
           file.close();
         }
       } catch (IOException e) {

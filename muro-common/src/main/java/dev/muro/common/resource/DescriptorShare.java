@@ -1,0 +1,34 @@
+package dev.muro.common.resource;
+
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.lang.management.ManagementFactory;
+
+/**
+ * Divides the process's limit of file descriptors among the uses that grow with clients or data.
+ * The remaining 18% are for the log, authenticated peers, column blocks and the JVM, since a node
+ * that cannot create a log segment must stop.
+ */
+public enum DescriptorShare {
+  SQL_CONNECTIONS(56),
+  TABLE_FILES(15),
+  SPILL_FILES(6),
+  PEER_HANDSHAKES(3),
+  HTTP_CONNECTIONS(2);
+
+  private static final UnixOperatingSystemMXBean OPERATING_SYSTEM =
+      (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
+
+  private final int percent;
+
+  DescriptorShare(int percent) {
+    this.percent = percent;
+  }
+
+  /**
+   * Returns this share of the current {@code RLIMIT_NOFILE}, which can change while a node runs.
+   */
+  public int computeLimit() {
+    return Math.clamp(
+        OPERATING_SYSTEM.getMaxFileDescriptorCount() / 100 * percent, 1, Integer.MAX_VALUE);
+  }
+}
