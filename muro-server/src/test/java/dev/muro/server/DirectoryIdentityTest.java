@@ -44,8 +44,8 @@ class DirectoryIdentityTest {
 
   @Test
   void upgradedClusterReplacesAnotherClustersDataOfAnEarlierRelease() throws Exception {
-    UpgradeTest.extractArchive("0.3.0", directory);
-    UpgradeTest.extractArchive("0.2.0", Files.createDirectory(directory.resolve("other")));
+    ReleasedData.extractArchive("0.3.0", directory);
+    ReleasedData.extractArchive("0.2.0", Files.createDirectory(directory.resolve("other")));
 
     assertOtherDataIsQuarantined();
   }

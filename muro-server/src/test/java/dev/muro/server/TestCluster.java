@@ -24,6 +24,7 @@ final class TestCluster implements AutoCloseable {
   private static final Duration STARTUP_TIMEOUT = Duration.ofMinutes(2);
 
   private final Path directory;
+  private final List<String> siteNames;
   private final int[] ports;
   private final MuroNode[] nodes;
 
@@ -32,6 +33,15 @@ final class TestCluster implements AutoCloseable {
   }
 
   TestCluster(Path directory, int nodeCount, boolean bootstrap) throws Exception {
+    this(
+        directory,
+        IntStream.range(0, nodeCount).mapToObj(index -> "s" + index).toList(),
+        bootstrap);
+  }
+
+  TestCluster(Path directory, List<String> siteNames, boolean bootstrap) throws Exception {
+    int nodeCount = siteNames.size();
+    this.siteNames = siteNames;
     this.directory = directory;
     this.ports = findFreePorts(3 * nodeCount);
     this.nodes = new MuroNode[nodeCount];
@@ -135,7 +145,10 @@ final class TestCluster implements AutoCloseable {
   private NodeConfig createConfig(int index, boolean bootstrap) {
     List<NodeConfig.Member> members =
         IntStream.range(0, nodes.length)
-            .mapToObj(n -> new NodeConfig.Member("s" + n + "-1", "s" + n, HOST, ports[3 * n + 2]))
+            .mapToObj(
+                n ->
+                    new NodeConfig.Member(
+                        siteNames.get(n) + "-1", siteNames.get(n), HOST, ports[3 * n + 2]))
             .toList();
     TlsFiles tls = TlsFiles.resolve(directory.resolve("tls"), new NodeId(index));
     return new NodeConfig(

@@ -5,8 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import java.io.IOException;
-import java.nio.file.FileSystem;
-import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
@@ -14,7 +12,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -23,11 +20,9 @@ import org.junit.jupiter.api.io.TempDir;
  * and commits are only in their logs. The script beside the archives created them.
  */
 class UpgradeTest {
-  private static final Path RELEASES = Path.of("src/test/resources/dev/muro/server/releases");
-
   @Test
   void releasedDataKeepsItsRowsSchemaAndLayout(@TempDir Path directory) throws Exception {
-    extractArchive("0.2.0", directory);
+    ReleasedData.extractArchive("0.2.0", directory);
     try (TestCluster cluster = new TestCluster(directory, 3, /* bootstrap= */ false)) {
       try (Connection connection = cluster.connect(0)) {
         assertRecordedAnswers("0.2.0", connection);
@@ -63,7 +58,7 @@ class UpgradeTest {
   @Test
   void releasedDataKeepsItsSequencesEnumsRoutinesAndIndexes(@TempDir Path directory)
       throws Exception {
-    extractArchive("0.3.0", directory);
+    ReleasedData.extractArchive("0.3.0", directory);
     try (TestCluster cluster = new TestCluster(directory, 3, /* bootstrap= */ false)) {
       try (Connection connection = cluster.connect(0)) {
         assertRecordedAnswers("0.3.0", connection);
@@ -84,13 +79,40 @@ class UpgradeTest {
     }
   }
 
+  @Test
+  void releasedDataWithAnIdentityKeepsItsRowsAndGeneratedKeys(@TempDir Path directory)
+      throws Exception {
+    ReleasedData.extractArchive("0.4.0", directory);
+    try (TestCluster cluster =
+        new TestCluster(directory, List.of("hq", "r01", "r02"), /* bootstrap= */ false)) {
+      try (Connection connection = cluster.connect(0)) {
+        assertRecordedAnswers("0.4.0", connection);
+
+        assertRefused(connection, "INSERT INTO mandates (account_id) VALUES (99)", "23503");
+        executeSql(
+            connection,
+            "INSERT INTO mandates (account_id) VALUES (26)",
+            "INSERT INTO events VALUES ('upgraded')");
+      }
+
+      cluster.restart();
+      try (Connection connection = cluster.connect(0)) {
+        assertThat(
+                executeSql(connection, "SELECT account_id FROM mandates ORDER BY id DESC LIMIT 2"))
+            .containsExactly("26", "25");
+        assertThat(executeSql(connection, "SELECT count(*) FROM events")).containsExactly("4");
+      }
+    }
+  }
+
   private static void assertRecordedAnswers(String release, Connection connection)
       throws IOException, SQLException {
     List<String> rows = new ArrayList<>();
-    for (String query : Files.readAllLines(RELEASES.resolve(release + ".sql"))) {
+    for (String query : Files.readAllLines(ReleasedData.DIRECTORY.resolve(release + ".sql"))) {
       rows.addAll(executeSql(connection, query));
     }
-    assertThat(rows).isEqualTo(Files.readAllLines(RELEASES.resolve(release + ".expected")));
+    assertThat(rows)
+        .isEqualTo(Files.readAllLines(ReleasedData.DIRECTORY.resolve(release + ".expected")));
   }
 
   private static void assertRefused(Connection connection, String sql, String expectedState) {
@@ -98,14 +120,5 @@ class UpgradeTest {
             catchThrowableOfType(SQLException.class, () -> executeSql(connection, sql))
                 .getSQLState())
         .isEqualTo(expectedState);
-  }
-
-  static void extractArchive(String release, Path directory) throws IOException {
-    try (FileSystem archive = FileSystems.newFileSystem(RELEASES.resolve(release + ".zip"));
-        Stream<Path> entries = Files.walk(archive.getPath("/"))) {
-      for (Path entry : entries.skip(1).toList()) {
-        Files.copy(entry, directory.resolve(entry.toString().substring(1)));
-      }
-    }
   }
 }

@@ -1,9 +1,9 @@
 package dev.muro.net.netty;
 
-import dev.muro.common.resource.DescriptorShare;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.Cancellable;
+import dev.muro.common.resource.DescriptorShare;
 import dev.muro.net.operator.OperatorService;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
@@ -132,7 +132,9 @@ public final class PeerListener implements AutoCloseable {
   }
 
   private void acceptConnection(Channel channel) {
-    if (unauthenticatedChannels.size() >= Math.min(MAX_UNAUTHENTICATED_CONNECTIONS, DescriptorShare.PEER_HANDSHAKES.computeLimit())) {
+    if (unauthenticatedChannels.size()
+        >= Math.min(
+            MAX_UNAUTHENTICATED_CONNECTIONS, DescriptorShare.PEER_HANDSHAKES.computeLimit())) {
       abortChannel(unauthenticatedChannels.removeFirst());
     }
     unauthenticatedChannels.add(channel);
