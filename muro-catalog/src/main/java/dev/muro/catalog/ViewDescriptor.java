@@ -1,8 +1,10 @@
 package dev.muro.catalog;
 
 import dev.muro.common.AddedField;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A view. Each statement that reads it binds {@code sql} again.
@@ -12,6 +14,8 @@ import java.util.List;
  * @param alteredTables the tables whose names or columns have changed since {@code sql} was written
  * @param truncatesByBytes false if a release up to 0.3.0 has stored {@code sql}; see {@link
  *     LongNames}
+ * @param searchPath the path that resolves the names in {@code sql}; null if a release up to 0.4.0
+ *     has stored it, for which relations and types in {@code public} precede the built-in ones
  */
 public record ViewDescriptor(
     String name,
@@ -20,15 +24,16 @@ public record ViewDescriptor(
     List<SqlType> columnTypes,
     List<String> dependencies,
     @AddedField List<AlteredTable> alteredTables,
-    @AddedField boolean truncatesByBytes) {
+    @AddedField boolean truncatesByBytes,
+    @AddedField @Nullable String searchPath) {
   public ViewDescriptor(
       String name,
       String sql,
       List<String> columnNames,
       List<SqlType> columnTypes,
       List<String> dependencies,
-      List<AlteredTable> alteredTables) {
-    this(name, sql, columnNames, columnTypes, dependencies, alteredTables, true);
+      SearchPath searchPath) {
+    this(name, sql, columnNames, columnTypes, dependencies, List.of(), true, searchPath.toString());
   }
 
   /**
@@ -44,6 +49,13 @@ public record ViewDescriptor(
         .map(AlteredTable::name)
         .findFirst()
         .orElse(originalName);
+  }
+
+  /** Returns whether {@code sql} names a user's relation {@code originalName}. */
+  public boolean namesRelation(String originalName) {
+    return alteredTables.stream().anyMatch(table -> table.originalName().equals(originalName))
+        || (dependencies.contains(originalName)
+            && alteredTables.stream().noneMatch(table -> table.name().equals(originalName)));
   }
 
   /** Returns {@link TableDescriptor#listColumnNames} of {@code table} as of the view's creation. */

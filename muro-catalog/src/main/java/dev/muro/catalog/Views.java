@@ -94,7 +94,8 @@ public final class Views {
             .map(name -> name.equals(table.name()) ? newName : name)
             .toList(),
         List.copyOf(alteredTables),
-        view.truncatesByBytes());
+        view.truncatesByBytes(),
+        view.searchPath());
   }
 
   /** Returns the keys of all tables that {@code view} reads, through other views too. */
@@ -124,7 +125,8 @@ public final class Views {
                 view.columnTypes().stream().map(mapper).toList(),
                 view.dependencies(),
                 view.alteredTables(),
-                view.truncatesByBytes()));
+                view.truncatesByBytes(),
+                view.searchPath()));
     return replaceViews(catalog, views);
   }
 

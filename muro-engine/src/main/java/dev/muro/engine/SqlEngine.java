@@ -9,6 +9,7 @@ import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.statement.StatementFile;
+import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.engine.transaction.ReadOnlyTransaction;
 import dev.muro.engine.transaction.ReadWriteTransaction;
 import dev.muro.pgwire.engine.Cancellation;
@@ -23,6 +24,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -53,18 +55,22 @@ public final class SqlEngine implements Engine {
   public void loadStatementClasses() {
     SourceStatement query = SqlParser.parseWithText(CLASS_LOADING_QUERY).getFirst();
     var _ =
-        new CompiledStatement(services, query, List.of(), StoredCatalog.EMPTY)
+        new CompiledStatement(
+                services,
+                new UnboundStatement(query, List.of(), SearchPath.DEFAULT),
+                StoredCatalog.EMPTY)
             .getPlan(false, EvaluationContext.EMPTY);
   }
 
   @Override
   public PreparedStatement prepare(
-      SourceStatement statement, List<SqlType> declaredParameterTypes) {
+      SourceStatement source, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
+    UnboundStatement statement = new UnboundStatement(source, declaredParameterTypes, searchPath);
     StoredCatalog cached = services.catalogStore().getCache().getCurrent();
     try {
-      return new CompiledStatement(services, statement, declaredParameterTypes, cached);
+      return new CompiledStatement(services, statement, cached);
     } catch (MuroException e) {
-      if (!dependsOnCatalog(e, statement, declaredParameterTypes)) {
+      if (!dependsOnCatalog(e, statement)) {
         throw e;
       }
       // Another node may have just created what the statement names.
@@ -85,13 +91,12 @@ public final class SqlEngine implements Engine {
       if (catalog.version() == cached.catalog().version()) {
         throw e;
       }
-      return new CompiledStatement(services, statement, declaredParameterTypes, refreshed);
+      return new CompiledStatement(services, statement, refreshed);
     }
   }
 
   /** Returns whether another catalog may bind {@code statement} without {@code error}. */
-  private boolean dependsOnCatalog(
-      MuroException error, SourceStatement statement, List<SqlType> declaredTypes) {
+  private boolean dependsOnCatalog(MuroException error, UnboundStatement statement) {
     String code = error.getSqlState().getCode();
     if (code.startsWith("53") || code.startsWith("57")) {
       return false;
@@ -100,7 +105,7 @@ public final class SqlEngine implements Engine {
       return true;
     }
     try {
-      var _ = new CompiledStatement(services, statement, declaredTypes, StoredCatalog.EMPTY);
+      var _ = new CompiledStatement(services, statement, StoredCatalog.EMPTY);
       return true;
     } catch (MuroException withoutCatalog) {
       return !Objects.equals(withoutCatalog.getMessage(), error.getMessage());

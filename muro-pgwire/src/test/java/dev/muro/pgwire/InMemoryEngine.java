@@ -22,6 +22,7 @@ import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
@@ -83,7 +84,8 @@ final class InMemoryEngine implements Engine {
   }
 
   @Override
-  public PreparedStatement prepare(SourceStatement source, List<SqlType> declaredParameterTypes) {
+  public PreparedStatement prepare(
+      SourceStatement source, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
     Statement statement = source.syntax();
     prepareCount.incrementAndGet();
     ScalarBinder binder = new ScalarBinder(declaredParameterTypes);

@@ -1,6 +1,7 @@
 package dev.muro.planner;
 
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
 import org.jspecify.annotations.Nullable;
@@ -70,5 +71,10 @@ record RestartableSession(SessionAccess session) implements SessionAccess {
   @Override
   public EvaluationContext refreshSettings(EvaluationContext context) {
     return session.refreshSettings(context);
+  }
+
+  @Override
+  public SearchPath getSearchPath() {
+    return session.getSearchPath();
   }
 }

@@ -6,6 +6,7 @@ import dev.muro.exec.routine.CompiledRoutine;
 import dev.muro.exec.routine.EmbeddedStatement;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,8 +20,10 @@ final class RoutineCache {
   /** The same for the plans, which views can make far larger than their text. */
   private static final long MAX_PLAN_BYTES = 32 << 20;
 
+  private record Key(String routineKey, SearchPath callerPath) {}
+
   private final Catalog catalog;
-  private final Map<String, CompiledRoutine> routines = new ConcurrentHashMap<>();
+  private final Map<Key, CompiledRoutine> routines = new ConcurrentHashMap<>();
   private final Map<EmbeddedStatement, StatementPlan> plans = new ConcurrentHashMap<>();
   private final AtomicLong textLength = new AtomicLong();
   private final AtomicLong planBytes = new AtomicLong();
@@ -35,8 +38,10 @@ final class RoutineCache {
     return catalog == other;
   }
 
-  CompiledRoutine getRoutine(String routineKey, List<SystemView> systemViews) {
-    CompiledRoutine routine = routines.get(routineKey);
+  CompiledRoutine getRoutine(
+      String routineKey, List<SystemView> systemViews, SearchPath callerPath) {
+    Key key = new Key(routineKey, callerPath);
+    CompiledRoutine routine = routines.get(key);
     if (routine == null) {
       RoutineDescriptor descriptor = RoutineDescriptor.resolveKey(catalog, routineKey);
       if (textLength.addAndGet(descriptor.body().length()) > MAX_TEXT_LENGTH
@@ -46,8 +51,8 @@ final class RoutineCache {
         routines.clear();
         plans.clear();
       }
-      routine = new CompiledRoutine(descriptor, catalog, systemViews);
-      routines.put(routineKey, routine);
+      routine = new CompiledRoutine(descriptor, catalog, systemViews, callerPath);
+      routines.put(key, routine);
     }
     return routine;
   }

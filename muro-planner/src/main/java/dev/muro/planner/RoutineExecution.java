@@ -22,6 +22,7 @@ import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.RoutineSearchPath;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import java.util.ArrayList;
 import java.util.List;
@@ -97,6 +98,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     this.cancellationCheck = cancellationCheck;
     this.cache = engine.getRoutineCache(caller.getCatalog());
     this.parent = callerEvaluation.findAttachment(RoutineExecution.class);
+    this.searchPath = callerEvaluation.findAttachment(RoutineSearchPath.class);
     this.callDepth = parent == null ? 0 : parent.callDepth;
     this.evaluation =
         (parent == null
@@ -129,21 +131,20 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
         throw SqlErrors.createTooComplex(
             "calls are nested more than " + MAX_CALL_DEPTH + " levels deep");
       }
-      CompiledRoutine routine = cache.getRoutine(routineKey, caller.getEffects().systemViews());
+      CompiledRoutine routine =
+          cache.getRoutine(routineKey, caller.getEffects().systemViews(), getSearchPath());
       Catalog latest = findOwnCatalog();
       if (routine.isVolatile() && latest != null && !cache.belongsTo(latest)) {
         // Its writes must maintain the indexes and constraints that are newer than its cursor.
         cache = engine.getRoutineCache(latest);
         CompiledRoutine replacement =
-            cache.getRoutine(routineKey, caller.getEffects().systemViews());
+            cache.getRoutine(routineKey, caller.getEffects().systemViews(), getSearchPath());
         routine.checkReplacement(replacement);
         routine = replacement;
       }
       isVolatile = routine.isVolatile();
-      searchPath =
-          routine.getSearchPath() == null
-              ? callerPath
-              : new RoutineSearchPath(routine.getSearchPath());
+      RoutineSearchPath ownPath = routine.createSearchPath();
+      searchPath = ownPath == null ? callerPath : ownPath;
       return routine.call(arguments, this);
     } catch (StackOverflowError _) {
       // The limits on calls and on the nesting within each of them multiply.
@@ -154,6 +155,11 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       searchPath = callerPath;
       cache = callerCache;
     }
+  }
+
+  @Override
+  public SearchPath getSearchPath() {
+    return searchPath == null ? SearchPath.of(evaluation) : searchPath.getPath();
   }
 
   @Override
@@ -268,6 +274,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     }
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
     Runnable settingsRestorer = session == null ? () -> {} : session.saveSettings();
+    Runnable pathRestorer = searchPath == null ? () -> {} : searchPath.createUndoAction();
     ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
     Runnable trackerRestorer = tracker == null ? () -> {} : tracker.createUndoAction();
     KvSavepoint savepoint =
@@ -295,6 +302,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       }
       trackerRestorer.run();
       settingsRestorer.run();
+      pathRestorer.run();
       return error;
     } finally {
       if (savepoint != null) {

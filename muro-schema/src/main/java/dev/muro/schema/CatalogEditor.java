@@ -14,6 +14,7 @@ import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
@@ -144,14 +145,19 @@ record CatalogEditor(
   }
 
   private <T> List<T> resolveNames(
-      String kind, List<String> names, Function<String, Optional<T>> finder, boolean ifExists) {
+      String kind,
+      List<QualifiedName> names,
+      Function<String, Optional<T>> finder,
+      boolean ifExists) {
     List<T> found = new ArrayList<>();
-    for (String name : names) {
-      Optional<T> match = finder.apply(name);
+    for (QualifiedName resolved : names) {
+      String name = resolved.name();
+      boolean isOnPath = resolved.schema() != null;
+      Optional<T> match = isOnPath ? finder.apply(name) : Optional.empty();
       String message = kind + " \"" + name + "\" does not exist";
       if (match.isPresent()) {
         found.add(match.get());
-      } else if (catalog.containsSettledName(name)) {
+      } else if (isOnPath && catalog.containsSettledName(name)) {
         throw new MuroException(
             SqlState.WRONG_OBJECT_TYPE, "relation \"" + name + "\" is not of the kind " + kind);
       } else if (ifExists) {

@@ -55,7 +55,7 @@ class BatchOutcomeTest extends WireTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SET search_path = bank",
+        "SET DateStyle = German",
         "RESET missing",
         "ROLLBACK TO missing",
         "DEALLOCATE missing"

@@ -2,7 +2,6 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -24,7 +23,6 @@ class BuiltInNameTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "built-in-names", message = "rows of pg_tables")
   void catalogRelationHidesUserTable() throws SQLException {
     assertThat(executeSql("CREATE TABLE pg_tables (id int)", "SELECT 1 FROM pg_tables"))
         .as("rows of pg_tables")
@@ -32,7 +30,6 @@ class BuiltInNameTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "built-in-names", message = "rows of generate_series")
   void setFunctionFollowsSearchPath() throws SQLException {
     executeSql(
         "CREATE FUNCTION generate_series(int, int) RETURNS SETOF int LANGUAGE sql AS 'SELECT 42'",

@@ -61,15 +61,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  void refusesToIgnoreAFunctionThatPrecedesABuiltInOne() throws SQLException {
-    executeSql(
-        "CREATE FUNCTION md5(text) RETURNS text RETURN 'own'",
-        "SET search_path = public, pg_catalog");
-    assertSqlState("0A000", "SELECT md5('')");
-    assertSqlState("0A000", "CREATE VIEW digests AS SELECT md5('')");
-  }
-
-  @Test
   void refusesSlicesOfSeveralDimensions() {
     assertSqlState("0A000", "SELECT (ARRAY[1, 2, 3])[2:3][1]");
   }

@@ -61,6 +61,7 @@ class TellerSqlTest extends ClusterTestBase {
         "conflict-targets",
         "name-resolution",
         "built-in-names",
+        "search-path",
         "array-bounds",
         "repeated-patterns",
         "first-error",

@@ -14,4 +14,9 @@ DROP VIEW own_sums; DROP FUNCTION sum(text), max(int, int), public.avg(numeric),
 CREATE TYPE hue AS ENUM ('red'); CREATE TYPE "Odd Hue" AS ENUM ('red')
 SELECT 'hue[]'::regtype, 'public.HUE [3]'::regtype, '"Odd Hue"[]'::regtype, 'hue array'::regtype, to_regtype('hue[]'), to_regtype('missing[]'), 'int[]'::regtype, pg_typeof('{red}'::hue[]) = 'hue[]'::regtype
 DROP TYPE hue, "Odd Hue"
+CREATE TABLE pg_tables (tablename text); CREATE TABLE pg_class (relname text)
+INSERT INTO public.pg_tables VALUES ('own')
+SELECT tablename::text FROM pg_tables WHERE tablename IN ('own', 'pg_tables')
+CREATE VIEW both_tables AS SELECT o.tablename, s.schemaname FROM public.pg_tables o, pg_tables s WHERE s.tablename = 'pg_tables'
 SELECT * FROM both_tables
+DROP VIEW both_tables; DROP TABLE public.pg_tables, public.pg_class

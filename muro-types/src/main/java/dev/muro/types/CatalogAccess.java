@@ -10,9 +10,13 @@ public interface CatalogAccess {
   /**
    * Returns the object of {@code kind}, such as regclass, that a name or a number denotes. Returns
    * null for an unknown name.
+   *
+   * @param inputPath resolves an unqualified name in {@code text}
+   * @param outputPath the result's name is qualified unless this path finds the object
    */
-  @Nullable NamedOid findObject(TypeKind kind, String text);
+  @Nullable NamedOid findObject(
+      TypeKind kind, String text, SearchPath inputPath, SearchPath outputPath);
 
-  /** Returns the result of {@code format_type}. */
-  String formatType(long typeOid, int typeModifier);
+  /** Returns the result of {@code format_type} under {@code path}. */
+  String formatType(long typeOid, int typeModifier, SearchPath path);
 }

@@ -1,10 +1,12 @@
 package dev.muro.types;
 
 import dev.muro.types.format.TextFormat;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The keywords that restrict identifiers, and the quoting that avoids them. */
 public final class Identifiers {
@@ -61,6 +63,54 @@ public final class Identifiers {
             && !isReserved(name)
             && !COLUMN_KEYWORDS.contains(name);
     return isPlain ? name : '"' + name.replace("\"", "\"\"") + '"';
+  }
+
+  /**
+   * Returns the identifiers that {@code separator} separates in {@code text}, or null if that is
+   * not such a list. Unquoted ones are folded to lower case.
+   */
+  public static @Nullable List<String> trySplitList(String text, char separator) {
+    List<String> names = new ArrayList<>(2);
+    int start = 0;
+    boolean isInQuotes = false;
+    for (int end = 0; end <= text.length(); end++) {
+      if (end < text.length() && (isInQuotes || text.charAt(end) != separator)) {
+        isInQuotes ^= text.charAt(end) == '"';
+        continue;
+      }
+      String name = tryParseIdentifier(text.substring(start, end).trim());
+      if (name == null) {
+        return text.isBlank() ? List.of() : null;
+      }
+      names.add(name);
+      start = end + 1;
+    }
+    return names;
+  }
+
+  private static @Nullable String tryParseIdentifier(String text) {
+    if (text.startsWith("\"")) {
+      if (text.length() < 2 || !text.endsWith("\"")) {
+        return null;
+      }
+      String content = text.substring(1, text.length() - 1);
+      return content.replace("\"\"", "").contains("\"") ? null : content.replace("\"\"", "\"");
+    }
+    char[] characters = text.toCharArray();
+    for (int index = 0; index < characters.length; index++) {
+      if (characters[index] <= ' ') {
+        return null;
+      }
+      if (characters[index] <= 'Z') {
+        characters[index] = Character.toLowerCase(characters[index]);
+      }
+    }
+    return text.isEmpty() ? null : new String(characters);
+  }
+
+  /** Returns whether unquoted {@code word} has a syntax of its own as a function or a type. */
+  public static boolean isColumnKeyword(String word) {
+    return COLUMN_KEYWORDS.contains(word);
   }
 
   /** Returns the words of {@code words}, which are separated by whitespace. */

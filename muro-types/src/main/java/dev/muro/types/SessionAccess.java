@@ -19,6 +19,8 @@ public interface SessionAccess {
   /** Returns {@code context} with the settings that the session has now. */
   EvaluationContext refreshSettings(EvaluationContext context);
 
+  SearchPath getSearchPath();
+
   boolean isReadOnly();
 
   /** Lets the statement continue after a handler has caught its cancellation or timeout. */

@@ -140,6 +140,11 @@ public record SqlType(
     }
   }
 
+  /** Returns whether PostgreSQL has a built-in type {@code name}, supported or not. */
+  public static boolean isSystemName(String name) {
+    return TypeNames.isUnsupported(name) || isBuiltInName(name);
+  }
+
   public int getOid() {
     return enumType == null ? kind.getOid() : enumType.oid() + (kind.isArray() ? 1 : 0);
   }

@@ -55,8 +55,12 @@ final class TypeNames {
     };
   }
 
+  static boolean isUnsupported(String name) {
+    return UNSUPPORTED_NAMES.contains(name);
+  }
+
   private static MuroException createUndefinedError(String name) {
-    return UNSUPPORTED_NAMES.contains(name)
+    return isUnsupported(name)
         ? new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "type " + name + " is not supported")
         : new MuroException(SqlState.UNDEFINED_OBJECT, "type \"" + name + "\" does not exist");
   }

@@ -66,7 +66,6 @@ final class CatalogRows {
     this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     this.oids = new ObjectIdentifiers(catalog);
-    SYSTEM_RELATION_OIDS.forEach(oids.getRelationOids()::putIfAbsent);
     Set<Integer> referencedTableIds =
         catalog.tables().values().stream()
             .flatMap(table -> table.foreignKeys().stream())

@@ -7,24 +7,21 @@ import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.Identifiers;
+import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.format.TextFormat;
-import dev.muro.types.function.GatewayFunctions;
 import java.util.Arrays;
 import java.util.EnumMap;
-import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The system catalog of one execution of a statement. Its rows are computed at their first use. */
@@ -46,7 +43,7 @@ public final class PostgresCatalog implements CatalogAccess {
   private final Catalog catalog;
   private final Map<String, String> settings;
   private final Function<ViewDescriptor, String> viewFormatter;
-  private final Map<TypeKind, Map<String, NamedOid>> objects = new EnumMap<>(TypeKind.class);
+  private final Map<TypeKind, ObjectIndex> objects = new EnumMap<>(TypeKind.class);
   private @Nullable CatalogRows rows;
 
   public PostgresCatalog(
@@ -58,12 +55,11 @@ public final class PostgresCatalog implements CatalogAccess {
     this.settings = settings;
   }
 
-  /** Returns whether {@code first} and {@code second} have equal rows in {@code tables}. */
-  public static boolean hasEqualRows(Catalog first, Catalog second, Set<BaseTable> tables) {
-    CatalogRows firstRows = new CatalogRows(first, Map.of(), ViewDescriptor::sql);
-    CatalogRows secondRows = new CatalogRows(second, Map.of(), ViewDescriptor::sql);
-    return tables.stream()
-        .allMatch(table -> firstRows.getRows(table).equals(secondRows.getRows(table)));
+  /** Returns whether {@code first} and {@code second} have equal rows in {@code table}. */
+  public static boolean hasEqualRows(Catalog first, Catalog second, BaseTable table) {
+    return new CatalogRows(first, Map.of(), ViewDescriptor::sql)
+        .getRows(table)
+        .equals(new CatalogRows(second, Map.of(), ViewDescriptor::sql).getRows(table));
   }
 
   @Override
@@ -72,68 +68,76 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   @Override
-  public @Nullable NamedOid findObject(TypeKind kind, String text) {
-    boolean isNumber = text.matches("-|[0-9]+");
-    String elementName =
+  public @Nullable NamedOid findObject(
+      TypeKind kind, String text, SearchPath inputPath, SearchPath outputPath) {
+    ObjectIndex index = objects.computeIfAbsent(kind, this::indexObjects);
+    if (text.matches("-|[0-9]+")) {
+      NamedOid number = parseWithoutCatalog(kind, text);
+      return Objects.requireNonNullElse(index.findObject(number.oid(), outputPath), number);
+    }
+    String elementText =
         kind == TypeKind.REGTYPE ? ARRAY_SUFFIX.matcher(text).replaceFirst("") : text;
-    String key =
-        isNumber
-            ? text
-            : Identifiers.quoteIfNeeded(
-                    new LongNames(catalog)
-                        .resolveIdentifier(
-                            GatewayFunctions.parseRelationName(
-                                elementName.replaceFirst("^pg_catalog\\.", ""))))
-                + (elementName.equals(text) ? "" : "[]");
-    NamedOid object = objects.computeIfAbsent(kind, this::indexObjects).get(key);
-    return object == null && (isNumber || kind == TypeKind.REGTYPE)
-        ? (NamedOid) TextFormat.parse(text, SqlType.of(kind), EvaluationContext.EMPTY)
-        : object;
+    NameString name = NameString.tryParse(elementText);
+    Long oid =
+        name == null
+            ? null
+            : index.findOid(
+                new NameString(
+                    name.schema(), new LongNames(catalog).resolveIdentifier(name.name())),
+                !elementText.equals(text),
+                inputPath);
+    if (oid != null) {
+      return index.findObject(oid, outputPath);
+    }
+    return kind == TypeKind.REGTYPE ? parseWithoutCatalog(kind, text) : null;
+  }
+
+  /** Parses a number, or the name of a built-in type. */
+  private static NamedOid parseWithoutCatalog(TypeKind kind, String text) {
+    return (NamedOid) TextFormat.parse(text, SqlType.of(kind), EvaluationContext.EMPTY);
   }
 
   @Override
-  public String formatType(long typeOid, int typeModifier) {
+  public String formatType(long typeOid, int typeModifier, SearchPath path) {
     return Arrays.stream(TypeKind.values())
         .filter(kind -> kind.getOid() == typeOid)
         .findFirst()
         .map(kind -> SqlType.of(kind).withTypeModifier(typeModifier).toString())
         .or(
             () ->
-                Optional.ofNullable(findObject(TypeKind.REGTYPE, Long.toString(typeOid)))
+                Optional.ofNullable(
+                        findObject(TypeKind.REGTYPE, Long.toString(typeOid), path, path))
                     .map(NamedOid::name))
         .filter(name -> !name.equals(Long.toString(typeOid)))
         .orElse("???");
   }
 
-  /**
-   * Returns the objects of {@code kind} by number and by quoted name. Built-in types need no entry.
-   */
-  private Map<String, NamedOid> indexObjects(TypeKind kind) {
-    Map<String, NamedOid> index = new HashMap<>();
-    Consumer<NamedOid> addObject =
-        object -> {
-          index.put(object.name(), object);
-          index.put(Long.toString(object.oid()), object);
-        };
-    BiConsumer<String, Long> addName =
-        (name, oid) -> addObject.accept(new NamedOid(oid, Identifiers.quoteIfNeeded(name)));
+  /** Returns the objects of {@code kind}. Built-in types need no entry. */
+  private ObjectIndex indexObjects(TypeKind kind) {
+    ObjectIndex index = new ObjectIndex(kind);
+    BiConsumer<String, Long> addSystemName =
+        (name, oid) -> index.addObject(SearchPath.SYSTEM_SCHEMA, name, false, oid);
+    BiConsumer<String, Long> addUserName =
+        (name, oid) -> index.addObject(SearchPath.USER_SCHEMA, name, false, oid);
     switch (kind) {
-      case REGCLASS -> getRows().getRelationOids().forEach(addName);
-      case REGNAMESPACE -> SCHEMA_OIDS.forEach(addName);
-      case REGPROC -> {
-        addName.accept("array_in", ARRAY_IN_OID);
-        catalog
-            .listObjects(RoutineDescriptor.class)
-            .forEach(
-                routine ->
-                    addName.accept(
-                        routine.name(), getRows().getRoutineOid(routine.getSignature())));
+      case REGCLASS -> {
+        CatalogRows.SYSTEM_RELATION_OIDS.forEach(addSystemName);
+        getRows().getRelationOids().forEach(addUserName);
       }
-      default ->
-          catalog.listObjects(EnumDescriptor.class).stream()
-              .map(EnumDescriptor::toSqlType)
-              .flatMap(type -> Stream.of(type, type.getArrayType()))
-              .forEach(type -> addObject.accept(new NamedOid(type.getOid(), type.toString())));
+      case REGNAMESPACE -> SCHEMA_OIDS.forEach(addSystemName);
+      case REGPROC -> {
+        addSystemName.accept("array_in", ARRAY_IN_OID);
+        for (RoutineDescriptor routine : catalog.listObjects(RoutineDescriptor.class)) {
+          addUserName.accept(routine.name(), getRows().getRoutineOid(routine.getSignature()));
+        }
+      }
+      default -> {
+        for (EnumDescriptor type : catalog.listObjects(EnumDescriptor.class)) {
+          addUserName.accept(type.name(), (long) type.oid());
+          index.addObject(
+              SearchPath.USER_SCHEMA, type.name(), true, type.toSqlType().getArrayType().getOid());
+        }
+      }
     }
     return index;
   }

@@ -17,6 +17,7 @@ import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.routine.CallBinder;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
@@ -34,8 +35,8 @@ import org.jspecify.annotations.Nullable;
 public final class CompiledStatement implements PreparedStatement {
 
   private final EngineServices services;
+  private final UnboundStatement unbound;
   private final SourceStatement source;
-  private final List<SqlType> declaredTypes;
   private final StoredCatalog schema;
   private final BoundStatement bound;
   private final Optional<List<ResultColumn>> resultColumns;
@@ -48,31 +49,24 @@ public final class CompiledStatement implements PreparedStatement {
   private volatile StatementRegistry.@Nullable Entry statistics;
 
   public CompiledStatement(
-      EngineServices services,
-      SourceStatement source,
-      List<SqlType> declaredTypes,
-      StoredCatalog schema) {
-    this(services, source, declaredTypes, schema, false);
+      EngineServices services, UnboundStatement unbound, StoredCatalog schema) {
+    this(services, unbound, schema, false);
   }
 
   private CompiledStatement(
-      EngineServices services,
-      SourceStatement source,
-      List<SqlType> declaredTypes,
-      StoredCatalog schema,
-      boolean isCursor) {
+      EngineServices services, UnboundStatement unbound, StoredCatalog schema, boolean isCursor) {
     this.services = services;
-    this.source = source;
-    this.declaredTypes = declaredTypes;
+    this.unbound = unbound;
+    this.source = unbound.source();
     this.schema = schema;
     this.bound =
         source.syntax() instanceof Statement.Call call && "muro".equals(call.name().schema())
-            ? CallBinder.bindCall(call, services.procedures().listProcedures(), declaredTypes)
+            ? CallBinder.bindCall(
+                call, services.procedures().listProcedures(), unbound.declaredTypes())
             : Binder.bind(
                 source.resolveSyntax(schema.catalog()),
-                schema.catalog(),
-                services.systemViews(),
-                declaredTypes,
+                createResolver(schema),
+                unbound.declaredTypes(),
                 isCursor);
     ObjectIdentifiers oids =
         new ObjectIdentifiers(bound.returnsRows() ? schema.catalog() : Catalog.EMPTY);
@@ -178,7 +172,7 @@ public final class CompiledStatement implements PreparedStatement {
 
   /** Binds this statement to {@code otherSchema}, or fails as the binder does. */
   CompiledStatement bindTo(StoredCatalog otherSchema) {
-    return new CompiledStatement(services, source, declaredTypes, otherSchema);
+    return new CompiledStatement(services, unbound, otherSchema);
   }
 
   /** Returns the form for a cursor, between whose fetches its transaction can write. */
@@ -188,7 +182,7 @@ public final class CompiledStatement implements PreparedStatement {
     }
     CompiledStatement form = cursorForm;
     if (form == null) {
-      form = new CompiledStatement(services, source, declaredTypes, schema, true);
+      form = new CompiledStatement(services, unbound, schema, true);
       cursorForm = form;
     }
     return form;
@@ -199,9 +193,12 @@ public final class CompiledStatement implements PreparedStatement {
       StoredCatalog lockedSchema, EvaluationContext session) {
     return Binder.bindSchemaChange(
         (Statement.SchemaStatement) source.resolveSyntax(lockedSchema.catalog()),
-        lockedSchema.catalog(),
-        services.systemViews(),
+        createResolver(lockedSchema),
         session);
+  }
+
+  private NameResolver createResolver(StoredCatalog target) {
+    return new NameResolver(target.catalog(), services.systemViews(), unbound.searchPath());
   }
 
   /** Returns whether one of its functions uses the session, a sequence or a routine. */

@@ -11,7 +11,7 @@ import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.statement.ConnectionQueries;
 import dev.muro.engine.statement.NamedRelations;
-import dev.muro.engine.statement.QuerySyntax;
+import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -23,7 +23,6 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
-import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvClient;
@@ -31,7 +30,6 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.SqlType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -436,22 +434,20 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
    * Binds the query {@code source} to the catalog of this transaction, which has only read. Returns
    * empty if that is the newest catalog, or if only a retry can tell the query's outcome.
    */
-  final Optional<PreparedStatement> prepareForSnapshot(
-      SourceStatement source, List<SqlType> declaredTypes) {
+  final Optional<PreparedStatement> prepareForSnapshot(UnboundStatement source) {
     StoredCatalog pinned = schema;
     if (pinned == null
         || pinned.catalog().version() == services.catalogStore().getCache().getCatalog().version()
-        || !QuerySyntax.isQuery(source.syntax())) {
+        || !source.isQuery()) {
       return Optional.empty();
     }
     try {
-      return Optional.of(new CompiledStatement(services, source, declaredTypes, pinned));
+      return Optional.of(new CompiledStatement(services, source, pinned));
     } catch (MuroException _) {
       // The pinned catalog may have been outdated when the snapshot began.
       return readSnapshot == null
           ? Optional.empty()
-          : Optional.of(
-              new CompiledStatement(services, source, declaredTypes, adoptSnapshotSchema()));
+          : Optional.of(new CompiledStatement(services, source, adoptSnapshotSchema()));
     }
   }
 

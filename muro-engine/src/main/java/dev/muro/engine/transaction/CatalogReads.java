@@ -150,7 +150,7 @@ final class CatalogReads {
                                     .anyMatch(table.listSpans().getFirst()::overlaps))
                         .map(TableDescriptor::name))
                 .allMatch(name -> findConstraints(used, name).equals(findConstraints(newest, name)))
-            && (tables.isEmpty() || PostgresCatalog.hasEqualRows(used, newest, tables))
+            && tables.stream().allMatch(table -> PostgresCatalog.hasEqualRows(used, newest, table))
             && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(stored)));
   }
 

@@ -7,6 +7,7 @@ import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.statement.NamedRelations;
+import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -22,6 +23,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.UnprovenAgeException;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.time.Instant;
@@ -78,8 +80,8 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
 
   @Override
   public Optional<PreparedStatement> prepareForOwnSchema(
-      SourceStatement statement, List<SqlType> declaredParameterTypes) {
-    return prepareForSnapshot(statement, declaredParameterTypes);
+      SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
+    return prepareForSnapshot(new UnboundStatement(statement, declaredParameterTypes, searchPath));
   }
 
   private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {

@@ -13,6 +13,7 @@ import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.copy.CopyLoader;
 import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
@@ -38,6 +39,7 @@ import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.util.List;
@@ -308,15 +310,18 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public Optional<PreparedStatement> prepareForOwnSchema(
-      SourceStatement statement, List<SqlType> declaredParameterTypes) {
+      SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
     if (!isLocking) {
-      return prepareForSnapshot(statement, declaredParameterTypes);
+      return prepareForSnapshot(
+          new UnboundStatement(statement, declaredParameterTypes, searchPath));
     }
     return Optional.ofNullable(schemaChanges)
         .map(
             changes ->
                 new CompiledStatement(
-                    services, statement, declaredParameterTypes, changes.getSchema()));
+                    services,
+                    new UnboundStatement(statement, declaredParameterTypes, searchPath),
+                    changes.getSchema()));
   }
 
   @Override

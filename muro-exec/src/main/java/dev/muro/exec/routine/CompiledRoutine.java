@@ -8,12 +8,15 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.RoutineBody;
 import dev.muro.sql.binder.Binder;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.sql.binder.routine.VariableTypeResolver;
 import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.RoutineSearchPath;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -29,8 +32,8 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed routine for one catalog version. As in PostgreSQL, each statement is bound when it first
- * runs. Thread-safe.
+ * A parsed routine for one catalog version and one search path of its callers. As in PostgreSQL,
+ * each statement is bound when it first runs. Thread-safe.
  */
 public final class CompiledRoutine {
   final RoutineDescriptor descriptor;
@@ -48,16 +51,25 @@ public final class CompiledRoutine {
   private final Catalog catalog;
   private final List<SystemView> systemViews;
 
+  /** The path at the start of a call, which resolves the types of the variables. */
+  private final SearchPath initialPath;
+
   /** By {@link RoutineBody.Sql#index}. */
   private final Map<Integer, List<EmbeddedStatement>> statements = new ConcurrentHashMap<>();
 
   public CompiledRoutine(
-      RoutineDescriptor descriptor, Catalog catalog, List<SystemView> systemViews) {
+      RoutineDescriptor descriptor,
+      Catalog catalog,
+      List<SystemView> systemViews,
+      SearchPath callerPath) {
+    this.initialPath =
+        descriptor.searchPath() == null ? callerPath : SearchPath.parse(descriptor.searchPath());
     this.descriptor = descriptor;
     this.catalog = catalog;
     this.systemViews = systemViews;
     this.body = RoutineParser.parseBody(descriptor, catalog);
-    VariableTypeResolver types = new VariableTypeResolver(catalog);
+    VariableTypeResolver types =
+        new VariableTypeResolver(new NameResolver(catalog, systemViews, initialPath));
     this.slotTypes =
         body.variables().stream().map(variable -> types.resolveType(variable.type())).toList();
     for (int slot = 0; slot < slotTypes.size(); slot++) {
@@ -77,8 +89,10 @@ public final class CompiledRoutine {
     }
   }
 
-  public @Nullable String getSearchPath() {
-    return descriptor.searchPath();
+  /** Returns the path for one call, or null if the routine has no SET clause. */
+  public @Nullable RoutineSearchPath createSearchPath() {
+    String text = descriptor.searchPath();
+    return text == null ? null : new RoutineSearchPath(text, initialPath);
   }
 
   public boolean isVolatile() {
@@ -111,8 +125,9 @@ public final class CompiledRoutine {
   EmbeddedStatement bindStatement(RoutineBody.Sql sql, Frame frame) {
     List<EmbeddedStatement> variants =
         statements.computeIfAbsent(sql.index(), _ -> new CopyOnWriteArrayList<>());
+    SearchPath path = frame.getSearchPath();
     for (EmbeddedStatement variant : variants) {
-      if (variant.isValidFor(frame)) {
+      if (variant.isValidFor(frame, path)) {
         return variant;
       }
     }
@@ -120,8 +135,7 @@ public final class CompiledRoutine {
     BoundStatement bound =
         Binder.bindInRoutine(
             sql.statement(),
-            catalog,
-            systemViews,
+            new NameResolver(catalog, systemViews, path),
             slotTypes,
             new VariableScope() {
               @Override
@@ -158,7 +172,7 @@ public final class CompiledRoutine {
       throw SqlErrors.createUnsupported(
           "writing or locking rows in the non-volatile function " + descriptor.name());
     }
-    EmbeddedStatement statement = new EmbeddedStatement(bound, fieldsBySlot);
+    EmbeddedStatement statement = new EmbeddedStatement(bound, path, fieldsBySlot);
     variants.add(statement);
     return statement;
   }

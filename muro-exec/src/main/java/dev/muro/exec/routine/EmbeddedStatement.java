@@ -3,6 +3,7 @@ package dev.muro.exec.routine;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SearchPath;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
@@ -11,15 +12,19 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A statement of a routine, bound for certain fields of its record variables. Compared by identity.
+ * A statement of a routine, bound for one search path and certain fields of its record variables.
+ * Compared by identity.
  */
 public final class EmbeddedStatement {
   private final BoundStatement bound;
+  private final SearchPath searchPath;
   private final Map<Integer, List<ResultColumn>> fieldsBySlot;
   private final @Nullable Evaluator evaluator;
 
-  EmbeddedStatement(BoundStatement bound, Map<Integer, List<ResultColumn>> fieldsBySlot) {
+  EmbeddedStatement(
+      BoundStatement bound, SearchPath searchPath, Map<Integer, List<ResultColumn>> fieldsBySlot) {
     this.bound = bound;
+    this.searchPath = searchPath;
     this.fieldsBySlot = fieldsBySlot;
     List<Expression> outputs =
         bound.action() instanceof BoundStatement.Query query
@@ -41,13 +46,13 @@ public final class EmbeddedStatement {
     return evaluator;
   }
 
-  boolean isValidFor(Frame frame) {
+  boolean isValidFor(Frame frame, SearchPath currentPath) {
     for (Map.Entry<Integer, List<ResultColumn>> entry : fieldsBySlot.entrySet()) {
       if (!entry.getValue().equals(frame.getFields(entry.getKey()))) {
         return false;
       }
     }
-    return true;
+    return searchPath.equals(currentPath);
   }
 
   private static List<Expression> findSingleRow(LogicalPlan plan) {

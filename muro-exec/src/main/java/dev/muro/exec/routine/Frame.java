@@ -6,6 +6,7 @@ import dev.muro.exec.operator.Rows;
 import dev.muro.sql.ast.RoutineBody;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -43,6 +44,10 @@ final class Frame {
   /** Returns a copy of the values, as the parameters of a statement. */
   @Nullable Object[] copyValues() {
     return values.clone();
+  }
+
+  SearchPath getSearchPath() {
+    return host.getSearchPath();
   }
 
   @Nullable Object getValue(int slot) {

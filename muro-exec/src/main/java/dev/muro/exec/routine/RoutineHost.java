@@ -3,6 +3,7 @@ package dev.muro.exec.routine;
 import dev.muro.common.MuroException;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import java.util.List;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public interface RoutineHost {
    * returns the error; otherwise returns null or throws.
    */
   @Nullable MuroException runAtomically(Runnable body, Predicate<MuroException> isHandled);
+
+  /** Returns the search path that is in effect now. */
+  SearchPath getSearchPath();
 
   void checkCancellation();
 

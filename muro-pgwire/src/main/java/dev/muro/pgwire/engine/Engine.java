@@ -3,6 +3,7 @@ package dev.muro.pgwire.engine;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.Identifiers;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -19,12 +20,13 @@ import org.jspecify.annotations.Nullable;
 public interface Engine {
   /**
    * Binds a statement other than a {@link Statement.SessionStatement}. Sessions cache the result by
-   * SQL text and parameter types, and share it, for as long as it is current.
+   * SQL text, parameter types and {@code searchPath}, and share it, for as long as it is current.
    *
    * @param declaredParameterTypes the types that the client declared, with {@link SqlType#UNKNOWN}
    *     for those to infer; the statement may have more parameters than this list
    */
-  PreparedStatement prepare(SourceStatement statement, List<SqlType> declaredParameterTypes);
+  PreparedStatement prepare(
+      SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath);
 
   /** Returns a function from an identifier to the possibly truncated name that it denotes. */
   default UnaryOperator<String> createIdentifierResolver() {

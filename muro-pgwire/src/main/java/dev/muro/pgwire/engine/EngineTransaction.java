@@ -3,6 +3,7 @@ package dev.muro.pgwire.engine;
 import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
@@ -24,7 +25,7 @@ public interface EngineTransaction {
    * applies.
    */
   default Optional<PreparedStatement> prepareForOwnSchema(
-      SourceStatement statement, List<SqlType> declaredParameterTypes) {
+      SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
     return Optional.empty();
   }
 

@@ -9,6 +9,7 @@ import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.LiteralContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import java.util.List;
@@ -44,6 +45,9 @@ final class ClientStatement {
   /** Null for an empty query or a session statement, and after {@link #compact}. */
   private @Nullable PreparedStatement prepared;
 
+  /** The search path of {@link #prepared}. */
+  private SearchPath preparedPath;
+
   private boolean hasRun;
 
   /** Null if the statement has no string literal, or runs directly after it is parsed. */
@@ -63,6 +67,7 @@ final class ClientStatement {
     this.parsed = parsed;
 
     checkpointNumber = transactions.getCheckpointNumber();
+    preparedPath = getSessionPath();
     declaredTypes = ParameterCodec.resolveTypes(declaredOids);
     if (parsed == null || parsed.getSyntax() instanceof Statement.SessionStatement) {
       parameterTypes = declaredTypes;
@@ -73,8 +78,8 @@ final class ClientStatement {
     } else {
       prepared =
           transactions
-              .prepareForOwnSchema(parsed, declaredTypes)
-              .orElseGet(() -> parsed.prepare(declaredTypes));
+              .prepareForOwnSchema(parsed, declaredTypes, preparedPath)
+              .orElseGet(() -> parsed.prepare(declaredTypes, preparedPath));
       parameterTypes = prepared.getParameterTypes();
       resultColumns = prepared.getResultColumns();
     }
@@ -119,11 +124,11 @@ final class ClientStatement {
     for (SqlType type : parameterTypes) {
       if (type.enumType() != null) {
         // The type may have other labels.
-        return getCurrentPrepared().getParameterTypes();
+        return getCurrentPrepared(getSessionPath()).getParameterTypes();
       }
     }
     return hasProvisionalTypes() && prepared != null && !prepared.isCurrent()
-        ? getCurrentPrepared().getParameterTypes()
+        ? getCurrentPrepared(getSessionPath()).getParameterTypes()
         : parameterTypes;
   }
 
@@ -160,37 +165,43 @@ final class ClientStatement {
     return getSyntax() instanceof Statement.CopyTo ? Optional.empty() : resultColumns;
   }
 
-  /** Returns the engine's statement, which is prepared again if the schema has changed. */
-  PreparedStatement getCurrentPrepared() {
+  SearchPath getSessionPath() {
+    return transactions.getState().settings().getSearchPath();
+  }
+
+  /** Returns the engine's statement, prepared again if the schema or {@code path} has changed. */
+  PreparedStatement getCurrentPrepared(SearchPath path) {
     ParsedStatement statement = Objects.requireNonNull(parsed);
     PreparedStatement previous = prepared;
     hasRun = true;
     PreparedStatement current =
-        transactions.prepareForOwnSchema(statement, parameterTypes).orElse(null);
+        transactions.prepareForOwnSchema(statement, parameterTypes, path).orElse(null);
     if (current == null) {
-      if (previous != null && previous.isCurrent()) {
+      if (previous == null || !previous.isCurrent()) {
+        reviseInferredTypes(statement, path);
+      } else if (path.equals(preparedPath)) {
         return previous;
       }
-      reviseInferredTypes(statement);
-      current = statement.prepare(parameterTypes);
+      current = statement.prepare(parameterTypes, path);
     }
     if (!hasResultTypesOf(current)) {
       throw new ResultTypeChangedException("result");
     }
     prepared = current;
+    preparedPath = path;
     resultColumns = current.getResultColumns();
     return current;
   }
 
   /** Compares what Parse has inferred with what it would infer from the current schema. */
-  private void reviseInferredTypes(ParsedStatement statement) {
+  private void reviseInferredTypes(ParsedStatement statement, SearchPath path) {
     if (transactions.canReplayFrom(checkpointNumber)) {
-      PreparedStatement inferred = statement.prepare(declaredTypes);
+      PreparedStatement inferred = statement.prepare(declaredTypes, path);
       if (!inferred.getParameterTypes().equals(parameterTypes) || !hasResultTypesOf(inferred)) {
         throw new RetryTransactionException("the schema changed after the statement was parsed");
       }
     } else if (hasProvisionalTypes()) {
-      List<SqlType> inferredTypes = statement.prepare(declaredTypes).getParameterTypes();
+      List<SqlType> inferredTypes = statement.prepare(declaredTypes, path).getParameterTypes();
       if (!areTypesExposed) {
         parameterTypes = inferredTypes;
       } else if (IntStream.range(0, inferredTypes.size())

@@ -7,6 +7,7 @@ import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -14,7 +15,9 @@ import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A syntax tree with its bound forms, one per list of declared parameter types. Thread-safe. */
+/**
+ * A syntax tree with its bound forms, one per search path and list of parameter types. Thread-safe.
+ */
 final class ParsedStatement {
   private static final int MAX_VARIANT_COUNT = 8;
 
@@ -101,16 +104,18 @@ final class ParsedStatement {
   }
 
   /** Returns a current bound form. The statement must not be a session statement. */
-  PreparedStatement prepare(List<SqlType> declaredTypes) {
+  PreparedStatement prepare(List<SqlType> declaredTypes, SearchPath searchPath) {
     for (Variant variant : variants) {
-      if (variant.declaredTypes().equals(declaredTypes) && variant.prepared().isCurrent()) {
+      if (variant.declaredTypes().equals(declaredTypes)
+          && variant.searchPath().equals(searchPath)
+          && variant.prepared().isCurrent()) {
         return variant.prepared();
       }
     }
-    PreparedStatement prepared = engine.prepare(getSource(), declaredTypes);
+    PreparedStatement prepared = engine.prepare(getSource(), declaredTypes, searchPath);
     variants =
         Stream.concat(
-                Stream.of(new Variant(declaredTypes, prepared)),
+                Stream.of(new Variant(declaredTypes, searchPath, prepared)),
                 variants.stream().filter(variant -> variant.prepared().isCurrent()))
             .limit(MAX_VARIANT_COUNT)
             .toList();
@@ -126,5 +131,6 @@ final class ParsedStatement {
     variants = variants.stream().filter(variant -> variant.prepared().isCurrent()).toList();
   }
 
-  private record Variant(List<SqlType> declaredTypes, PreparedStatement prepared) {}
+  private record Variant(
+      List<SqlType> declaredTypes, SearchPath searchPath, PreparedStatement prepared) {}
 }

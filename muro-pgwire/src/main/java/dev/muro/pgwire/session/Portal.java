@@ -1,7 +1,9 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.FormatCodes;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +19,9 @@ final class Portal {
 
   /** The types of {@link #parameters}. */
   private final List<SqlType> parameterTypes;
+
+  /** The path when the portal was bound, which a later SET does not change. */
+  private final SearchPath searchPath;
 
   /** Null before the first execution. */
   private @Nullable StatementResult result;
@@ -38,6 +43,7 @@ final class Portal {
     this.number = number;
     this.parameterTypes = parameterTypes;
     this.statement = statement;
+    this.searchPath = statement.getSessionPath();
     this.parameters = parameters;
     this.resultFormats = resultFormats;
   }
@@ -48,6 +54,10 @@ final class Portal {
 
   List<SqlType> getParameterTypes() {
     return parameterTypes;
+  }
+
+  PreparedStatement getCurrentPrepared() {
+    return statement.getCurrentPrepared(searchPath);
   }
 
   ClientStatement getStatement() {

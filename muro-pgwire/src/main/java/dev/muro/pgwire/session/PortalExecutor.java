@@ -229,7 +229,7 @@ final class PortalExecutor {
     }
     cancellation.throwIfCancelled();
     notifier.clearReadTimestamp();
-    PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
+    PreparedStatement prepared = portal.getCurrentPrepared();
     transactions.awaitAdmission(prepared);
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
@@ -284,7 +284,7 @@ final class PortalExecutor {
         continue;
       }
       try {
-        PreparedStatement prepared = portal.getStatement().getCurrentPrepared();
+        PreparedStatement prepared = portal.getCurrentPrepared();
         // A schema change would make a started query run its functions for all rows.
         if (prepared.isReadOnly() || (!changesSchema && prepared.isQuery())) {
           portal.setMayWrite(prepared.writesWhenFetched());

@@ -4,6 +4,7 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
 import org.jspecify.annotations.Nullable;
@@ -81,5 +82,10 @@ final class SessionFunctions implements SessionAccess {
   @Override
   public boolean signalSession(int processId, boolean terminates) {
     return directory.signalSession(processId, terminates);
+  }
+
+  @Override
+  public SearchPath getSearchPath() {
+    return transactions.getState().settings().getSearchPath();
   }
 }

@@ -10,6 +10,7 @@ import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.util.List;
@@ -130,10 +131,10 @@ final class TransactionController {
 
   /** Binds {@code parsed} to the schema of the open transaction, if that has changed the schema. */
   Optional<PreparedStatement> prepareForOwnSchema(
-      ParsedStatement parsed, List<SqlType> declaredTypes) {
+      ParsedStatement parsed, List<SqlType> declaredTypes, SearchPath searchPath) {
     return transaction == null
         ? Optional.empty()
-        : transaction.prepareForOwnSchema(parsed.getSource(), declaredTypes);
+        : transaction.prepareForOwnSchema(parsed.getSource(), declaredTypes, searchPath);
   }
 
   boolean hasEngineTransaction() {
@@ -227,7 +228,7 @@ final class TransactionController {
     if (current == null) {
       attempt = new Attempt();
       TransactionOptions predicted =
-          lookahead.predictOptions(statement, state, needsImmediateChecks, lastAttempt);
+          lookahead.predictOptions(statement, prepared, state, needsImmediateChecks, lastAttempt);
       current = services.engine().begin(predicted);
       transaction = current;
       lastAttempt = current;

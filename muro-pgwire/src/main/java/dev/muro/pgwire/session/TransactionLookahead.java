@@ -7,6 +7,7 @@ import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.SearchPath;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -26,6 +27,9 @@ final class TransactionLookahead {
   // What the scanned Parse and Bind messages will define.
   private final Map<String, FrontendMessage.Parse> pendingStatements = new HashMap<>();
   private final Map<String, Prediction> pendingPortals = new HashMap<>();
+
+  /** The path of the next scanned statement. */
+  private SearchPath searchPath = SearchPath.DEFAULT;
 
   private boolean isInBlock;
   private boolean isReadOnly;
@@ -69,11 +73,13 @@ final class TransactionLookahead {
   /** Returns the options of the transaction that the running step begins with {@code first}. */
   TransactionOptions predictOptions(
       ClientStatement first,
+      PreparedStatement prepared,
       SessionState state,
       boolean needsImmediateChecks,
       @Nullable EngineTransaction previousAttempt) {
     isInBlock = state.status() == SessionState.Status.IN_BLOCK;
-    isReadOnly = first.getCurrentPrepared().isReadOnly();
+    isReadOnly = prepared.isReadOnly();
+    searchPath = state.settings().getSearchPath();
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
     statementCount = 1;
     changesTimeout = false;
@@ -205,9 +211,8 @@ final class TransactionLookahead {
       case Statement.Begin _ -> isInBlock = true;
       case Statement.Commit _ -> ending = Ending.COMMIT;
       case Statement.Rollback _ -> ending = Ending.ROLLBACK;
-      case Statement.SetVariable set -> changesTimeout |= isTimeout(set.name());
-      case Statement.Reset reset ->
-          changesTimeout |= reset.name() == null || isTimeout(reset.name());
+      case Statement.SetVariable set -> scanSetting(set.name(), set.value());
+      case Statement.Reset reset -> scanSetting(reset.name(), null);
       // After an error, the client can continue from a savepoint with other statements.
       case Statement.Savepoint _ -> ending = Ending.OPEN;
       case Statement.SessionStatement _ -> {}
@@ -220,8 +225,15 @@ final class TransactionLookahead {
     }
   }
 
-  private static boolean isTimeout(String name) {
-    return name.equals(Settings.STATEMENT_TIMEOUT) || name.equals(Settings.LOCK_TIMEOUT);
+  /** Scans a change of {@code name}, or of all settings, to {@code value} or the default. */
+  private void scanSetting(@Nullable String name, @Nullable String value) {
+    changesTimeout |=
+        name == null
+            || name.equals(Settings.STATEMENT_TIMEOUT)
+            || name.equals(Settings.LOCK_TIMEOUT);
+    if (name == null || name.equals(SearchPath.SETTING_NAME)) {
+      searchPath = value == null ? SearchPath.DEFAULT : SearchPath.parse(value);
+    }
   }
 
   private Prediction predictStatement(String name) {
@@ -239,12 +251,13 @@ final class TransactionLookahead {
         : predictParsed(statements.getFirst(), parse.parameterOids());
   }
 
-  private static Prediction predictParsed(ParsedStatement statement, List<Integer> oids) {
+  private Prediction predictParsed(ParsedStatement statement, List<Integer> oids) {
     return new Prediction(
-        statement.getSyntax(), () -> statement.prepare(ParameterCodec.resolveTypes(oids)));
+        statement.getSyntax(),
+        () -> statement.prepare(ParameterCodec.resolveTypes(oids), searchPath));
   }
 
-  private static Prediction predictPrepared(ClientStatement statement) {
-    return new Prediction(statement.getSyntax(), statement::getCurrentPrepared);
+  private Prediction predictPrepared(ClientStatement statement) {
+    return new Prediction(statement.getSyntax(), () -> statement.getCurrentPrepared(searchPath));
   }
 }

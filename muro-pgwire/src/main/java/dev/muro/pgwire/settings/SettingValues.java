@@ -102,12 +102,7 @@ final class SettingValues {
   }
 
   static String normalizeSearchPath(String name, String value) {
-    // pg_dump empties the path, and then qualifies every name.
-    if (!value.isEmpty()
-        && !value.equals("\"\"")
-        && !new SearchPath(value).listSchemas().contains("public")) {
-      throw createUnsupportedValueError(name, value);
-    }
+    var _ = SearchPath.parse(value);
     return value;
   }
 

@@ -2,6 +2,7 @@ package dev.muro.pgwire.settings;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SessionValues;
 import dev.muro.types.function.UnsupportedBuiltIns;
 import java.time.Duration;
@@ -34,6 +35,7 @@ public final class Settings {
 
   private final Map<String, String> values;
   private final ZoneId timeZone;
+  private final SearchPath searchPath;
   private final Duration maxStaleness;
   private final Duration lockTimeout;
   private final int statementTimeoutMillis;
@@ -42,6 +44,7 @@ public final class Settings {
 
   private Settings(Map<String, String> values) {
     this.values = Map.copyOf(values);
+    this.searchPath = SearchPath.parse(getValue(SearchPath.SETTING_NAME));
     this.timeZone = SettingValues.parseTimeZone(TIME_ZONE, getValue(TIME_ZONE)).normalized();
     this.maxStaleness = Duration.ofMillis(getMillis(MAX_STALENESS));
     this.lockTimeout = Duration.ofMillis(getMillis(LOCK_TIMEOUT));
@@ -126,6 +129,10 @@ public final class Settings {
     return severity.equals("INFO")
         || levels.indexOf(severity.toLowerCase(Locale.ROOT))
             >= levels.indexOf(getValue(CLIENT_MIN_MESSAGES));
+  }
+
+  public SearchPath getSearchPath() {
+    return searchPath;
   }
 
   public ZoneId getTimeZone() {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.types.SearchPath;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.Map;
@@ -23,7 +24,7 @@ class LargePlanCacheTest {
     ParsedStatement first = cache.parse("SELECT 0").getFirst();
 
     for (int number = 1; number <= 100; number++) {
-      cache.parse("SELECT " + number).getFirst().prepare(List.of());
+      cache.parse("SELECT " + number).getFirst().prepare(List.of(), SearchPath.DEFAULT);
     }
 
     assertThat(cache.parse("SELECT 0").getFirst().equals(first)).isEqualTo(isRetained);

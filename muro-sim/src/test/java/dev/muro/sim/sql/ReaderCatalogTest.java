@@ -18,6 +18,7 @@ import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
@@ -61,8 +62,8 @@ class ReaderCatalogTest {
       engine.startBatch(cancellation);
       PreparedStatement prepared =
           transaction
-              .prepareForOwnSchema(source, List.of())
-              .orElseGet(() -> engine.prepare(source, List.of()));
+              .prepareForOwnSchema(source, List.of(), SearchPath.DEFAULT)
+              .orElseGet(() -> engine.prepare(source, List.of(), SearchPath.DEFAULT));
       try (StatementResult result = transaction.execute(prepared, this)) {
         return Arrays.toString(result.fetchRow());
       }

@@ -16,6 +16,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -75,11 +76,15 @@ final class SqlSession implements StatementContext {
     EngineTransaction transaction =
         engine.begin(new TransactionOptions(false, false, false, false, Duration.ZERO, null));
     transaction
-        .execute(engine.prepare(SqlParser.parseWithText(change).getFirst(), List.of()), session)
+        .execute(
+            engine.prepare(
+                SqlParser.parseWithText(change).getFirst(), List.of(), SearchPath.DEFAULT),
+            session)
         .close();
     CopySink sink =
         transaction.beginCopy(
-            engine.prepare(SqlParser.parseWithText(copy).getFirst(), List.of()), session);
+            engine.prepare(SqlParser.parseWithText(copy).getFirst(), List.of(), SearchPath.DEFAULT),
+            session);
     LongStream.range(0, rowCount)
         .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}));
     sink.finish();
@@ -116,7 +121,8 @@ final class SqlSession implements StatementContext {
     return sql -> {
       try (StatementResult result =
           transaction.execute(
-              session.engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of()),
+              session.engine.prepare(
+                  SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT),
               session)) {
         assertThat(result.fetchRow()).isNotNull();
       }
@@ -158,7 +164,7 @@ final class SqlSession implements StatementContext {
     try {
       for (String sql : statements) {
         PreparedStatement prepared =
-            engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of());
+            engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
         catalog = catalog == null ? node.getCatalog() : catalog;
         try (StatementResult result = transaction.execute(prepared, this)) {
           for (Object[] row = result.fetchRow(); row != null; row = result.fetchRow()) {

@@ -1,5 +1,6 @@
 package dev.muro.sql.ast;
 
+import dev.muro.types.SearchPath;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -128,6 +129,14 @@ public sealed interface Expr {
       @Nullable WindowSpecification window,
       boolean isBuiltIn)
       implements Expr {
+    /** Returns the function's name, with its schema unless the search path decides that. */
+    public QualifiedName getQualifiedName() {
+      String userPrefix = SearchPath.USER_SCHEMA + ".";
+      return name.startsWith(userPrefix)
+          ? new QualifiedName(SearchPath.USER_SCHEMA, name.substring(userPrefix.length()))
+          : new QualifiedName(isBuiltIn ? SearchPath.SYSTEM_SCHEMA : null, name);
+    }
+
     /** Returns whether it has a clause that only an aggregate may have. */
     public boolean hasAggregateClause() {
       return distinct || filter != null || !orderBy.isEmpty();

@@ -22,6 +22,9 @@ public record RoutineSpecification(
     String body,
     @Nullable String searchPath,
     boolean isSecurityDefiner) {
+  /** The {@code searchPath} of {@code SET search_path FROM CURRENT}. It is not a valid list. */
+  public static final String CURRENT_SEARCH_PATH = "FROM CURRENT";
+
   /** A parameter, whose {@code name} may be empty. */
   public record Parameter(
       String name,

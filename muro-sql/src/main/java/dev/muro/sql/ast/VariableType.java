@@ -8,7 +8,7 @@ public sealed interface VariableType {
   record Named(TypeName name) implements VariableType {}
 
   /** {@code table.column%TYPE}. */
-  record OfColumn(String table, String column) implements VariableType {}
+  record OfColumn(QualifiedName table, String column) implements VariableType {}
 
   /** A type that needs no lookup. */
   record Resolved(SqlType type) implements VariableType {}

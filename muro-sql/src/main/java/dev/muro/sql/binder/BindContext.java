@@ -3,7 +3,6 @@ package dev.muro.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.LongNames;
-import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -13,7 +12,6 @@ import dev.muro.common.resource.HeapGuard;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
-import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.sql.binder.ddl.ViewDefinition;
 import dev.muro.sql.binder.expression.DeferredValue;
@@ -27,14 +25,12 @@ import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
-import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
-import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -71,7 +67,6 @@ public final class BindContext {
    */
   public record ColumnOrigin(String tableAlias, String name, List<ColumnReference> primaryKey) {}
 
-  private final RelationResolver relations;
   private final List<SqlType> parameterTypes;
   private final ExpressionBuilder builder;
   private final @Nullable TimeLiterals timeLiterals;
@@ -84,6 +79,9 @@ public final class BindContext {
 
   /** The innermost view whose text is being bound. */
   private @Nullable ViewDescriptor view;
+
+  /** Resolves the names of the statement, or those of {@link #view}. */
+  private NameResolver resolver;
 
   private @Nullable ViewColumnUsage columnUsage;
   private @Nullable ViewDefinition viewDefinition;
@@ -102,13 +100,11 @@ public final class BindContext {
 
   /** Creates a context. {@code timeLiterals} is null unless the statement is a schema change. */
   public BindContext(
-      RelationResolver relations,
-      List<SqlType> declaredTypes,
-      @Nullable TimeLiterals timeLiterals) {
+      NameResolver resolver, List<SqlType> declaredTypes, @Nullable TimeLiterals timeLiterals) {
     this.timeLiterals = timeLiterals;
     List<SqlType> types = new ArrayList<>(declaredTypes);
-    this.relations = relations;
-    this.routineUsage = new RoutineUsage(relations);
+    this.resolver = resolver;
+    this.routineUsage = new RoutineUsage(resolver);
     this.lockedRows = new LockedRows(routineUsage);
     this.parameterTypes = types;
     this.builder =
@@ -119,7 +115,7 @@ public final class BindContext {
               }
             },
             this::resolveTimeLiteral,
-            new LongNames(relations.catalog())::resolveIdentifier);
+            new LongNames(resolver.getCatalog())::resolveIdentifier);
   }
 
   private Expression resolveTimeLiteral(Expression.Cast cast) {
@@ -151,8 +147,8 @@ public final class BindContext {
     return requireNonNull(timeLiterals, "timeLiterals");
   }
 
-  public RelationResolver getRelations() {
-    return relations;
+  public NameResolver getNames() {
+    return resolver;
   }
 
   public ExpressionBuilder getBuilder() {
@@ -301,27 +297,18 @@ public final class BindContext {
   /** Runs {@code binder}, which binds the text of a referenced view. */
   public <T> T bindViewText(ViewDescriptor referenced, Supplier<T> binder) {
     ViewDescriptor outer = view;
+    NameResolver outerResolver = resolver;
     view = referenced;
+    resolver = resolver.enterView(referenced);
     T result = bindNested(binder);
+    resolver = outerResolver;
     view = outer;
     return result;
-  }
-
-  /** Returns the present name of the relation that the text being bound calls {@code name}. */
-  public QualifiedName resolveRelationName(QualifiedName name) {
-    return view == null ? name : new QualifiedName(name.schema(), view.resolveName(name.name()));
   }
 
   /** Returns {@link TableDescriptor#listColumnNames} as the text being bound knows them. */
   public List<String> listColumnNames(TableDescriptor table) {
     return view == null ? table.listColumnNames() : view.listOriginalColumnNames(table);
-  }
-
-  /** Returns the overloads of {@code name}. A view sees only those that it was created with. */
-  public List<RoutineDescriptor> listRoutines(String name) {
-    return relations.catalog().listRoutines(name).stream()
-        .filter(routine -> view == null || view.dependencies().contains(routine.getSignature()))
-        .toList();
   }
 
   public void setViewDefinition(ViewDefinition definition) {
@@ -335,28 +322,6 @@ public final class BindContext {
     if (viewDefinition != null && viewDefinition.getView().equals(view)) {
       editor.accept(viewDefinition);
     }
-  }
-
-  /**
-   * Returns {@code literal}, the operand of a cast to regclass, with its relation's present name.
-   */
-  public Expr.StringLiteral resolveRelationLiteral(Expr.StringLiteral literal) {
-    if (view == null && timeLiterals == null) {
-      return literal;
-    }
-    String original =
-        new LongNames(relations.catalog())
-            .resolveIdentifier(GatewayFunctions.parseRelationName(literal.value()));
-    String name = view == null ? original : view.resolveName(original);
-    if (relations.catalog().findTable(name).isPresent()) {
-      namedRelations.add(name);
-    }
-    if (name.equals(original)) {
-      return literal;
-    }
-    String quoted = Identifiers.quoteIfNeeded(name);
-    editViewDefinition(definition -> definition.replaceLiteral(literal, quoted));
-    return new Expr.StringLiteral(quoted);
   }
 
   /** Declares that {@code item} has the rows of {@code table}. */

@@ -3,7 +3,9 @@ package dev.muro.sql.binder;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.BindException;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.SqlSyntaxException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.ddl.SchemaBinder;
 import dev.muro.sql.binder.dml.DataStatementBinder;
@@ -15,6 +17,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 
@@ -23,31 +26,46 @@ public final class Binder {
   private Binder() {}
 
   /**
-   * Binds a statement that is not a {@link Statement.SessionStatement}.
+   * Binds a statement that is not a {@link Statement.SessionStatement}, with the default search
+   * path.
    *
    * @param declaredTypes the parameter types that the client gave; unknown or missing ones are
    *     inferred
-   * @throws MuroException with PostgreSQL's SQLSTATE for a name or type error
+   * @throws BindException with PostgreSQL's SQLSTATE for a name or type error
    */
   public static BoundStatement bind(
       Statement statement,
       Catalog catalog,
       List<SystemView> systemViews,
       List<SqlType> declaredTypes) {
-    return bind(statement, catalog, systemViews, declaredTypes, false);
+    return bind(
+        statement,
+        new NameResolver(catalog, systemViews, SearchPath.DEFAULT),
+        declaredTypes,
+        false);
   }
 
-  /** As above. With {@code isCursor}, other statements can run between the fetches of its rows. */
+  /**
+   * As above, with the catalog and search path of the new {@code resolver}. With {@code isCursor},
+   * other statements can run between the fetches of the statement's rows.
+   */
   public static BoundStatement bind(
-      Statement statement,
-      Catalog catalog,
-      List<SystemView> systemViews,
-      List<SqlType> declaredTypes,
-      boolean isCursor) {
-    RelationResolver relations = new RelationResolver(catalog, systemViews);
+      Statement statement, NameResolver resolver, List<SqlType> declaredTypes, boolean isCursor) {
+    try {
+      return bindWithParameters(statement, resolver, declaredTypes, isCursor);
+    } catch (SqlSyntaxException e) {
+      // No catalog makes a routine's body valid, and the client needs the error's position.
+      throw e;
+    } catch (MuroException e) {
+      throw new BindException(e, resolver.getCatalog(), resolver.getDependencies());
+    }
+  }
+
+  private static BoundStatement bindWithParameters(
+      Statement statement, NameResolver resolver, List<SqlType> declaredTypes, boolean isCursor) {
     BindContext context =
         new BindContext(
-            relations, declaredTypes.stream().map(relations::refreshLabels).toList(), null);
+            resolver, declaredTypes.stream().map(resolver::refreshLabels).toList(), null);
     context.setCursor(isCursor);
     BoundStatement bound = bindStatement(statement, context);
     List<SqlType> types = bound.parameterTypes();
@@ -58,7 +76,7 @@ public final class Binder {
     }
     // A parameter may have been used before its type was inferred, as in "$1 IS NULL OR a = $1".
     if (!types.equals(declaredTypes)) {
-      BindContext typedContext = new BindContext(relations, types, null);
+      BindContext typedContext = new BindContext(resolver, types, null);
       typedContext.setCursor(isCursor);
       bound = bindStatement(statement, typedContext);
     }
@@ -67,6 +85,7 @@ public final class Binder {
         bound.parameterTypes(),
         bound.resultColumns(),
         List.copyOf(context.getNamedRelations()),
+        resolver.getDependencies(),
         context.getRoutineUsage().getEffects(),
         context.getPlanHeapBytes());
   }
@@ -74,12 +93,10 @@ public final class Binder {
   /** Binds a statement of a routine, whose parameters are the slots of its {@code variables}. */
   public static BoundStatement bindInRoutine(
       Statement statement,
-      Catalog catalog,
-      List<SystemView> systemViews,
+      NameResolver resolver,
       List<SqlType> slotTypes,
       VariableScope variables) {
-    BindContext context =
-        new BindContext(new RelationResolver(catalog, systemViews), slotTypes, null);
+    BindContext context = new BindContext(resolver, slotTypes, null);
     context.setVariables(variables);
     BoundStatement bound = bindStatement(statement, context);
     return new BoundStatement(
@@ -87,6 +104,7 @@ public final class Binder {
         slotTypes,
         bound.resultColumns(),
         List.of(),
+        resolver.getDependencies(),
         context.getRoutineUsage().getEffects(),
         context.getPlanHeapBytes());
   }
@@ -96,19 +114,16 @@ public final class Binder {
    * time literals. The result of {@link #bind} only describes it.
    */
   public static BoundStatement.SchemaChange bindSchemaChange(
-      Statement.SchemaStatement statement,
-      Catalog catalog,
-      List<SystemView> systemViews,
-      EvaluationContext session) {
-    return bindChange(statement, new RelationResolver(catalog, systemViews), List.of(), session);
+      Statement.SchemaStatement statement, NameResolver resolver, EvaluationContext session) {
+    return bindChange(statement, resolver, List.of(), session);
   }
 
   private static BoundStatement.SchemaChange bindChange(
       Statement.SchemaStatement statement,
-      RelationResolver relations,
+      NameResolver resolver,
       List<SqlType> declaredTypes,
       EvaluationContext session) {
-    return new SchemaBinder(new BindContext(relations, declaredTypes, new TimeLiterals(session)))
+    return new SchemaBinder(new BindContext(resolver, declaredTypes, new TimeLiterals(session)))
         .bindChange(statement);
   }
 
@@ -134,10 +149,7 @@ public final class Binder {
       case Statement.SchemaStatement change ->
           new BoundStatement(
               bindChange(
-                  change,
-                  context.getRelations(),
-                  context.getParameterTypes(),
-                  EvaluationContext.EMPTY),
+                  change, context.getNames(), context.getParameterTypes(), EvaluationContext.EMPTY),
               context.getParameterTypes(),
               List.of());
       case Statement.Call call -> new RoutineCallBinder(context).bindCallStatement(call);

@@ -4,6 +4,7 @@ import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.WindowSpecification;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.SearchPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -24,6 +25,10 @@ final class CallParser {
           "localtimestamp",
           "session_user",
           "user");
+
+  /** Constructs of the grammar that look like calls. No routine can replace them. */
+  private static final Set<String> KEYWORD_FUNCTIONS =
+      Set.of("coalesce", "greatest", "grouping", "least", "nullif");
 
   private final TokenStream tokens;
   private final ExpressionParser expressions;
@@ -46,10 +51,12 @@ final class CallParser {
   }
 
   Expr.Call parseCall() {
-    boolean isBuiltIn = tokens.accept("pg_catalog", ".");
+    boolean isBuiltIn =
+        tokens.peek().kind() == Kind.WORD && KEYWORD_FUNCTIONS.contains(tokens.peek().text());
     String name = tokens.parseLabel();
     if (tokens.accept(".")) {
-      name += "." + tokens.parseLabel();
+      isBuiltIn = name.equals(SearchPath.SYSTEM_SCHEMA);
+      name = (isBuiltIn ? "" : name + ".") + tokens.parseLabel();
     }
     if (!tokens.accept("(")) {
       return Expr.Call.of(name);

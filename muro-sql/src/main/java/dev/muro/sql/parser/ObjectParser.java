@@ -75,11 +75,13 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
   }
 
   static VariableType parseVariableType(TokenStream tokens) {
-    tokens.accept("public", ".");
-    if (tokens.peek(1).is(".") && tokens.peek(3).is("%")) {
+    int nameLength = tokens.peek(3).is(".") ? 5 : 3;
+    if (tokens.peek(1).is(".")
+        && tokens.peek(nameLength).is("%")
+        && tokens.peek(nameLength + 1).is("type")) {
       List<String> names = new SequenceParser(tokens).parseColumnName();
       tokens.expect("%", "type");
-      return new VariableType.OfColumn(names.getFirst(), names.getLast());
+      return new VariableType.OfColumn(QualifiedName.ofColumnOwner(names), names.getLast());
     }
     TypeName name = TypeParser.parseType(tokens);
     tokens.accept("%", "rowtype");
@@ -134,7 +136,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     Statement.ObjectName name;
     if (kind == ObjectKind.COLUMN) {
       List<String> names = new SequenceParser(tokens).parseColumnName();
-      name = new Statement.ObjectName(new QualifiedName(null, names.getFirst()), null);
+      name = new Statement.ObjectName(QualifiedName.ofColumnOwner(names), null);
       member = names.getLast();
     } else {
       name = parseObjectName(kind);
@@ -225,7 +227,9 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
       } else if (tokens.accept("set", "search_path")) {
         tokens.acceptAny("to", "=");
         searchPath =
-            tokens.accept("from", "current") ? null : new SessionParser(tokens).parseSearchPath();
+            tokens.accept("from", "current")
+                ? RoutineSpecification.CURRENT_SEARCH_PATH
+                : new SessionParser(tokens).parseSearchPath();
       } else {
         skipAttribute();
       }

@@ -59,14 +59,14 @@ record SequenceParser(TokenStream tokens) {
     return new SequenceOptions(numbers, type, cycles, ownedBy, sequenceName);
   }
 
-  /** Parses {@code [public.]table.column}, and returns the last two names. */
+  /** Parses {@code [schema.]table.column}, and returns its parts. */
   List<String> parseColumnName() {
-    if (tokens.peek(3).is(".")) {
-      tokens.expect("public", ".");
-    }
-    String table = tokens.parseIdentifier();
+    String first = tokens.parseIdentifier();
     tokens.expect(".");
-    return List.of(table, tokens.parseLabel());
+    String second = tokens.parseLabel();
+    return tokens.accept(".")
+        ? List.of(first, second, tokens.parseLabel())
+        : List.of(first, second);
   }
 
   private void parseNumberOption(Map<Option, OptionalLong> numbers) {

@@ -122,10 +122,8 @@ final class SessionParser {
         : String.join(", ", tokens.parseList(this::parseSchemaName));
   }
 
-  /** A string with commas stays a list, although PostgreSQL takes it for one name. */
   private String parseSchemaName() {
-    String name = parseValue();
-    return name.contains(",") ? name : Identifiers.quoteIfNeeded(name);
+    return Identifiers.quoteIfNeeded(parseValue());
   }
 
   private String parseValue() {

@@ -6,6 +6,8 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.Identifiers;
+import dev.muro.types.SearchPath;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -74,12 +76,19 @@ final class TypeParser {
       tokens.expect("]");
       isArray = true;
     }
-    return isArray ? new TypeName(type.name() + "[]", type.modifiers()) : type;
+    return isArray ? new TypeName(type.schema(), type.name() + "[]", type.modifiers()) : type;
   }
 
   private static TypeName parseElementType(TokenStream tokens) {
-    boolean isQualified = acceptSchema(tokens, "pg_catalog");
-    acceptSchema(tokens, "public");
+    boolean isQualified = tokens.peek(1).is(".");
+    String schema = isQualified ? tokens.parseIdentifier() : null;
+    if (isQualified) {
+      tokens.expect(".");
+    } else if (tokens.isAt("double", "precision")
+        || (tokens.peek().kind() == Kind.WORD
+            && Identifiers.isColumnKeyword(tokens.peek().text()))) {
+      schema = SearchPath.SYSTEM_SCHEMA;
+    }
     boolean isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
     String name;
     if (tokens.accept("double", "precision")) {
@@ -107,17 +116,7 @@ final class TypeParser {
       throw SqlErrors.createUnsupported("interval type with a field restriction");
     }
 
-    return new TypeName(name, modifiers);
-  }
-
-  private static boolean acceptSchema(TokenStream tokens, String schema) {
-    if (tokens.peek().kind() == Kind.QUOTED_IDENTIFIER
-        && tokens.peek().text().equals(schema)
-        && tokens.peek(1).text().equals(".")) {
-      tokens.parseIdentifier();
-      return tokens.accept(".");
-    }
-    return tokens.accept(schema, ".");
+    return new TypeName(schema, name, modifiers);
   }
 
   static boolean isAtIntervalField(TokenStream tokens) {

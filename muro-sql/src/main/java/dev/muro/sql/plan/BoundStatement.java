@@ -7,8 +7,10 @@ import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.CopyOptions;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.List;
@@ -28,13 +30,23 @@ public record BoundStatement(
     List<SqlType> parameterTypes,
     List<ResultColumn> resultColumns,
     List<String> relationNames,
+    Dependencies dependencies,
     FunctionEffects effects,
     long planHeapBytes) {
 
-  /** Creates a statement without {@code relationNames} and {@code effects}. */
+  /**
+   * Creates a statement without {@code relationNames}, {@code dependencies} and {@code effects}.
+   */
   public BoundStatement(
       Action action, List<SqlType> parameterTypes, List<ResultColumn> resultColumns) {
-    this(action, parameterTypes, resultColumns, List.of(), FunctionEffects.NONE, 0);
+    this(
+        action,
+        parameterTypes,
+        resultColumns,
+        List.of(),
+        Dependencies.NONE,
+        FunctionEffects.NONE,
+        0);
   }
 
   /** Returns whether the statement has a result set, which may have no columns. */
@@ -232,12 +244,12 @@ public record BoundStatement(
   /** CREATE [OR REPLACE] VIEW. */
   public record CreateView(ViewDescriptor view, boolean replace) implements SchemaChange {}
 
-  /** DROP VIEW. */
-  public record DropView(List<String> viewNames, boolean ifExists, boolean cascade)
+  /** DROP VIEW. The names are as in {@link DropTable}. */
+  public record DropView(List<QualifiedName> viewNames, boolean ifExists, boolean cascade)
       implements SchemaChange {}
 
-  /** DROP TABLE. */
-  public record DropTable(List<String> tableNames, boolean ifExists, boolean cascade)
+  /** DROP TABLE. A name without a schema is not on the search path, and so denotes nothing. */
+  public record DropTable(List<QualifiedName> tableNames, boolean ifExists, boolean cascade)
       implements SchemaChange {}
 
   /** A schema change that may have to check or copy the rows of existing tables. */
@@ -280,6 +292,7 @@ public record BoundStatement(
   public record CreateIndex(IndexDefinition definition, boolean ifNotExists)
       implements TableRewrite {}
 
-  /** DROP INDEX. */
-  public record DropIndex(List<String> indexNames, boolean ifExists) implements TableRewrite {}
+  /** DROP INDEX. The names are as in {@link DropTable}. */
+  public record DropIndex(List<QualifiedName> indexNames, boolean ifExists)
+      implements TableRewrite {}
 }

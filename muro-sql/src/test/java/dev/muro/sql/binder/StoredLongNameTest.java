@@ -6,6 +6,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,8 @@ class StoredLongNameTest {
             List.of(SqlType.INT4),
             List.of(),
             List.of(),
-            false);
+            false,
+            null);
     Catalog catalog = new Catalog(1, 256, Map.of(), Map.of("v", view), List.of());
 
     assertThat(
@@ -44,7 +46,7 @@ class StoredLongNameTest {
             List.of(PREFIX + "a", PREFIX + "b"),
             List.of(SqlType.INT4, SqlType.BOOLEAN),
             List.of(),
-            List.of());
+            SearchPath.DEFAULT);
     Catalog catalog = new Catalog(1, 256, Map.of(), Map.of(view.name(), view), List.of());
     String sql = "SELECT #b, #a_beyond_63_characters, #a AS #c FROM #v".replace("#", PREFIX);
 

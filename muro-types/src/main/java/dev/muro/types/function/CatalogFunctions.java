@@ -12,6 +12,7 @@ import dev.muro.common.SqlState;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.NamedOid;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -36,7 +37,8 @@ public final class CatalogFunctions {
         "to_regclass",
         List.of(TEXT),
         REGCLASS,
-        (values, context) -> getCatalog(context).findObject(REGCLASS, (String) values[0]));
+        (values, context) ->
+            findObject(REGCLASS, (String) values[0], SearchPath.of(context), context));
     functions.addStable(
         "to_regtype",
         List.of(TEXT),
@@ -47,7 +49,21 @@ public final class CatalogFunctions {
         List.of(TEXT, TEXT),
         ANY,
         (values, context) ->
-            getObject(TypeKind.valueOf((String) values[0]), (String) values[1], context));
+            getObject(
+                TypeKind.valueOf((String) values[0]),
+                (String) values[1],
+                SearchPath.of(context),
+                context));
+    functions.addStable(
+        "$catalog_constant",
+        List.of(TEXT, TEXT, TEXT),
+        ANY,
+        (values, context) ->
+            getObject(
+                TypeKind.valueOf((String) values[0]),
+                (String) values[1],
+                SearchPath.parse((String) values[2]),
+                context));
     functions.add(
         new FunctionDefinition(
             "format_type",
@@ -60,7 +76,9 @@ public final class CatalogFunctions {
                     values[0] instanceof Long oid
                         ? getCatalog(context)
                             .formatType(
-                                oid, values[1] instanceof Long modifier ? modifier.intValue() : -1)
+                                oid,
+                                values[1] instanceof Long modifier ? modifier.intValue() : -1,
+                                SearchPath.of(context))
                         : null));
   }
 
@@ -78,6 +96,17 @@ public final class CatalogFunctions {
         type);
   }
 
+  /** As {@link #buildCast}, for a literal that {@code path} resolves whoever evaluates it. */
+  public static Expression buildLiteralCast(Expression text, SqlType type, SearchPath path) {
+    return PlanFunctions.call(
+        "catalog_constant",
+        List.of(
+            Expression.Constant.of(type.kind().name(), SqlType.TEXT),
+            text,
+            Expression.Constant.of(path.toString(), SqlType.TEXT)),
+        type);
+  }
+
   private static SqlArray numberElements(SqlArray array) {
     return SqlArray.of(
         IntStream.range(0, array.size())
@@ -86,9 +115,8 @@ public final class CatalogFunctions {
   }
 
   private static @Nullable NamedOid findType(String name, EvaluationContext context) {
-    CatalogAccess catalog = getCatalog(context);
     try {
-      return catalog.findObject(TypeKind.REGTYPE, name);
+      return findObject(TypeKind.REGTYPE, name, SearchPath.of(context), context);
     } catch (MuroException e) {
       // A type of PostgreSQL that Muro lacks has no row in pg_type either.
       if (e.getSqlState() != SqlState.UNDEFINED_OBJECT
@@ -99,8 +127,14 @@ public final class CatalogFunctions {
     }
   }
 
-  private static NamedOid getObject(TypeKind kind, String text, EvaluationContext context) {
-    NamedOid object = getCatalog(context).findObject(kind, text);
+  private static @Nullable NamedOid findObject(
+      TypeKind kind, String text, SearchPath inputPath, EvaluationContext context) {
+    return getCatalog(context).findObject(kind, text, inputPath, SearchPath.of(context));
+  }
+
+  private static NamedOid getObject(
+      TypeKind kind, String text, SearchPath inputPath, EvaluationContext context) {
+    NamedOid object = findObject(kind, text, inputPath, context);
     if (object != null) {
       return object;
     }

@@ -11,6 +11,7 @@ import dev.muro.common.SqlState;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
+import dev.muro.types.NameString;
 import dev.muro.types.PendingRowAccess;
 import dev.muro.types.ReplacedRowAccess;
 import dev.muro.types.RoutineAccess;
@@ -36,7 +37,10 @@ import org.jspecify.annotations.Nullable;
  * gateway.
  */
 public final class GatewayFunctions {
-  /** The functions whose first argument names a sequence. */
+  /**
+   * The functions whose first argument names a sequence in {@code public}. The binder has applied
+   * the search path to it.
+   */
   public static final Set<String> SEQUENCE_FUNCTION_NAMES = Set.of("nextval", "currval", "setval");
 
   private static final Set<String> OTHER_NAMES =
@@ -53,6 +57,7 @@ public final class GatewayFunctions {
   private static final String VOLATILE_CALL = "routine_volatile";
   private static final String WRITING_CALL = "routine_writing";
 
+  private static final String USER_RELATION = "user_relation";
   private static final String ROW_RECHECK = "is_row_current";
 
   private static final Set<String> SIDE_EFFECT_NAMES =
@@ -97,6 +102,12 @@ public final class GatewayFunctions {
                     .findLastValue(context.getAttachment(SequenceAccess.class)),
                 "lastval"));
     functions.addStable(
+        PlanFunctions.PREFIX + USER_RELATION,
+        List.of(TEXT),
+        TEXT,
+        (values, context) ->
+            Identifiers.quoteIfNeeded(resolveUserRelation((String) values[0], context)));
+    functions.addStable(
         "pg_get_serial_sequence",
         List.of(TEXT, TEXT),
         TEXT,
@@ -104,7 +115,8 @@ public final class GatewayFunctions {
           String name =
               context
                   .getAttachment(SequenceAccess.class)
-                  .findOwnedSequence(parseRelationName((String) values[0]), (String) values[1]);
+                  .findOwnedSequence(
+                      resolveUserRelation((String) values[0], context), (String) values[1]);
           return name == null ? null : "public." + Identifiers.quoteIfNeeded(name);
         });
     functions.add(
@@ -226,23 +238,35 @@ public final class GatewayFunctions {
         SqlType.INT8);
   }
 
-  /**
-   * Returns the name that {@code text} denotes as an identifier, which {@code public} may qualify.
-   */
-  public static String parseRelationName(String paddedText) {
-    String text = paddedText.strip();
-    for (String schema : List.of("public.", "\"public\".")) {
-      if (text.regionMatches(true, 0, schema, 0, schema.length())) {
-        return parseIdentifier(text.substring(schema.length()));
-      }
-    }
-    return parseIdentifier(text);
+  /** Returns the unqualified name in {@code text}, the first argument of a sequence function. */
+  public static String parseRelationName(String text) {
+    return NameString.parse(text).name();
   }
 
-  private static String parseIdentifier(String text) {
-    return text.length() > 2 && text.startsWith("\"") && text.endsWith("\"")
-        ? text.substring(1, text.length() - 1).replace("\"\"", "\"")
-        : text.toLowerCase(Locale.ROOT);
+  /**
+   * Returns {@code name} as the argument of a sequence function, by the path of each evaluation.
+   */
+  public static Expression buildSequenceLookup(Expression name) {
+    return PlanFunctions.call(USER_RELATION, List.of(name), SqlType.TEXT);
+  }
+
+  /** Returns the name in {@code public} that {@code text} denotes, or fails with 42P01 or 42809. */
+  private static String resolveUserRelation(String text, EvaluationContext context) {
+    NameString name = NameString.parse(text);
+    String schema =
+        name.schema() != null
+            ? name.schema()
+            : SearchPath.of(context)
+                .findSchema(
+                    candidate ->
+                        candidate.equals(SearchPath.USER_SCHEMA)
+                            || SystemRelations.containsName(candidate, name.name()));
+    if (SearchPath.USER_SCHEMA.equals(schema)) {
+      return name.name();
+    }
+    throw schema != null && SystemRelations.containsName(schema, name.name())
+        ? new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + text + "\" is a system relation")
+        : new MuroException(SqlState.UNDEFINED_TABLE, "relation \"" + text + "\" does not exist");
   }
 
   private static boolean hasCall(Expression expression, String signaturePrefix) {

@@ -15,7 +15,6 @@ import dev.muro.types.SessionValues;
 import dev.muro.types.SqlArray;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.UUID;
@@ -35,25 +34,14 @@ final class SystemFunctions {
         "current_schema",
         List.of(),
         NAME,
-        (_, context) -> getSearchPath(context).listSchemas().stream().findFirst().orElse(null));
+        (_, context) -> getSearchPath(context).schemas().stream().findFirst().orElse(null));
     functions.addStable(
         "current_schemas",
         List.of(BOOLEAN),
         NAME.findArrayKind().orElseThrow(),
         (values, context) -> {
-          List<String> schemas = new ArrayList<>(getSearchPath(context).listSchemas());
-          if ((Boolean) values[0] && !schemas.contains("pg_catalog")) {
-            schemas.addFirst("pg_catalog");
-          }
-          return SqlArray.of(schemas);
-        });
-    functions.addStable(
-        PlanFunctions.PREFIX + "check_precedence",
-        List.of(TEXT),
-        BOOLEAN,
-        (values, context) -> {
-          getSearchPath(context).checkBuiltInPrecedence((String) values[0]);
-          return true;
+          SearchPath path = getSearchPath(context);
+          return SqlArray.of((Boolean) values[0] ? path.listSearchedSchemas() : path.schemas());
         });
     for (String name : List.of("current_user", "session_user", "current_role", "user")) {
       functions.addStable(
@@ -96,7 +84,7 @@ final class SystemFunctions {
   }
 
   private static SearchPath getSearchPath(EvaluationContext context) {
-    return new SearchPath(getSetting(SearchPath.SETTING_NAME, context));
+    return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context));
   }
 
   private static @Nullable String findSetting(String name, EvaluationContext context) {

@@ -59,7 +59,7 @@ public final class UnsupportedBuiltIns {
     return Arrays.stream(list.split(",", -1)).map(TypeKind::valueOf).toList();
   }
 
-  private static Set<String> readTokens(String resourceName) {
+  static Set<String> readTokens(String resourceName) {
     try (Scanner scanner =
         new Scanner(
             requireNonNull(UnsupportedBuiltIns.class.getResourceAsStream(resourceName)),

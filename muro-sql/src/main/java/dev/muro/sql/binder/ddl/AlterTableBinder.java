@@ -15,7 +15,7 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
@@ -32,7 +32,7 @@ import java.util.TreeMap;
 /** Binds the clauses of one ALTER TABLE: in PostgreSQL's passes, and in order within each. */
 final class AlterTableBinder {
   private final SchemaBinder definitions;
-  private final RelationResolver relations;
+  private final NameResolver resolver;
   private final Catalog catalog;
   private final TableDescriptor table;
   private final List<ColumnDescriptor> columns;
@@ -44,9 +44,9 @@ final class AlterTableBinder {
   private String tableName;
   private boolean cascade;
 
-  AlterTableBinder(SchemaBinder definitions, RelationResolver relations, TableDescriptor table) {
-    this.relations = relations;
-    this.catalog = relations.catalog();
+  AlterTableBinder(SchemaBinder definitions, NameResolver resolver, TableDescriptor table) {
+    this.resolver = resolver;
+    this.catalog = resolver.getCatalog();
     this.definitions = definitions;
     this.table = table;
     this.columns = new ArrayList<>(table.columns());
@@ -214,7 +214,7 @@ final class AlterTableBinder {
       return;
     }
     cascade |= drop.cascade();
-    List<String> readers = ViewColumnUsage.listReadingViews(relations, table, index);
+    List<String> readers = ViewColumnUsage.listReadingViews(resolver, table, index);
     if (!readers.isEmpty()) {
       if (!drop.cascade()) {
         throw new MuroException(

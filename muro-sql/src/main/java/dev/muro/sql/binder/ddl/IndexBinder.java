@@ -6,7 +6,6 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
-import dev.muro.sql.binder.RelationResolver;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.ColumnNames;
@@ -42,7 +41,7 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
                 create.predicate(), value -> context.getBuilder().coerceToBoolean(value, "WHERE"));
     return new IndexDefinition(
         create.name(),
-        RelationResolver.getUserObjectName(create.table()),
+        new TargetResolver(context.getNames()).requireRelation(create.table()),
         columns,
         create.unique(),
         predicate);
@@ -60,7 +59,7 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
   private Expression bindOverRow(Expr expr, UnaryOperator<Expression> typeCheck) {
     FromBinder.Source row =
         new FromBinder(context, Scope.EMPTY, null)
-            .bindTable(context.getRelations().resolveTable(create.table()), null, false);
+            .bindTable(context.getNames().resolveTable(create.table()), null, false);
     Expression value =
         Expressions.foldConstants(
             row.relation()

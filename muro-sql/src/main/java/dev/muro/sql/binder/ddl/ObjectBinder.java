@@ -10,12 +10,13 @@ import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.RoutineSpecification;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.Statement.ObjectKind;
 import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.binder.BindContext;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.TypeLookup;
 import dev.muro.sql.binder.routine.VariableTypeResolver;
 import dev.muro.sql.parser.RoutineParser;
@@ -25,6 +26,7 @@ import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.EnumType;
 import dev.muro.types.NamedOid;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import java.nio.charset.StandardCharsets;
@@ -33,6 +35,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that create, drop or comment on sequences, routines and types. */
 public record ObjectBinder(BindContext context) {
@@ -42,7 +45,7 @@ public record ObjectBinder(BindContext context) {
   private static final int MAX_LABEL_BYTES = 63;
 
   BoundStatement.SchemaChange bindCreateEnum(Statement.CreateEnum create) {
-    String name = RelationResolver.getUserObjectName(create.name());
+    String name = createTargetResolver().resolveNewName(create.name());
     if (SqlType.isBuiltInName(name)) {
       throw SqlErrors.createUnsupported("an enum with the name of the built-in type " + name);
     }
@@ -55,14 +58,10 @@ public record ObjectBinder(BindContext context) {
   }
 
   BoundStatement.SchemaChange bindAddLabel(Statement.AddEnumLabel add) {
-    String name = RelationResolver.getUserObjectName(add.name());
     return createChange(
         "ALTER TYPE",
         (catalog, notices) -> {
-          EnumType type =
-              EnumTypes.findEnum(catalog, name)
-                  .orElseThrow(() -> createUndefinedError(ObjectKind.TYPE, name))
-                  .toEnumType();
+          EnumType type = requireEnum(add.name()).toEnumType();
           if (add.ifNotExists() && type.findLabel(add.label()).isPresent()) {
             notices.accept(
                 new Notice(
@@ -100,7 +99,7 @@ public record ObjectBinder(BindContext context) {
   }
 
   BoundStatement.SchemaChange bindCreateSequence(Statement.CreateSequence create) {
-    String name = RelationResolver.getUserObjectName(create.name());
+    String name = createTargetResolver().resolveNewName(create.name());
     return createChange(
         "CREATE SEQUENCE",
         (catalog, notices) -> {
@@ -113,7 +112,11 @@ public record ObjectBinder(BindContext context) {
           }
           return SchemaObjects.createSequence(
               catalog,
-              SequenceBinder.createSequence(catalog, name, SqlType.INT8, create.options()));
+              SequenceBinder.createSequence(
+                  catalog,
+                  name,
+                  SqlType.INT8,
+                  createTargetResolver().checkOwner(create.options())));
         });
   }
 
@@ -121,7 +124,8 @@ public record ObjectBinder(BindContext context) {
     return createChange(
         "ALTER SEQUENCE",
         SequenceBinder.bindAlteration(
-            RelationResolver.getUserObjectName(alter.name()), alter.options()));
+            createTargetResolver().requireRelation(alter.name()),
+            createTargetResolver().checkOwner(alter.options())));
   }
 
   BoundStatement.SchemaChange bindCreateRoutine(Statement.CreateRoutine create) {
@@ -129,7 +133,7 @@ public record ObjectBinder(BindContext context) {
     List<RoutineDescriptor.Parameter> parameters = bindParameters(specification.parameters());
     RoutineDescriptor routine =
         new RoutineDescriptor(
-            RelationResolver.getUserObjectName(specification.name()),
+            createTargetResolver().resolveNewName(specification.name()),
             specification.isProcedure(),
             specification.language(),
             parameters,
@@ -142,10 +146,10 @@ public record ObjectBinder(BindContext context) {
                     && createTypeResolver().findRowType(named) != null
                 ? named.name().name()
                 : null,
-            specification.searchPath(),
+            resolveSearchPath(specification),
             specification.isSecurityDefiner(),
             true);
-    RoutineParser.parseBody(routine, context.getRelations().catalog());
+    RoutineParser.parseBody(routine, context.getNames().getCatalog());
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",
         (catalog, _) -> {
@@ -199,7 +203,14 @@ public record ObjectBinder(BindContext context) {
   }
 
   private ObjectComment resolveComment(Catalog catalog, Statement.Comment statement) {
-    String name = RelationResolver.getUserObjectName(statement.name().name());
+    QualifiedName target = statement.name().name();
+    String name =
+        switch (statement.kind()) {
+          case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT ->
+              createTargetResolver().requireRelation(target);
+          case TYPE -> requireEnum(target).name();
+          case FUNCTION, PROCEDURE, SCHEMA -> target.name();
+        };
     String text = statement.text();
     return switch (statement.kind()) {
       case TABLE, VIEW, INDEX, SEQUENCE ->
@@ -239,17 +250,18 @@ public record ObjectBinder(BindContext context) {
       Statement.DropObjects drop,
       Statement.ObjectName objectName,
       Consumer<Notice> notices) {
-    String name = RelationResolver.getUserObjectName(objectName.name());
+    String name = objectName.name().name();
+    TargetResolver targets = new TargetResolver(createNameResolver(catalog));
     if (drop.kind() == ObjectKind.SEQUENCE) {
-      if (catalog.containsSettledName(name)) {
+      if (NameResolver.isUserObject(targets.resolveRelation(objectName.name()))
+          && catalog.containsSettledName(name)) {
         return SchemaObjects.dropSequence(catalog, catalog.getSequence(name), drop.cascade());
       }
     } else if (drop.kind() == ObjectKind.TYPE) {
-      EnumDescriptor type = EnumTypes.findEnum(catalog, name).orElse(null);
+      EnumDescriptor type = targets.findEnum(objectName.name()).orElse(null);
       if (type != null) {
         Catalog result = EnumTypes.dropEnum(catalog, type);
-        ViewBinder.checkTypesExist(
-            new RelationResolver(result, context.getRelations().systemViews()), name);
+        ViewBinder.checkTypesExist(createNameResolver(result), name);
         return result;
       }
     } else {
@@ -268,26 +280,39 @@ public record ObjectBinder(BindContext context) {
 
   private Optional<RoutineDescriptor> findRoutine(
       Catalog catalog, ObjectKind kind, Statement.ObjectName objectName) {
-    String name = RelationResolver.getUserObjectName(objectName.name());
-    List<RoutineDescriptor> matches =
-        objectName.parameters() == null
-            ? catalog.listRoutines(name)
-            : catalog
-                .findRoutine(
-                    RoutineDescriptor.formatSignature(
-                        name, bindParameters(objectName.parameters())))
-                .stream()
-                .toList();
-    if (matches.size() > 1) {
+    Optional<RoutineDescriptor> routine =
+        new TargetResolver(createNameResolver(catalog))
+            .findRoutine(
+                objectName.name(),
+                objectName.parameters() == null ? null : bindParameters(objectName.parameters()));
+    if (routine.isPresent() && routine.get().isProcedure() != (kind == ObjectKind.PROCEDURE)) {
       throw new MuroException(
-          SqlState.AMBIGUOUS_FUNCTION, "routine name \"" + name + "\" is not unique");
+          SqlState.WRONG_OBJECT_TYPE,
+          objectName.name() + " is not a " + kind.name().toLowerCase(Locale.ROOT));
     }
-    if (matches.stream()
-        .anyMatch(routine -> routine.isProcedure() != (kind == ObjectKind.PROCEDURE))) {
-      throw new MuroException(
-          SqlState.WRONG_OBJECT_TYPE, name + " is not a " + kind.name().toLowerCase(Locale.ROOT));
-    }
-    return matches.stream().findFirst();
+    return routine;
+  }
+
+  private EnumDescriptor requireEnum(QualifiedName name) {
+    return createTargetResolver()
+        .findEnum(name)
+        .orElseThrow(() -> createUndefinedError(ObjectKind.TYPE, name.toString()));
+  }
+
+  private @Nullable String resolveSearchPath(RoutineSpecification routine) {
+    return RoutineSpecification.CURRENT_SEARCH_PATH.equals(routine.searchPath())
+        ? context.getTimeLiterals().getSession().getSettings().get(SearchPath.SETTING_NAME)
+        : routine.searchPath();
+  }
+
+  private TargetResolver createTargetResolver() {
+    return new TargetResolver(context.getNames());
+  }
+
+  /** Returns a resolver for {@code catalog}, which has the statement's earlier edits. */
+  private NameResolver createNameResolver(Catalog catalog) {
+    return new NameResolver(
+        catalog, context.getNames().getSystemViews(), context.getNames().getSearchPath());
   }
 
   public static MuroException createUndefinedError(ObjectKind kind, String name) {
@@ -400,7 +425,7 @@ public record ObjectBinder(BindContext context) {
   }
 
   private VariableTypeResolver createTypeResolver() {
-    return new VariableTypeResolver(context.getRelations().catalog());
+    return new VariableTypeResolver(context.getNames());
   }
 
   private static MuroException createDefinitionError(String message) {

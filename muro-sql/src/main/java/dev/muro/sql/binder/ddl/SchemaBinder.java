@@ -20,8 +20,8 @@ import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
-import dev.muro.sql.binder.RelationResolver;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.Relation;
@@ -66,12 +66,14 @@ public final class SchemaBinder {
           SqlType.INT8);
 
   private final BindContext context;
+  private final TargetResolver targets;
   private final List<CatalogEdit> sequenceEdits = new ArrayList<>();
   private final List<String> columnNames = new ArrayList<>();
   private final Set<String> constraintNames = new HashSet<>();
 
   public SchemaBinder(BindContext context) {
     this.context = context;
+    this.targets = new TargetResolver(context.getNames());
   }
 
   public BoundStatement.SchemaChange bindChange(Statement.SchemaStatement statement) {
@@ -90,43 +92,46 @@ public final class SchemaBinder {
               new IndexBinder(context, create).bindIndex(), create.ifNotExists());
       case Statement.AlterTable alter ->
           new AlterTableBinder(
-                  this, context.getRelations(), context.getRelations().resolveTable(alter.table()))
+                  this, context.getNames(), context.getNames().resolveTable(alter.table()))
               .bindActions(alter.actions());
       case Statement.IfTableExists(var table, var alteration) ->
-          context.getRelations().catalog().containsName(RelationResolver.getUserObjectName(table))
+          NameResolver.isUserObject(targets.resolveRelation(table))
+                  && context.getNames().getCatalog().containsName(table.name())
               ? bindChange(alteration)
               : skipAlteration(table);
       case Statement.SetTableParameters set ->
-          new LayoutBinder(context.getRelations().resolveTable(set.table()), set.parameters())
+          new LayoutBinder(context.getNames().resolveTable(set.table()), set.parameters())
               .bindStatement();
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(
-              getNames(truncate.names()), truncate.cascade(), truncate.restartsIdentity());
+              truncate.names().stream().map(targets::requireRelation).distinct().toList(),
+              truncate.cascade(),
+              truncate.restartsIdentity());
       case Statement.Maintenance maintenance -> {
-        RelationResolver relations = context.getRelations();
+        NameResolver resolver = context.getNames();
         Stream<TableDescriptor> tables =
             maintenance.names().isEmpty()
-                ? relations.catalog().tables().values().stream()
-                : maintenance.names().stream().map(relations::resolveTable);
+                ? resolver.getCatalog().tables().values().stream()
+                : maintenance.names().stream().map(resolver::resolveTable);
         yield new BoundStatement.Maintenance(
             maintenance.commandTag(), tables.map(TableDescriptor::name).toList());
       }
       case Statement.DropTable drop ->
-          new BoundStatement.DropTable(getNames(drop.names()), drop.ifExists(), drop.cascade());
+          new BoundStatement.DropTable(resolveNames(drop.names()), drop.ifExists(), drop.cascade());
       case Statement.CreateView create -> new ViewBinder(context).bindCreation(create);
       case Statement.DropView drop ->
-          new BoundStatement.DropView(getNames(drop.names()), drop.ifExists(), drop.cascade());
+          new BoundStatement.DropView(resolveNames(drop.names()), drop.ifExists(), drop.cascade());
       case Statement.DropIndex drop ->
-          new BoundStatement.DropIndex(getNames(drop.names()), drop.ifExists());
+          new BoundStatement.DropIndex(resolveNames(drop.names()), drop.ifExists());
     };
   }
 
-  private static List<String> getNames(List<QualifiedName> names) {
-    return names.stream().map(RelationResolver::getUserObjectName).distinct().toList();
+  private List<QualifiedName> resolveNames(List<QualifiedName> names) {
+    return names.stream().map(targets::resolveRelation).distinct().toList();
   }
 
   private TableDefinition bindTable(Statement.CreateTable create) {
-    String table = RelationResolver.getUserObjectName(create.name());
+    String table = targets.resolveNewName(create.name());
     collectNames(create);
     KeyDefinition primaryKey = bindPrimaryKey(table, create.constraints());
     List<ColumnDescriptor> columns = new ArrayList<>();
@@ -195,7 +200,7 @@ public final class SchemaBinder {
                 new ForeignKeyDefinition(
                     chooseName(key, table, key.columns(), "fkey"),
                     resolveKeyColumns(key.columns()),
-                    RelationResolver.getUserObjectName(key.referencedTable()),
+                    targets.requireRelation(key.referencedTable()),
                     key.referencedColumns(),
                     key.restrictsUpdate(),
                     key.restrictsDelete()));
@@ -234,7 +239,7 @@ public final class SchemaBinder {
         boolean isRelation =
             (constraint instanceof TableConstraint.PrimaryKey
                     || constraint instanceof TableConstraint.Unique)
-                && context.getRelations().catalog().containsName(constraint.name());
+                && context.getNames().getCatalog().containsName(constraint.name());
         throw new MuroException(
             isRelation ? SqlState.DUPLICATE_TABLE : SqlState.DUPLICATE_OBJECT,
             "constraint \"" + constraint.name() + "\" already exists");
@@ -278,12 +283,16 @@ public final class SchemaBinder {
       String columnName,
       SqlType type,
       ColumnSpecification.@Nullable Identity identity) {
-    Catalog catalog = context.getRelations().catalog();
+    Catalog catalog = context.getNames().getCatalog();
     SequenceOptions options = identity == null ? SequenceOptions.NONE : identity.options();
+    QualifiedName declaredName = options.sequenceName();
+    // An unqualified sequence is in the schema of its table.
     String name =
-        options.sequenceName() == null
+        declaredName == null
             ? generateName(table, List.of(columnName), "seq")
-            : RelationResolver.getUserObjectName(options.sequenceName());
+            : declaredName.schema() == null
+                ? declaredName.name()
+                : targets.resolveNewName(declaredName);
     SequenceDescriptor.Identity kind =
         identity == null
             ? SequenceDescriptor.Identity.NONE
@@ -306,9 +315,9 @@ public final class SchemaBinder {
 
   ColumnDescriptor bindColumn(
       String table, int columnIndex, ColumnSpecification column, boolean isPrimaryKey) {
-    SqlType serialType = SERIAL_TYPES.get(column.type().name());
-    SqlType type =
-        serialType == null ? context.getRelations().resolveType(column.type()) : serialType;
+    SqlType serialType =
+        column.type().schema() == null ? SERIAL_TYPES.get(column.type().name()) : null;
+    SqlType type = serialType == null ? context.getNames().resolveType(column.type()) : serialType;
     if (type.kind().isNamedOid() || type.kind().isVector() || type.kind() == TypeKind.VOID) {
       throw SqlErrors.createUnsupported("a column of type " + type);
     }
@@ -393,7 +402,7 @@ public final class SchemaBinder {
         table,
         columns,
         suffix,
-        name -> context.getRelations().catalog().containsName(name) || !constraintNames.add(name));
+        name -> context.getNames().getCatalog().containsName(name) || !constraintNames.add(name));
   }
 
   private static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {

@@ -6,6 +6,7 @@ import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.SequenceOptions.Option;
 import dev.muro.sql.plan.CatalogEdit;
@@ -107,12 +108,14 @@ final class SequenceBinder {
     if (old.getIdentity() != SequenceDescriptor.Identity.NONE) {
       throw SqlErrors.createUnsupported("changing the owner of an identity sequence");
     }
-    return ownedBy.isEmpty()
-        ? null
-        : new SequenceDescriptor.Owner(
-            ownedBy.getFirst(),
-            catalog.getTable(ownedBy.getFirst()).getColumnIndex(ownedBy.getLast()),
-            SequenceDescriptor.Identity.NONE);
+    if (ownedBy.isEmpty()) {
+      return null;
+    }
+    String tableName = QualifiedName.ofColumnOwner(ownedBy).name();
+    return new SequenceDescriptor.Owner(
+        tableName,
+        catalog.getTable(tableName).getColumnIndex(ownedBy.getLast()),
+        SequenceDescriptor.Identity.NONE);
   }
 
   private static long chooseNumber(

@@ -8,7 +8,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.query.BlockPlanner;
 import dev.muro.sql.binder.query.FromBinder;
@@ -38,7 +38,7 @@ public final class ViewBinder {
     if (!context.getParameterTypes().isEmpty()) {
       throw SqlErrors.createUnsupported("parameter in a view");
     }
-    String name = RelationResolver.getUserObjectName(create.name());
+    String name = new TargetResolver(context.getNames()).resolveNewName(create.name());
     if (create.columns().size() > block.getOutputNames().size()) {
       throw new MuroException(
           SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");
@@ -60,7 +60,7 @@ public final class ViewBinder {
             columnNames,
             types,
             List.copyOf(context.getNamedRelations()),
-            List.of()),
+            context.getNames().getSearchPath()),
         create.replace());
   }
 
@@ -86,12 +86,12 @@ public final class ViewBinder {
 
   /**
    * Fails with 2BP01 if the text of a view needs the type {@code droppedName}, which {@code
-   * relations} lacks.
+   * resolver} lacks.
    */
-  static void checkTypesExist(RelationResolver relations, String droppedName) {
-    for (ViewDescriptor view : relations.catalog().views().values()) {
+  static void checkTypesExist(NameResolver resolver, String droppedName) {
+    for (ViewDescriptor view : resolver.getCatalog().views().values()) {
       try {
-        new ViewBinder(new BindContext(relations, List.of(), null)).bindReference(view);
+        new ViewBinder(new BindContext(resolver, List.of(), null)).bindReference(view);
       } catch (MuroException e) {
         if (e.getSqlState() == SqlState.UNDEFINED_OBJECT) {
           throw new MuroException(
@@ -107,7 +107,7 @@ public final class ViewBinder {
   private Query parseUserQuery(String sql, boolean truncatesByBytes) {
     return ((Statement.Select)
             SqlParser.parseForCatalog(
-                sql, new LongNames(context.getRelations().catalog(), truncatesByBytes)))
+                sql, new LongNames(context.getNames().getCatalog(), truncatesByBytes)))
         .query();
   }
 

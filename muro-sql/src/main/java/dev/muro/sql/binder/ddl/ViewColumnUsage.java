@@ -4,7 +4,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.sql.binder.BindContext;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -25,12 +25,12 @@ public final class ViewColumnUsage {
 
   /** Returns the names of the views that read the column {@code columnIndex} of {@code table}. */
   static List<String> listReadingViews(
-      RelationResolver relations, TableDescriptor table, int columnIndex) {
+      NameResolver resolver, TableDescriptor table, int columnIndex) {
     List<String> names = new ArrayList<>();
-    for (ViewDescriptor view : relations.catalog().views().values()) {
-      if (Views.hasColumnsOf(relations.catalog(), view, table)) {
+    for (ViewDescriptor view : resolver.getCatalog().views().values()) {
+      if (Views.hasColumnsOf(resolver.getCatalog(), view, table)) {
         ViewColumnUsage usage = new ViewColumnUsage(table.name(), columnIndex);
-        BindContext context = new BindContext(relations, List.of(), null);
+        BindContext context = new BindContext(resolver, List.of(), null);
         context.setColumnUsage(usage);
         new ViewBinder(context).bindReference(view);
         if (usage.isUsed) {

@@ -12,12 +12,13 @@ import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.query.FromBinder;
 import dev.muro.sql.parser.SourceRanges;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.Identifiers;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -80,7 +81,8 @@ public final class ViewDefinition {
     }
     ViewDefinition definition = new ViewDefinition(view, overloadedNames);
     BindContext context =
-        new BindContext(new RelationResolver(catalog, systemViews), List.of(), null);
+        new BindContext(
+            new NameResolver(catalog, systemViews, SearchPath.DEFAULT), List.of(), null);
     context.setViewDefinition(definition);
     new ViewBinder(context)
         .bindReference(

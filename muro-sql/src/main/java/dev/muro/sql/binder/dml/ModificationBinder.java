@@ -67,7 +67,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindInsert(Statement.Insert insert, Scope scope) {
-    TableDescriptor table = context.getRelations().resolveTable(insert.table().name());
+    TableDescriptor table = context.getNames().resolveTable(insert.table().name());
     context.getNamedRelations().add(table.name());
     overridesSystemValue = insert.overridesSystemValue();
     Query query = insert.source();
@@ -153,7 +153,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
-    TableDescriptor table = context.getRelations().resolveTable(update.table().name());
+    TableDescriptor table = context.getNames().resolveTable(update.table().name());
     TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
     List<Assignment> assignments =
         bindAssignments(
@@ -213,7 +213,7 @@ public final class ModificationBinder {
   }
 
   BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
-    TableDescriptor table = context.getRelations().resolveTable(delete.table().name());
+    TableDescriptor table = context.getNames().resolveTable(delete.table().name());
     TargetRows source =
         bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
     Returning returning = bindReturning(delete.returning(), source.scope());
@@ -254,7 +254,7 @@ public final class ModificationBinder {
   }
 
   public BoundStatement bindCopy(Statement.CopyFrom copy) {
-    TableDescriptor table = context.getRelations().resolveTable(copy.table());
+    TableDescriptor table = context.getNames().resolveTable(copy.table());
     context.getNamedRelations().add(table.name());
     List<Integer> targets = resolveColumns(table, copy.columns());
     List<Assignment> defaults =
@@ -359,7 +359,7 @@ public final class ModificationBinder {
   private void checkAssignable(TableDescriptor table, int columnIndex) {
     if (!overridesSystemValue
         && table.columns().get(columnIndex).defaultValue() != null
-        && context.getRelations().catalog().getIdentity(table.name(), columnIndex)
+        && context.getNames().getCatalog().getIdentity(table.name(), columnIndex)
             == SequenceDescriptor.Identity.ALWAYS) {
       throw new MuroException(
           SqlState.GENERATED_ALWAYS,

@@ -6,7 +6,6 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.RoutineBody;
-import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
@@ -18,7 +17,6 @@ import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.sql.binder.query.WindowBinder;
 import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.binder.routine.VariableScope;
-import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.aggregate.AggregateBuilder;
@@ -250,10 +248,10 @@ public final class ExpressionBinder {
             || cast.operand() instanceof Expr.StringLiteral)) {
       return bind(cast.operand());
     }
-    SqlType type = context.getRelations().resolveType(cast.type());
+    SqlType type = context.getNames().resolveType(cast.type());
     Expr operand =
         (type.kind() == TypeKind.REGCLASS && cast.operand() instanceof Expr.StringLiteral literal)
-            ? context.resolveRelationLiteral(literal)
+            ? new NameStringBinder(context).resolveRelationLiteral(literal)
             : cast.operand();
     return new SystemCatalogBinder(context)
         .castValue(
@@ -428,6 +426,11 @@ public final class ExpressionBinder {
   }
 
   private Expression bindCall(Expr.Call call) {
+    RoutineCallBinder routines = new RoutineCallBinder(context);
+    RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
+    if (routineCall != null) {
+      return routines.toValue(routineCall, windows != null);
+    }
     if (call.window() != null) {
       if (windows == null) {
         throw clauseName.equals(AGGREGATE_ARGUMENTS)
@@ -450,11 +453,6 @@ public final class ExpressionBinder {
     }
     if (call.name().equals("grouping")) {
       return requireGrouping().addGroupingCall(bindAll(call.arguments()));
-    }
-    RoutineCallBinder routines = new RoutineCallBinder(context);
-    RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
-    if (routineCall != null) {
-      return routines.toValue(routineCall, windows != null);
     }
     if (WindowFunction.findByName(call.name()).isPresent()) {
       throw call.withinGroup()
@@ -488,7 +486,12 @@ public final class ExpressionBinder {
               + call.name()
               + " is not an aggregate function");
     }
-    return routines.guardBuiltInCall(call, result);
+    // The name of an enum that the path does not find is qualified.
+    return call.name().equals("pg_typeof")
+            && !context.getNames().getSearchPath().includesUserSchema()
+        ? new SystemCatalogBinder(context)
+            .castValue(builder.cast(result, SqlType.of(TypeKind.OID)), result.type())
+        : result;
   }
 
   private Expression bindNullIf(List<Expression> arguments) {
@@ -499,29 +502,11 @@ public final class ExpressionBinder {
         : result;
   }
 
-  /**
-   * Binds the arguments of a built-in function. A sequence is passed by name, and a constant name
-   * must exist.
-   */
   private List<Expression> bindArguments(Expr.Call call) {
-    List<Expr> arguments = new ArrayList<>(call.arguments());
-    if (GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(call.name()) && !arguments.isEmpty()) {
-      if (arguments.getFirst() instanceof Expr.Cast(Expr operand, TypeName type)
-          && type.name().equals("regclass")) {
-        arguments.set(0, operand);
-      }
-      if (arguments.getFirst() instanceof Expr.StringLiteral literal) {
-        String name =
-            context
-                .getRelations()
-                .catalog()
-                .getSequence(GatewayFunctions.parseRelationName(literal.value()))
-                .name();
-        context.getNamedRelations().add(name);
-        arguments.set(0, new Expr.StringLiteral(Identifiers.quoteIfNeeded(name)));
-      }
-    }
-    return bindAll(arguments);
+    return GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(call.name())
+            && !call.arguments().isEmpty()
+        ? new NameStringBinder(context).bindSequenceArguments(call, this)
+        : bindAll(call.arguments());
   }
 
   private Expression bindSetFunction(Expr.Call call) {

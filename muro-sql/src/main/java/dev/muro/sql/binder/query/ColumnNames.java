@@ -1,7 +1,6 @@
 package dev.muro.sql.binder.query;
 
 import dev.muro.sql.ast.Expr;
-import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.types.SqlType;
@@ -20,11 +19,7 @@ public final class ColumnNames {
     }
     return switch (expr) {
       case Expr.Cast cast -> {
-        SqlType type =
-            context
-                .getRelations()
-                .resolveType(
-                    new TypeName(cast.type().name().replace("[]", ""), cast.type().modifiers()));
+        SqlType type = context.getNames().resolveType(cast.type().getElementType());
         yield type.enumType() == null ? type.kind().getCatalogName() : type.enumType().name();
       }
       case Expr.Case _ -> "case";
@@ -38,7 +33,7 @@ public final class ColumnNames {
     return switch (expr) {
       case Expr.Column column -> column.name();
       case Expr.Field field -> field.name();
-      case Expr.Call call -> call.name().replaceFirst("^public\\.", "");
+      case Expr.Call call -> call.getQualifiedName().name();
       case Expr.Exists _ -> "exists";
       case Expr.Array _, Expr.ArraySubquery _ -> "array";
       case Expr.Subscript subscript ->

@@ -110,13 +110,14 @@ public final class FromBinder {
     if (common != null) {
       return createSource(common.createReference(context), alias, common.getColumnNames());
     }
-    SystemView view = context.getRelations().findSystemView(item.name());
+    QualifiedName name = context.getNames().resolveRelation(item.name());
+    SystemView view = context.getNames().findSystemView(name);
     if (view != null) {
       List<String> names = view.columns().stream().map(ResultColumn::name).toList();
       return createSource(
           context.createRelation(new LogicalPlan.SystemViewScan(view)), alias, names);
     }
-    QueryBlock systemRelation = new SystemCatalogBinder(context).bindRelation(item.name());
+    QueryBlock systemRelation = new SystemCatalogBinder(context).bindRelation(name);
     if (systemRelation != null) {
       return createSource(systemRelation.from(), alias, systemRelation.getOutputNames());
     }
@@ -125,9 +126,8 @@ public final class FromBinder {
     if (lock != null) {
       context.recordRowLocking(lock.exclusive());
     }
-    QualifiedName name = context.resolveRelationName(item.name());
     context.getNamedRelations().add(name.name());
-    ViewDescriptor userView = context.getRelations().findView(name);
+    ViewDescriptor userView = context.getNames().findView(name);
     if (userView != null) {
       if (lock != null) {
         throw SqlErrors.createUnsupported("locking clause on a view");
@@ -135,7 +135,7 @@ public final class FromBinder {
       return createSource(
           new ViewBinder(context).bindReference(userView), alias, userView.columnNames());
     }
-    TableDescriptor table = context.getRelations().resolveTable(name);
+    TableDescriptor table = context.getNames().resolveTable(item.name());
     context.recordFromItem(item, alias, table);
     Source source = bindTable(table, alias, lock != null && lock.exclusive());
     if (lock != null) {
@@ -253,7 +253,7 @@ public final class FromBinder {
           .resultColumns()
           .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
     } else {
-      TableDescriptor table = context.getRelations().catalog().getTable(tableName);
+      TableDescriptor table = context.getNames().getCatalog().getTable(tableName);
       context.recordFromItem(item, alias, table);
       rows = selectKnownFields(rows, table, names);
     }

@@ -2,10 +2,10 @@ package dev.muro.sql.binder.query;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
@@ -16,6 +16,7 @@ import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.ddl.ViewBinder;
@@ -23,6 +24,8 @@ import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.routine.VariableTypeResolver;
 import dev.muro.sql.parser.SqlParser;
+import dev.muro.types.NameString;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -46,11 +49,12 @@ import org.jspecify.annotations.Nullable;
 /** Inlines the views and functions of {@code pg_catalog} and {@code information_schema}. */
 public record SystemCatalogBinder(BindContext context) {
   private static final String BASE_SCHEMA = "muro_catalog";
+  private static final SearchPath SYSTEM_PATH = new SearchPath(List.of());
   private static final String EXPAND_ARRAY = "information_schema._pg_expandarray";
 
   /** Like a view without dependencies, the body of a function sees no routine or variable. */
   private static final ViewDescriptor FUNCTION_TEXT =
-      new ViewDescriptor("", "", List.of(), List.of(), List.of(), List.of());
+      new ViewDescriptor("", "", List.of(), List.of(), List.of(), SYSTEM_PATH);
 
   /** The base tables whose rows depend on the schema. */
   public static final Set<BaseTable> SCHEMA_TABLES =
@@ -67,7 +71,7 @@ public record SystemCatalogBinder(BindContext context) {
         VIEWS.put(
             view.name().toString(),
             new ViewDescriptor(
-                view.name().name(), view.sql(), view.columns(), List.of(), List.of(), List.of()));
+                view.name().name(), view.sql(), view.columns(), List.of(), List.of(), SYSTEM_PATH));
       } else {
         RoutineSpecification function = ((Statement.CreateRoutine) statement).routine();
         FUNCTIONS.put(function.name().name(), function);
@@ -92,7 +96,28 @@ public record SystemCatalogBinder(BindContext context) {
         || word.equals("to_regtype");
   }
 
-  /** Returns the query of the relation {@code name}, or null if the system catalog has none. */
+  /** Returns the parameter kinds with which the function {@code name} can be called. */
+  public static List<List<TypeKind>> listSignatures(String name) {
+    RoutineSpecification function = FUNCTIONS.get(name);
+    if (function == null) {
+      return List.of();
+    }
+    VariableTypeResolver types = new VariableTypeResolver(NameResolver.ofBuiltIns());
+    List<List<TypeKind>> signatures = new ArrayList<>();
+    List<TypeKind> kinds = new ArrayList<>();
+    for (RoutineSpecification.Parameter parameter : function.parameters()) {
+      if (parameter.defaultValue() != null) {
+        signatures.add(List.copyOf(kinds));
+      }
+      if (parameter.isInput()) {
+        kinds.add(types.resolveType(parameter.type()).kind());
+      }
+    }
+    signatures.add(kinds);
+    return signatures;
+  }
+
+  /** Returns the query of the resolved {@code name}, or null if the system catalog has none. */
   @Nullable QueryBlock bindRelation(QualifiedName name) {
     if (BASE_SCHEMA.equals(name.schema())) {
       return Arrays.stream(BaseTable.values())
@@ -101,10 +126,8 @@ public record SystemCatalogBinder(BindContext context) {
           .map(this::bindBaseTable)
           .orElse(null);
     }
-    ViewDescriptor view =
-        VIEWS.get(name.schema() == null ? "pg_catalog." + name.name() : name.toString());
-    if (view == null
-        || (name.schema() == null && context.getRelations().catalog().containsName(name.name()))) {
+    ViewDescriptor view = VIEWS.get(name.toString());
+    if (view == null) {
       return null;
     }
     context.countViewReference();
@@ -150,7 +173,7 @@ public record SystemCatalogBinder(BindContext context) {
     if (function == null) {
       return null;
     }
-    VariableTypeResolver types = new VariableTypeResolver(Catalog.EMPTY);
+    VariableTypeResolver types = new VariableTypeResolver(NameResolver.ofBuiltIns());
     List<RoutineSpecification.Parameter> inputs =
         function.parameters().stream().filter(RoutineSpecification.Parameter::isInput).toList();
     List<NamedValue> arguments = new ArrayList<>();
@@ -211,12 +234,14 @@ public record SystemCatalogBinder(BindContext context) {
 
   /** Returns the cast of {@code value} to {@code type}, which may need the names of objects. */
   public Expression castValue(Expression value, SqlType type) {
-    boolean namesRelation =
-        value instanceof Expression.Constant constant
-            && type.kind() == TypeKind.REGCLASS
-            && constant.getValue() instanceof String name
-            && context.getRelations().catalog().containsName(name.replaceFirst("^public\\.", ""));
-    if (type.kind() == TypeKind.REGCLASS && !namesRelation) {
+    if (type.kind() == TypeKind.REGTYPE || type.kind() == TypeKind.REGPROC) {
+      context
+          .getNames()
+          .addDependency(
+              Dependency.of(
+                  type.kind() == TypeKind.REGTYPE ? BaseTable.TYPES : BaseTable.ROUTINES));
+    }
+    if (type.kind() == TypeKind.REGCLASS && !namesUserRelation(value)) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
     } else if (type.kind().isNamedOid() || type.enumType() != null) {
       context.getRoutineUsage().recordCatalogRead();
@@ -227,13 +252,29 @@ public record SystemCatalogBinder(BindContext context) {
             && source != type.kind()
             && Casts.canCast(source, type.kind(), CastContext.EXPLICIT)
             && (type.kind() != TypeKind.REGTYPE
-                || !context.getRelations().catalog().listObjects(EnumDescriptor.class).isEmpty());
+                || !context.getNames().getCatalog().listObjects(EnumDescriptor.class).isEmpty());
     if (!needsCatalog) {
       return context.getBuilder().cast(value, type);
     }
     context.getRoutineUsage().recordGatewayCall();
 
-    return CatalogFunctions.buildCast(context.getBuilder().cast(value, SqlType.TEXT), type);
+    Expression text = context.getBuilder().cast(value, SqlType.TEXT);
+    return value instanceof Expression.Constant && source == TypeKind.UNKNOWN
+        ? CatalogFunctions.buildLiteralCast(text, type, context.getNames().getSearchPath())
+        : CatalogFunctions.buildCast(text, type);
+  }
+
+  private boolean namesUserRelation(Expression value) {
+    NameString name =
+        value instanceof Expression.Constant constant && constant.getValue() instanceof String text
+            ? NameString.tryParse(text)
+            : null;
+    if (name == null) {
+      return false;
+    }
+    NameResolver names = context.getNames();
+    return NameResolver.isUserObject(names.resolveRelation(name))
+        && names.getCatalog().containsName(name.name());
   }
 
   private QueryBlock bindBaseTable(BaseTable table) {

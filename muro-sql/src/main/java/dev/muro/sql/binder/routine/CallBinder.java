@@ -1,12 +1,11 @@
 package dev.muro.sql.binder.routine;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.plan.BoundStatement;
@@ -24,8 +23,7 @@ public final class CallBinder {
   public static BoundStatement bindCall(
       Statement.Call call, List<SystemProcedure> procedures, List<SqlType> declaredTypes) {
     SystemProcedure procedure = findProcedure(call, procedures);
-    BindContext context =
-        new BindContext(new RelationResolver(Catalog.EMPTY, List.of()), declaredTypes, null);
+    BindContext context = new BindContext(NameResolver.ofBuiltIns(), declaredTypes, null);
     ExpressionBinder binder = new ExpressionBinder(context, Scope.EMPTY, "CALL arguments");
     List<Expression> arguments = new ArrayList<>();
     for (SystemProcedure.Parameter parameter : procedure.parameters()) {

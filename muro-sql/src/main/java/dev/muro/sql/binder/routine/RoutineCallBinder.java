@@ -5,6 +5,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
@@ -15,34 +16,24 @@ import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.binder.query.RowSetPlanner;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
-import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
-import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
-import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.PlanFunctions;
-import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves calls of user-defined functions and procedures. */
 public record RoutineCallBinder(BindContext context) {
-  private static final String USER_SCHEMA_PREFIX = "public.";
-
-  /** An argument of exactly its parameter's type outweighs all casts to preferred types. */
-  private static final int EXACT_SCORE = 10_000;
 
   /**
    * A call of {@code routine}.
@@ -55,14 +46,14 @@ public record RoutineCallBinder(BindContext context) {
   private record Match(RoutineDescriptor routine, List<Expression> arguments, int score) {}
 
   /**
-   * Returns null if no user-defined routine fits {@code call}, or a built-in function fits as well.
+   * Returns null if no user-defined routine fits {@code call}, or a built-in function fits better,
+   * or as well from earlier in the search path.
    */
   public @Nullable BoundCall bindCall(
       Expr.Call call, ExpressionBinder binder, boolean isProcedure) {
-    boolean isQualified = call.name().startsWith(USER_SCHEMA_PREFIX);
-    String name = isQualified ? call.name().substring(USER_SCHEMA_PREFIX.length()) : call.name();
-    List<RoutineDescriptor> overloads = context.listRoutines(name);
-    if (overloads.isEmpty() || call.isBuiltIn() || call.star() || call.hasAggregateClause()) {
+    QualifiedName name = call.getQualifiedName();
+    List<RoutineDescriptor> overloads = context.getNames().listRoutines(name);
+    if (overloads.isEmpty() || call.withinGroup()) {
       return null;
     }
     List<NamedValue> arguments = new ArrayList<>();
@@ -85,11 +76,16 @@ public record RoutineCallBinder(BindContext context) {
             .toList();
     List<TypeKind> kinds =
         arguments.stream().map(argument -> argument.value().type().kind()).toList();
+    int builtInScore =
+        name.schema() == null
+                && !isProcedure
+                && arguments.stream().allMatch(argument -> argument.name().isEmpty())
+            ? BuiltInFunctions.scoreCall(name.name(), kinds)
+            : -1;
     if (matches.isEmpty()
-        || (!isQualified
-            && !isProcedure
-            && arguments.stream().allMatch(argument -> argument.name().isEmpty())
-            && scoreBuiltIns(name, kinds) >= matches.getFirst().score())) {
+        || builtInScore > matches.getFirst().score()
+        || (builtInScore == matches.getFirst().score()
+            && context.getNames().prefersBuiltInFunctions())) {
       return null;
     }
     if (matches.size() > 1 && matches.get(1).score() == matches.getFirst().score()) {
@@ -101,6 +97,11 @@ public record RoutineCallBinder(BindContext context) {
       throw new MuroException(
           SqlState.WRONG_OBJECT_TYPE,
           routine.getSignature() + (isProcedure ? " is not a procedure" : " is a procedure"));
+    }
+    if (call.star() || call.hasAggregateClause() || call.window() != null) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE,
+          routine.getSignature() + " is not an aggregate or window function");
     }
     List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
     List<Expression> inputs = new ArrayList<>();
@@ -119,48 +120,6 @@ public record RoutineCallBinder(BindContext context) {
     context.getNamedRelations().add(routine.getSignature());
     context.editViewDefinition(definition -> definition.recordRoutineCall(call, routine));
     return createCall(routine, inputs);
-  }
-
-  /**
-   * Makes {@code value} fail where {@code search_path} prefers a routine with its signature. All
-   * sessions share one bound form, so it cannot call that routine instead.
-   */
-  public Expression guardBuiltInCall(Expr.Call call, Expression value) {
-    if (call.isBuiltIn()
-        || context.isInViewText()
-        || !(value instanceof Expression.Call bound)
-        || context.listRoutines(call.name()).stream()
-            .noneMatch(
-                routine ->
-                    routine.listCallParameters().stream()
-                        .map(parameter -> parameter.type().kind())
-                        .toList()
-                        .equals(
-                            FunctionRegistry.getFunction(bound.signature()).parameterKinds()))) {
-      return value;
-    }
-    return guardPrecedence(call.name(), value);
-  }
-
-  /** Makes {@code value} fail where {@code search_path} prefers the user's object {@code name}. */
-  Expression guardPrecedence(String name, Expression value) {
-    if (context.isSchemaChange()) {
-      new SearchPath(
-              context
-                  .getTimeLiterals()
-                  .getSession()
-                  .getSettings()
-                  .getOrDefault(SearchPath.SETTING_NAME, ""))
-          .checkBuiltInPrecedence(name);
-      return value;
-    }
-    Expression check =
-        PlanFunctions.call(
-            "check_precedence",
-            List.of(Expression.Constant.of(name, SqlType.TEXT)),
-            SqlType.BOOLEAN);
-    return new Expression.Case(
-        List.of(check), List.of(value), Expression.Constant.of(null, value.type()), value.type());
   }
 
   /** Returns the value of {@code call} outside FROM. */
@@ -256,45 +215,6 @@ public record RoutineCallBinder(BindContext context) {
             context.getRoutineUsage().recordRoutineCall(routine)));
   }
 
-  private static int scoreArgument(TypeKind kind, TypeKind expected) {
-    return kind == expected
-        ? EXACT_SCORE
-        : expected == TypeKind.TEXT ? 2 : FunctionRegistry.isPreferred(expected) ? 1 : 0;
-  }
-
-  /** Returns the score of the best built-in function for {@code kinds}, or -1 without one. */
-  private static int scoreBuiltIns(String name, List<TypeKind> kinds) {
-    if (AggregateBuilder.isAggregate(name)) {
-      return AggregateBuilder.listSignatures(name).stream()
-          .filter(
-              parameters ->
-                  parameters.size() == kinds.size()
-                      && IntStream.range(0, kinds.size())
-                          .allMatch(
-                              index ->
-                                  Casts.canCast(
-                                      kinds.get(index),
-                                      parameters.get(index),
-                                      CastContext.IMPLICIT)))
-          .mapToInt(parameters -> scoreArguments(kinds, parameters::get))
-          .max()
-          .orElse(-1);
-    }
-    String registeredName =
-        SetFunctions.isSetFunction(name) ? SetFunctions.getArrayFunctionName(name) : name;
-    return FunctionRegistry.listOverloads(registeredName).stream()
-        .filter(function -> function.acceptsArguments(kinds))
-        .mapToInt(function -> scoreArguments(kinds, function::getParameterKind))
-        .max()
-        .orElse(-1);
-  }
-
-  private static int scoreArguments(List<TypeKind> kinds, IntFunction<TypeKind> parameterKinds) {
-    return IntStream.range(0, kinds.size())
-        .map(index -> scoreArgument(kinds.get(index), parameterKinds.apply(index)))
-        .sum();
-  }
-
   private static @Nullable Match matchArguments(
       RoutineDescriptor routine, List<NamedValue> arguments) {
     List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
@@ -312,7 +232,7 @@ public record RoutineCallBinder(BindContext context) {
           && (kind != TypeKind.VOID || parameters.get(index).isInput())) {
         return null;
       }
-      score += scoreArgument(kind, expected);
+      score += BuiltInFunctions.scoreArgument(kind, expected);
     }
     List<Expression> ordered = new ArrayList<>();
     for (RoutineDescriptor.Parameter parameter : parameters) {

@@ -4,12 +4,14 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.Span;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.FunctionEffects;
+import dev.muro.types.SearchPath;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.Volatility;
@@ -30,7 +32,7 @@ import java.util.stream.Stream;
 public final class RoutineUsage {
   private static final Set<String> WRITING_KEYWORDS = Set.of("insert", "update", "delete");
 
-  private final RelationResolver relations;
+  private final NameResolver resolver;
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
@@ -43,8 +45,8 @@ public final class RoutineUsage {
   private boolean sharesLocks;
   private boolean hasLockingClause;
 
-  public RoutineUsage(RelationResolver relations) {
-    this.relations = relations;
+  public RoutineUsage(NameResolver resolver) {
+    this.resolver = resolver;
   }
 
   public void recordGatewayCall(Expression call) {
@@ -67,6 +69,7 @@ public final class RoutineUsage {
   public void recordCatalogRead(BaseTable table) {
     recordCatalogRead();
     catalogTables.add(table);
+    resolver.addDependency(Dependency.of(table));
   }
 
   public void recordLockingClause(boolean exclusive) {
@@ -87,15 +90,24 @@ public final class RoutineUsage {
    * or lock rows.
    */
   boolean recordRoutineCall(RoutineDescriptor routine) {
-    Catalog catalog = relations.catalog();
+    Catalog catalog = resolver.getCatalog();
     Set<String> words = new TreeSet<>();
     Deque<RoutineDescriptor> pending = new ArrayDeque<>(List.of(routine));
     while (!pending.isEmpty()) {
-      for (String word : RoutineParser.collectWords(pending.remove(), catalog)) {
+      RoutineDescriptor next = pending.remove();
+      for (String word : RoutineParser.collectWords(next, catalog)) {
         addName(word, words, pending);
+      }
+      SearchPath path =
+          next.searchPath() == null
+              ? resolver.getSearchPath()
+              : SearchPath.parse(next.searchPath());
+      if (path.schemas().contains(SearchPath.INFORMATION_SCHEMA)) {
+        words.add(SearchPath.INFORMATION_SCHEMA);
       }
     }
     for (String word : words) {
+      addDependencies(word);
       // A seek finds the key of its parent row through the ancestors.
       for (TableDescriptor table = catalog.findTable(word).orElse(null);
           table != null;
@@ -107,7 +119,7 @@ public final class RoutineUsage {
       }
     }
     if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName)) {
-      catalogTables.addAll(SystemCatalogBinder.SCHEMA_TABLES);
+      SystemCatalogBinder.SCHEMA_TABLES.forEach(this::recordCatalogRead);
     }
     boolean hasForShare = words.containsAll(List.of("for", "share"));
     sharesLocks |= hasForShare;
@@ -139,12 +151,28 @@ public final class RoutineUsage {
             hasLockingClause,
             List.copyOf(readSpans),
             List.copyOf(stableReadSpans),
-            relations.systemViews())
+            resolver.getSystemViews())
         : FunctionEffects.NONE;
   }
 
+  private void addDependencies(String word) {
+    resolver.addDependency(new Dependency(Dependency.Kind.IDENTIFIER, word));
+    BaseTable searchedTable =
+        switch (word) {
+          case "nextval", "currval", "setval", "pg_get_serial_sequence", "regclass" ->
+              BaseTable.RELATIONS;
+          case "regtype" -> BaseTable.TYPES;
+          case "regproc" -> BaseTable.ROUTINES;
+          // A view's dependencies lack the types that its text names.
+          default -> viewNames.contains(word) ? BaseTable.ENUM_LABELS : null;
+        };
+    if (searchedTable != null) {
+      resolver.addDependency(Dependency.of(searchedTable));
+    }
+  }
+
   private void addName(String name, Set<String> names, Deque<RoutineDescriptor> pending) {
-    Catalog catalog = relations.catalog();
+    Catalog catalog = resolver.getCatalog();
     if (names.add(name)) {
       pending.addAll(catalog.listRoutines(name));
       ViewDescriptor view = catalog.views().get(name);

@@ -1,37 +1,37 @@
 package dev.muro.sql.binder.routine;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.ast.VariableType;
-import dev.muro.sql.binder.RelationResolver;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Resolves the types of routines' parameters and variables. */
-public record VariableTypeResolver(Catalog catalog) {
+public record VariableTypeResolver(NameResolver names) {
   /** Returns the scalar type, or {@link SqlType#RECORD} for {@code record} and row types. */
   public SqlType resolveType(VariableType type) {
     return switch (type) {
       case VariableType.Resolved resolved -> resolved.type();
-      case VariableType.OfColumn(String tableName, String column) -> {
-        TableDescriptor table = catalog.getTable(tableName);
+      case VariableType.OfColumn(QualifiedName tableName, String column) -> {
+        TableDescriptor table = names.resolveTable(tableName);
         yield table.columns().get(table.getColumnIndex(column)).type();
       }
       case VariableType.Named(TypeName name) ->
           name.name().equals("record") || findRowType(type) != null
               ? SqlType.RECORD
-              : new RelationResolver(catalog, List.of()).resolveType(name);
+              : names.resolveType(name);
     };
   }
 
   /** Returns the columns of the table that {@code type} names, or null. */
   public @Nullable List<ResultColumn> findRowType(VariableType type) {
     return type instanceof VariableType.Named(TypeName name)
-        ? catalog
-            .findTable(name.name())
+        ? names
+            .findRowType(name)
             .map(
                 table ->
                     table.columns().stream()

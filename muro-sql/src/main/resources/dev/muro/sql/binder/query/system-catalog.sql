@@ -181,12 +181,13 @@ CREATE FUNCTION pg_get_userbyid(_oid oid) RETURNS name RETURN CASE _oid WHEN 10 
 CREATE FUNCTION pg_encoding_to_char(_encoding int) RETURNS name RETURN CASE _encoding WHEN 6 THEN 'UTF8' END;
 CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_catalog.keywords));
 
--- With one schema, every object is visible. There are no triggers, statistics objects, publications or partitions.
+-- The text of an OID is qualified unless the search path finds its object.
+-- There are no triggers, statistics objects, publications or partitions.
 
-CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN true;
-CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN _oid::regclass::text NOT LIKE 'public.%';
+CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN _oid::regtype::text NOT LIKE 'public.%';
 CREATE FUNCTION pg_collation_is_visible(_oid oid) RETURNS bool RETURN true;
-CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN true;
+CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN _oid::regproc::text NOT LIKE 'public.%';
 CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool RETURN false;

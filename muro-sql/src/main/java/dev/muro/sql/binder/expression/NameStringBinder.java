@@ -1,0 +1,73 @@
+package dev.muro.sql.binder.expression;
+
+import dev.muro.catalog.dependency.Dependency;
+import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.TypeName;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.binder.query.Relation;
+import dev.muro.types.Identifiers;
+import dev.muro.types.NameString;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
+import dev.muro.types.function.GatewayFunctions;
+import java.util.List;
+
+/**
+ * Binds the strings that name relations. As in PostgreSQL, a literal is resolved when its statement
+ * is bound, and any other string by the search path of each evaluation.
+ */
+record NameStringBinder(BindContext context) {
+  /** Returns the arguments of {@code call}, a sequence function. A constant name must exist. */
+  List<Expression> bindSequenceArguments(Expr.Call call, ExpressionBinder binder) {
+    Expr name = call.arguments().getFirst();
+    if (name instanceof Expr.Cast(Expr operand, TypeName type) && type.name().equals("regclass")) {
+      name = operand;
+    }
+    return Relation.concatenate(
+        List.of(bindSequenceName(name, binder)),
+        binder.bindAll(call.arguments().subList(1, call.arguments().size())));
+  }
+
+  private Expression bindSequenceName(Expr argument, ExpressionBinder binder) {
+    if (argument instanceof Expr.StringLiteral literal) {
+      String name = context.getNames().resolveSequence(literal.value()).name();
+      context.getNamedRelations().add(name);
+      return binder.bind(new Expr.StringLiteral(Identifiers.quoteIfNeeded(name)));
+    }
+    context.getNames().addDependency(Dependency.of(BaseTable.RELATIONS));
+    Expression value = binder.bind(argument);
+    // Any other type fails when the function is resolved.
+    return Casts.canCast(value.type().kind(), TypeKind.TEXT, CastContext.IMPLICIT)
+        ? GatewayFunctions.buildSequenceLookup(
+            context.getBuilder().coerce(value, SqlType.TEXT, CastContext.IMPLICIT))
+        : value;
+  }
+
+  /**
+   * Returns {@code literal}, the operand of a cast to regclass, with its relation's present name.
+   */
+  Expr.StringLiteral resolveRelationLiteral(Expr.StringLiteral literal) {
+    NameString original = NameString.tryParse(literal.value());
+    if (original == null || !(context.isInViewText() || context.isSchemaChange())) {
+      return literal;
+    }
+    QualifiedName resolved = context.getNames().resolveRelation(original);
+    if (NameResolver.isUserObject(resolved)
+        && context.getNames().getCatalog().findTable(resolved.name()).isPresent()) {
+      context.getNamedRelations().add(resolved.name());
+    }
+    if (resolved.name().equals(original.name())) {
+      return literal;
+    }
+    String text =
+        new QualifiedName(resolved.schema(), Identifiers.quoteIfNeeded(resolved.name())).toString();
+    context.editViewDefinition(definition -> definition.replaceLiteral(literal, text));
+    return new Expr.StringLiteral(text);
+  }
+}

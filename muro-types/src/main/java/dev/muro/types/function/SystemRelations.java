@@ -1,0 +1,19 @@
+package dev.muro.types.function;
+
+import java.util.Set;
+
+/** The names of PostgreSQL's system tables and views, including those that Muro lacks. */
+public final class SystemRelations {
+  private static final Set<String> TABLES = UnsupportedBuiltIns.readTokens("system-tables.txt");
+  private static final Set<String> VIEWS = UnsupportedBuiltIns.readTokens("system-views.txt");
+
+  private SystemRelations() {}
+
+  public static boolean containsName(String schema, String name) {
+    return TABLES.contains(schema + "." + name) || isView(schema, name);
+  }
+
+  public static boolean isView(String schema, String name) {
+    return VIEWS.contains(schema + "." + name);
+  }
+}
