@@ -5,11 +5,16 @@
 - **Cause:** `pg_type` lists enums, so it [needs a current catalog](bug-keyless-query-uses-old-catalog.md). Its earlier exemption gave
   unmarked stale answers.
 - **Fix:** `TypeLookup` proves from the syntax and the parameters that no enum can change a result. That needed a ban on new enums
-  with the three names of extension types that drivers look for.
+  with the five names of extension types that drivers look for.
 
-  No list of all types can be both fresh and available while the other sites may create an enum. So the exact lists of known drivers
-  count as connecting: after at most 1 s without the system group, they are answered from the cache and marked stale.
-- **Cost:** `CREATE TYPE hstore`, `citext` and `lo` get 0A000. A connection made during the cut treats an array of a newer enum
-  as one made before the cut does.
-- **Test:** `ConnectionQueriesTest`, `CutOffCatalogTest`. Django, SQLAlchemy on psycopg 2 and 3, postgres.js 3 and 4 and Sequelize
-  connected at a partitioned site of a running cluster. R2DBC and psqlODBC were not run.
+  No list of all types can be both fresh and available while the other sites may create an enum. The options for such a list:
+
+  | Option | Verdict |
+  |---|---|
+  | Serve the exact lists of known drivers from the cache, marked stale | In 0.4.0. It breaks P4, since the client has not asked for stale reads. |
+  | Serve only the built-in rows | A wrong answer: the driver would decode the arrays of existing enums as text for the connection's lifetime. |
+  | Make `CREATE TYPE` wait for every node | One dead node would block migrations. |
+  | Treat the list as any other read | Chosen. It gets 57P03 unless the session allows stale reads. |
+- **Cost:** `CREATE TYPE` of `citext`, `geometry`, `hstore`, `lo` and `vector` gets 0A000; with these, R2DBC's lookup is constant.
+  postgres.js and Sequelize list all types, so at a cut-off site they need `muro.max_staleness` in their startup options.
+- **Test:** `ConnectionQueriesTest`, `CutOffCatalogTest`.

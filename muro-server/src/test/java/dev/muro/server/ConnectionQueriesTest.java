@@ -43,17 +43,25 @@ class ConnectionQueriesTest {
                   TestCluster.executeSql(
                       connection, "SELECT typname FROM pg_type WHERE oid IN (20, 23) ORDER BY 1"))
               .containsExactly("int4", "int8");
+          assertThat(
+                  TestCluster.executeSql(
+                      connection,
+                      "SELECT oid, * FROM pg_catalog.pg_type WHERE typname IN ('hstore', 'geometry', 'vector')"))
+              .isEmpty();
           assertThat(hasType(connection, "hstore")).isFalse();
           assertThat(hasType(connection, "jsonb")).isTrue();
           assertThat(TestCluster.executeSql(connection, "SHOW muro.read_timestamp"))
               .containsExactly("");
           TestCluster.executeSql(connection, "COMMIT");
         }
+        assertThatThrownBy(() -> hasType(connection, "size"))
+            .hasFieldOrPropertyWithValue("SQLState", "57P03");
+        assertThatThrownBy(() -> TestCluster.executeSql(connection, TYPE_LIST))
+            .hasFieldOrPropertyWithValue("SQLState", "57P03");
+        TestCluster.executeSql(connection, "SET muro.max_staleness = '5min'");
         assertThat(TestCluster.executeSql(connection, TYPE_LIST)).hasSize(1);
         assertThat(TestCluster.executeSql(connection, "SHOW muro.read_timestamp").getFirst())
             .isNotEmpty();
-        assertThatThrownBy(() -> hasType(connection, "size"))
-            .hasFieldOrPropertyWithValue("SQLState", "57P03");
       }
     }
   }

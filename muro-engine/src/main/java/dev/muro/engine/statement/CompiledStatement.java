@@ -18,6 +18,7 @@ import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.binder.TypeLookup;
 import dev.muro.sql.binder.routine.CallBinder;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
@@ -231,10 +232,6 @@ public final class CompiledStatement implements PreparedStatement {
     return source.text().sql().length();
   }
 
-  Statement getSyntax() {
-    return source.syntax();
-  }
-
   /** Returns whether it is a query of the system catalog alone, without side effects. */
   public boolean readsOnlyCatalog() {
     return !bound.effects().catalogTables().isEmpty()
@@ -244,13 +241,17 @@ public final class CompiledStatement implements PreparedStatement {
         && !bound.effects().hasSideEffects();
   }
 
-  /** Returns whether it reads {@code pg_type}, and no other relation that changes or routine. */
-  public boolean readsOnlyTypes() {
+  /**
+   * Returns whether it is a lookup in {@code pg_type} whose result for {@code evaluation} no schema
+   * change can alter. Drivers send those while they connect, which must need no other site.
+   */
+  public boolean isConstantTypeLookup(EvaluationContext evaluation) {
     Set<BaseTable> tables = bound.effects().catalogTables();
     return tables.size() == 1
         && tables.contains(BaseTable.TYPES)
         && bound.relationNames().isEmpty()
-        && !bound.effects().callsRoutines();
+        && !bound.effects().callsRoutines()
+        && TypeLookup.hasConstantResult(source.syntax(), schema.catalog(), evaluation);
   }
 
   /** Returns the views that it or its routines may read. */

@@ -9,7 +9,6 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
-import dev.muro.engine.statement.ConnectionQueries;
 import dev.muro.engine.statement.NamedRelations;
 import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ResultCursor;
@@ -23,6 +22,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvClient;
@@ -30,6 +30,8 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
+import dev.muro.types.SqlType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -107,18 +109,13 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
   }
 
   /**
-   * Answers {@code prepared} from the cached catalog if {@link ConnectionQueries} allows that, or
-   * returns null.
+   * Answers {@code prepared} from the cached catalog if its result cannot be stale, or returns
+   * null.
    */
   final @Nullable StatementResult tryExecuteTypeLookup(
       PreparedStatement prepared, StatementContext context) {
     CompiledStatement statement = (CompiledStatement) prepared;
-    boolean usesCache =
-        statement.readsOnlyTypes()
-            && (ConnectionQueries.hasConstantResult(statement, context)
-                || (schema == null
-                    && ConnectionQueries.tryReportStaleTypeList(services, statement, context)));
-    if (!usesCache) {
+    if (!statement.isConstantTypeLookup(context.getEvaluationContext())) {
       return null;
     }
     return createResult(
@@ -434,7 +431,7 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
    * Binds the query {@code source} to the catalog of this transaction, which has only read. Returns
    * empty if that is the newest catalog, or if only a retry can tell the query's outcome.
    */
-  final Optional<PreparedStatement> prepareForSnapshot(UnboundStatement source) {
+  Optional<PreparedStatement> bindToOwnSchema(UnboundStatement source) {
     StoredCatalog pinned = schema;
     if (pinned == null
         || pinned.catalog().version() == services.catalogStore().getCache().getCatalog().version()
@@ -558,5 +555,11 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
     String owners = tableNames.isEmpty() ? "the catalog" : String.join(", ", tableNames);
     return new MuroException(
         error.getSqlState(), error.getMessage() + ", which belong to " + owners, error);
+  }
+
+  @Override
+  public final Optional<PreparedStatement> prepareForOwnSchema(
+      SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
+    return bindToOwnSchema(new UnboundStatement(statement, declaredParameterTypes, searchPath));
   }
 }

@@ -7,7 +7,6 @@ import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.statement.NamedRelations;
-import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -19,18 +18,14 @@ import dev.muro.planner.StatementPlan;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.schema.store.StoredCatalog;
-import dev.muro.sql.parser.SourceStatement;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.UnprovenAgeException;
-import dev.muro.types.SearchPath;
-import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
@@ -76,12 +71,6 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
     } catch (MuroException e) {
       throw translateError(e);
     }
-  }
-
-  @Override
-  public Optional<PreparedStatement> prepareForOwnSchema(
-      SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
-    return prepareForSnapshot(new UnboundStatement(statement, declaredParameterTypes, searchPath));
   }
 
   private ResultCursor openCursor(CompiledStatement statement, StatementContext context) {

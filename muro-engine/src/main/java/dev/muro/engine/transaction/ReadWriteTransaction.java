@@ -30,7 +30,6 @@ import dev.muro.schema.BulkLoad;
 import dev.muro.schema.SchemaChanger;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.StoredCatalog;
-import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.write.DeferredChecks;
 import dev.muro.table.write.TableWriter;
@@ -39,8 +38,6 @@ import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
-import dev.muro.types.SearchPath;
-import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -309,19 +306,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
-  public Optional<PreparedStatement> prepareForOwnSchema(
-      SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
-    if (!isLocking) {
-      return prepareForSnapshot(
-          new UnboundStatement(statement, declaredParameterTypes, searchPath));
-    }
-    return Optional.ofNullable(schemaChanges)
-        .map(
-            changes ->
-                new CompiledStatement(
-                    services,
-                    new UnboundStatement(statement, declaredParameterTypes, searchPath),
-                    changes.getSchema()));
+  Optional<PreparedStatement> bindToOwnSchema(UnboundStatement statement) {
+    return isLocking
+        ? Optional.ofNullable(schemaChanges)
+            .map(changes -> new CompiledStatement(services, statement, changes.getSchema()))
+        : super.bindToOwnSchema(statement);
   }
 
   @Override

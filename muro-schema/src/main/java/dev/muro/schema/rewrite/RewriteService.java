@@ -117,11 +117,6 @@ public final class RewriteService implements LayoutRewriter {
     return lease;
   }
 
-  /** Returns whether the catalog lease is valid within {@code timeout}. Blocks. */
-  public boolean tryAwaitCatalogLease(Duration timeout) {
-    return context.awaitSuccess(lease.findRequiredVersion(), timeout);
-  }
-
   public TableLeases getTableLeases() {
     return tableLeases;
   }

@@ -1,17 +1,16 @@
 package dev.muro.sql.binder;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
-import dev.muro.sql.binder.expression.SyntaxEquality;
-import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.types.EnumType;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SqlType;
-import java.util.List;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -22,36 +21,30 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TypeLookup {
   /** Drivers test whether these extensions' types exist, so no new enum may have their names. */
-  public static final Set<String> EXTENSION_TYPE_NAMES = Set.of("citext", "hstore", "lo");
+  public static final Set<String> EXTENSION_TYPE_NAMES =
+      Set.of("citext", "geometry", "hstore", "lo", "vector");
 
-  private static final List<Statement> DRIVER_TYPE_LISTS =
-      SystemCatalogBinder.parseResource("driver-type-lists.sql");
-
+  private final Catalog catalog;
   private final EvaluationContext evaluation;
   private int typeTableCount;
 
   /** The name that qualifies the columns of {@code pg_type}. */
   private String typeTableAlias = "";
 
-  private TypeLookup(EvaluationContext evaluation) {
+  private TypeLookup(Catalog catalog, EvaluationContext evaluation) {
+    this.catalog = catalog;
     this.evaluation = evaluation;
   }
 
   /**
-   * Returns whether {@code statement} is a known driver's list of types, which can include enums.
+   * Returns whether {@code statement}, with the parameters of {@code evaluation}, has the same
+   * result in {@code catalog} and all later catalogs. False for every form that this class does not
+   * analyze.
    */
-  public static boolean isDriverTypeList(Statement statement) {
-    return DRIVER_TYPE_LISTS.stream()
-        .anyMatch(known -> SyntaxEquality.isSameSyntax(known, statement));
-  }
-
-  /**
-   * Returns whether no new enum can change the result of {@code statement} for the parameters of
-   * {@code evaluation}. False for every form that this class does not analyze.
-   */
-  public static boolean excludesEnums(Statement statement, EvaluationContext evaluation) {
+  public static boolean hasConstantResult(
+      Statement statement, Catalog catalog, EvaluationContext evaluation) {
     return statement instanceof Statement.Select(Query query)
-        && new TypeLookup(evaluation).isConstantQuery(query);
+        && new TypeLookup(catalog, evaluation).isConstantQuery(query);
   }
 
   private boolean isConstantQuery(Query query) {
@@ -145,7 +138,9 @@ public final class TypeLookup {
 
   private boolean isReservedName(Expr expression) {
     return findValue(expression) instanceof String name
-        && (SqlType.isBuiltInName(name) || EXTENSION_TYPE_NAMES.contains(name));
+        && (SqlType.isBuiltInName(name)
+            || (EXTENSION_TYPE_NAMES.contains(name)
+                && EnumTypes.findEnum(catalog, name).isEmpty()));
   }
 
   private boolean isReservedOid(Expr expression) {

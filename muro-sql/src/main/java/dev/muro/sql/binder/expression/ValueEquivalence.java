@@ -8,6 +8,7 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
+import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.HashSet;
 import java.util.List;
@@ -123,7 +124,10 @@ public final class ValueEquivalence {
    */
   private static @Nullable Object readComponent(RecordComponent component, Object node)
       throws ReflectiveOperationException {
-    Object value = component.getAccessor().invoke(node);
+    // Some records are private to other packages of the binder.
+    Method accessor = component.getAccessor();
+    accessor.setAccessible(true);
+    Object value = accessor.invoke(node);
     return switch (component.getName()) {
       case "firstColumnId" -> null;
       case "parameterIndex" -> toParameter(value);

@@ -79,7 +79,7 @@ public record SystemCatalogBinder(BindContext context) {
     }
   }
 
-  public static List<Statement> parseResource(String name) {
+  private static List<Statement> parseResource(String name) {
     try (InputStream input = requireNonNull(SystemCatalogBinder.class.getResourceAsStream(name))) {
       return SqlParser.parse(new String(input.readAllBytes(), StandardCharsets.UTF_8));
     } catch (IOException e) {
