@@ -25,7 +25,8 @@ final class ClusterConfigureCommand implements Callable<Integer> {
 
   @Option(
       names = "--emulate-links",
-      description = "Run a link emulator at each site, which must have one host.")
+      description =
+          "Run a link emulator at each site, on its emulator_host or else its first host.")
   boolean emulatesLinks;
 
   @Override

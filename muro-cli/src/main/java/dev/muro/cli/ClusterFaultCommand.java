@@ -50,10 +50,12 @@ final class ClusterFaultCommand implements Callable<Integer> {
     }
     LocalCluster cluster = directory.openCluster();
     List<Node> nodes =
-        targets.stream()
-            .flatMap(target -> cluster.getDescription().resolveTarget(target).stream())
-            .distinct()
-            .toList();
+        action == Action.PARTITION
+            ? List.of()
+            : targets.stream()
+                .flatMap(target -> cluster.getDescription().resolveTarget(target).stream())
+                .distinct()
+                .toList();
     switch (action) {
       case KILL -> cluster.killNodes(nodes);
       case PAUSE -> cluster.setPaused(nodes, true);

@@ -8,6 +8,7 @@ import dev.muro.cli.cluster.LocalCluster;
 import dev.muro.cli.cluster.PortLayout;
 import dev.muro.cli.topology.Topology;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -40,8 +41,18 @@ final class ClusterStartCommand implements Callable<Integer> {
       description = "Pin each node to C cores of its own, for this and every later start.")
   @Nullable Integer coresPerNode;
 
+  @Option(
+      names = "--timeout-seconds",
+      paramLabel = "N",
+      description = "How long to wait for SQL. Default: 120, plus 3 for each node on this host.")
+  @Nullable Integer timeoutSeconds;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
+    if (timeoutSeconds != null && timeoutSeconds < 1) {
+      throw new IllegalArgumentException(
+          "--timeout-seconds is %d but must be at least 1".formatted(timeoutSeconds));
+    }
     ClusterDirectory directory = directoryOption.getDirectory();
     int defaultCoreCount = pinsNodes ? 1 : options.profile.pinnedCoresPerNode;
     Integer pinnedCoreCount =
@@ -62,8 +73,16 @@ final class ClusterStartCommand implements Callable<Integer> {
       CorePinning.assignCores(directory, pinnedCoreCount);
     }
     LocalCluster cluster = LocalCluster.open(directory);
-    cluster.start(true);
+    if (timeoutSeconds == null) {
+      cluster.start(true);
+    } else {
+      cluster.start(true, Duration.ofSeconds(timeoutSeconds));
+    }
     ClusterDescription description = cluster.getDescription();
+    if (description.listLocalNodes().isEmpty()) {
+      System.out.println("The site's link emulator is running here.");
+      return ExitCode.OK;
+    }
     System.out.printf(
         "%d nodes are running here, in a cluster of %d sites. Ports and password: %s%n%s%n",
         description.listLocalNodes().size(),

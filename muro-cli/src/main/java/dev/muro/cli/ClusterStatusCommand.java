@@ -41,6 +41,10 @@ final class ClusterStatusCommand implements Callable<Integer> {
           node.httpPort(),
           status.sqlFailure().orElse("ok"));
     }
+    if (!cluster.hasEmulator()) {
+      System.out.println("link emulator: none on this host");
+      return ExitCode.OK;
+    }
     ProcessState emulatorState = cluster.getEmulatorState();
     System.out.println("link emulator: " + formatState(emulatorState));
     if (emulatorState == ProcessState.RUNNING) {

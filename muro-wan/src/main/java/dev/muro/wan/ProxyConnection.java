@@ -84,6 +84,11 @@ final class ProxyConnection {
     DelayedStream toClient = createStream(target, client, backward, forward, !inbound);
     client.pipeline().addLast(new EndpointHandler(toTarget, toClient));
     target.pipeline().addLast(new EndpointHandler(toClient, toTarget));
+    if (inbound) {
+      client.pipeline().remove(TunnelHeader.class);
+    } else if (route.tunnel() == WanConfig.Tunnel.OUTBOUND) {
+      target.writeAndFlush(TunnelHeader.encodeHeader(route));
+    }
     toTarget.updateReading();
     toClient.updateReading();
   }

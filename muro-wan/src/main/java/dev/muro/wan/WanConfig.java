@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,7 @@ public record WanConfig(
    *
    * @param tunnel null if this process serves both sites
    * @param listenHost null for loopback
+   * @param destinationNode tells apart the inbound routes of one source site that share a port
    */
   public record Route(
       String sourceSite,
@@ -65,7 +67,8 @@ public record WanConfig(
       String targetHost,
       int targetPort,
       @Nullable Tunnel tunnel,
-      @Nullable String listenHost) {
+      @Nullable String listenHost,
+      @Nullable String destinationNode) {
     /** Creates a route between two sites on this machine. */
     public Route(
         String sourceSite,
@@ -73,7 +76,12 @@ public record WanConfig(
         int listenPort,
         String targetHost,
         int targetPort) {
-      this(sourceSite, destinationSite, listenPort, targetHost, targetPort, null, null);
+      this(sourceSite, destinationSite, listenPort, targetHost, targetPort, null, null, null);
+    }
+
+    /** Returns the name by which the outbound half of a tunnel selects its inbound half. */
+    String formatName() {
+      return sourceSite + ">" + Objects.requireNonNullElse(destinationNode, destinationSite);
     }
   }
 

@@ -25,11 +25,15 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.HdrHistogram.Histogram;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,7 +68,8 @@ public final class WanEmulator implements AutoCloseable {
         new ControlServer(config.controlPort(), config.controlToken(), links, this::takeDelayError);
     eventLoops =
         new MultiThreadIoEventLoopGroup(
-            config.threadCount(),
+            // The configuration may have been written on a larger machine.
+            Math.min(config.threadCount(), Runtime.getRuntime().availableProcessors()),
             new DefaultThreadFactory("wan"),
             useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     eventLoops.forEach(eventLoop -> timers.put(eventLoop, new DeliveryTimer(eventLoop)));
@@ -76,7 +81,7 @@ public final class WanEmulator implements AutoCloseable {
   /** Runs the emulator that {@code configFile} describes until the process ends. */
   public static void run(Path configFile) throws IOException, InterruptedException {
     try (WanEmulator emulator = start(WanConfig.read(configFile))) {
-      LOG.info("serving {} routes", emulator.listenPorts.size());
+      LOG.info("listening on {} ports", emulator.listenPorts.size());
       emulator.eventLoops.terminationFuture().await();
     }
   }
@@ -85,8 +90,8 @@ public final class WanEmulator implements AutoCloseable {
   public static WanEmulator start(WanConfig config) throws IOException {
     WanEmulator emulator = new WanEmulator(config);
     try {
-      for (WanConfig.Route route : config.routes()) {
-        emulator.bindRoute(route);
+      for (List<WanConfig.Route> routes : groupByListener(config.routes())) {
+        emulator.bindListener(routes);
       }
     } catch (IOException e) {
       emulator.close();
@@ -100,9 +105,9 @@ public final class WanEmulator implements AutoCloseable {
     return controlServer.getPort();
   }
 
-  /** Returns the bound port of the route at {@code routeIndex}, whose listen port may be 0. */
-  public int getListenPort(int routeIndex) {
-    return listenPorts.get(routeIndex);
+  /** Returns a bound port, in the order of the routes, whose listen ports may be 0. */
+  public int getListenPort(int listenerIndex) {
+    return listenPorts.get(listenerIndex);
   }
 
   @Override
@@ -117,7 +122,22 @@ public final class WanEmulator implements AutoCloseable {
     return DelayError.summarize(micros);
   }
 
-  private void bindRoute(WanConfig.Route route) throws IOException {
+  /** Inbound routes with the same address share a listener; any other route has its own. */
+  private static Collection<List<WanConfig.Route>> groupByListener(List<WanConfig.Route> routes) {
+    return routes.stream()
+        .collect(
+            Collectors.groupingBy(
+                route ->
+                    route.tunnel() == WanConfig.Tunnel.INBOUND
+                        ? route.listenHost() + ":" + route.listenPort()
+                        : route.toString(),
+                LinkedHashMap::new,
+                Collectors.toList()))
+        .values();
+  }
+
+  /** Returns the function that connects an accepted client to the target of {@code route}. */
+  private Consumer<Channel> createConnector(WanConfig.Route route) {
     DirectedLink forward = links.getLink(route.sourceSite(), route.destinationSite());
     DirectedLink backward = links.getLink(route.destinationSite(), route.sourceSite());
     Bootstrap targetBootstrap =
@@ -127,6 +147,36 @@ public final class WanEmulator implements AutoCloseable {
             .option(ChannelOption.RECVBUF_ALLOCATOR, READ_SIZES)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, RECEIVER_BACKLOG)
             .remoteAddress(new InetSocketAddress(route.targetHost(), route.targetPort()));
+    return client -> {
+      DeliveryTimer timer = Objects.requireNonNull(timers.get(client.eventLoop()));
+      new ProxyConnection(route, client, targetBootstrap, forward, backward, timer).start();
+    };
+  }
+
+  /** Returns the connector for whichever of {@code routes} a client's header names. */
+  private Consumer<Channel> createTunnelConnector(List<WanConfig.Route> routes) {
+    Map<String, Consumer<Channel>> connectors = new HashMap<>();
+    routes.forEach(route -> connectors.put(route.formatName(), createConnector(route)));
+    return client ->
+        client
+            .pipeline()
+            .addLast(
+                new TunnelHeader(
+                    name ->
+                        connectors.getOrDefault(name, WanEmulator::rejectTunnel).accept(client)));
+  }
+
+  private static void rejectTunnel(Channel client) {
+    LOG.warn("closing tunnel {}: its header names no configured route", client);
+    var _ = client.close();
+  }
+
+  private void bindListener(List<WanConfig.Route> routes) throws IOException {
+    WanConfig.Route route = routes.getFirst();
+    Consumer<Channel> connector =
+        route.tunnel() == WanConfig.Tunnel.INBOUND
+            ? createTunnelConnector(routes)
+            : createConnector(route);
     ChannelFuture binding =
         new ServerBootstrap()
             .group(eventLoops)
@@ -139,14 +189,7 @@ public final class WanEmulator implements AutoCloseable {
                 new ChannelInitializer<>() {
                   @Override
                   protected void initChannel(Channel client) {
-                    new ProxyConnection(
-                            route,
-                            client,
-                            targetBootstrap,
-                            forward,
-                            backward,
-                            Objects.requireNonNull(timers.get(client.eventLoop())))
-                        .start();
+                    connector.accept(client);
                   }
                 })
             .bind(InetAddress.getByName(route.listenHost()), route.listenPort())

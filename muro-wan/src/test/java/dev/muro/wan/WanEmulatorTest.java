@@ -1,5 +1,7 @@
 package dev.muro.wan;
 
+import static dev.muro.wan.WanConfig.Tunnel.INBOUND;
+import static dev.muro.wan.WanConfig.Tunnel.OUTBOUND;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
@@ -52,18 +54,66 @@ class WanEmulatorTest {
 
   @Test
   void streamThroughATunnelArrivesIntact() throws Exception {
-    try (WanEmulator inbound =
-            startTunnelHalf(WanConfig.Tunnel.INBOUND, server.createRoute("r01").targetPort());
-        WanEmulator outbound =
-            startTunnelHalf(WanConfig.Tunnel.OUTBOUND, inbound.getListenPort(0))) {
+    try (WanEmulator inbound = startTunnelHalf(INBOUND, server.createRoute("r01").targetPort());
+        WanEmulator outbound = startTunnelHalf(OUTBOUND, inbound.getListenPort(0))) {
       assertLargeEcho(outbound);
     }
   }
 
+  @Test
+  void tunnelsThatShareAPortKeepTheirOwnLinksAndTargets() throws Exception {
+    int echoPort = server.createRoute("r01").targetPort();
+    try (LoopbackServer other = LoopbackServer.start(true);
+        WanEmulator inbound =
+            startEmulator(
+                createHalf(INBOUND, "r01", "hq-1", echoPort),
+                createHalf(INBOUND, "r02", "hq-1", echoPort),
+                createHalf(INBOUND, "r02", "hq-2", other.createRoute("r02").targetPort()));
+        WanEmulator outbound =
+            startEmulator(
+                createHalf(OUTBOUND, "r01", "hq-1", inbound.getListenPort(0)),
+                createHalf(OUTBOUND, "r02", "hq-2", inbound.getListenPort(0)),
+                createHalf(OUTBOUND, "r02", "hq-3", inbound.getListenPort(0)));
+        Socket isolated = connectToPort(outbound.getListenPort(0));
+        Socket unaffected = connectToPort(outbound.getListenPort(1));
+        Socket unknown = connectToPort(outbound.getListenPort(2))) {
+      assertThat(unknown.getInputStream().read()).isEqualTo(-1);
+      assertEcho(isolated);
+      new WanControlClient(inbound.getControlPort(), TOKEN).partition(List.of("r01"));
+      isolated.getOutputStream().write(7);
+      assertEcho(unaffected);
+      assertSilent(isolated);
+      assertThat(server.getReceivedBytes()).isEqualTo(1);
+      assertThat(other.getReceivedBytes()).isEqualTo(1);
+    }
+  }
+
+  @Test
+  void tunnelOpenedDuringAnInboundPartitionDeliversItsFirstBytesAfterHeal() throws Exception {
+    try (WanEmulator inbound = startTunnelHalf(INBOUND, server.createRoute("r01").targetPort());
+        WanEmulator outbound = startTunnelHalf(OUTBOUND, inbound.getListenPort(0))) {
+      WanControlClient inboundControl = new WanControlClient(inbound.getControlPort(), TOKEN);
+      inboundControl.partition(List.of("hq"));
+      try (Socket socket = connectToPort(outbound.getListenPort(0))) {
+        socket.getOutputStream().write(7);
+        assertSilent(socket);
+        inboundControl.heal();
+        assertThat(socket.getInputStream().read()).isEqualTo(7);
+      }
+    }
+  }
+
   private WanEmulator startTunnelHalf(WanConfig.Tunnel tunnel, int targetPort) throws IOException {
-    WanConfig.Route route =
-        new WanConfig.Route("r01", "hq", 0, "127.0.0.1", targetPort, tunnel, null);
-    return WanEmulator.start(WanConfig.of(0, TOKEN, config.links(), List.of(route)));
+    return startEmulator(createHalf(tunnel, "r01", "hq-1", targetPort));
+  }
+
+  private WanEmulator startEmulator(WanConfig.Route... routes) throws IOException {
+    return WanEmulator.start(WanConfig.of(0, TOKEN, config.links(), List.of(routes)));
+  }
+
+  private static WanConfig.Route createHalf(
+      WanConfig.Tunnel tunnel, String sourceSite, String node, int targetPort) {
+    return new WanConfig.Route(sourceSite, "hq", 0, "127.0.0.1", targetPort, tunnel, null, node);
   }
 
   private static void assertLargeEcho(WanEmulator entry) throws Exception {

@@ -1,17 +1,14 @@
 package dev.muro.cli.cluster;
 
-import com.sun.management.UnixOperatingSystemMXBean;
 import dev.muro.cli.cluster.ClusterDescription.Node;
 import dev.muro.cli.cluster.HostLayout.Member;
 import dev.muro.cli.topology.Topology;
 import dev.muro.common.NodeId;
-import dev.muro.net.TrafficClass;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
 import dev.muro.server.NodeConfig;
 import dev.muro.wan.WanConfig;
 import java.io.IOException;
-import java.lang.management.ManagementFactory;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.StandardCopyOption;
@@ -35,6 +32,7 @@ public final class ClusterInitializer {
   private final Topology topology;
   private final PortLayout ports;
   private final HostLayout hosts;
+  private final EmulatorLayout emulators;
   private final List<Member> members;
   private final String password;
 
@@ -52,6 +50,7 @@ public final class ClusterInitializer {
     this.topology = topology;
     this.ports = ports;
     this.hosts = hosts;
+    this.emulators = EmulatorLayout.create(topology, hosts, ports);
     this.members = hosts.members();
     this.host = host;
     this.password = password;
@@ -133,15 +132,11 @@ public final class ClusterInitializer {
       JsonFiles.write(
           directory.getNodeProcess(member.name()).getConfigFile(), createNodeConfig(member));
     }
-    if (host != null && hosts.emulatesLinks()) {
-      if (isSingleHost()) {
-        int emulatorCount = countEmulatorProcesses();
-        for (int index = 0; index < emulatorCount; index++) {
-          writeEmulatorConfig(index, getControlPort(index), listRoutes(index, emulatorCount));
-        }
-      } else {
+    if (host != null) {
+      List<EmulatorLayout.EmulatorProcess> processes = emulators.listProcesses(host);
+      for (int index = 0; index < processes.size(); index++) {
         writeEmulatorConfig(
-            0, getControlPort(listLocalMembers().getFirst().siteIndex()), listTunnelRoutes());
+            index, processes.get(index).controlPort(), processes.get(index).routes());
       }
     }
     JsonFiles.write(directory.getDescriptionFile(), createDescription());
@@ -152,10 +147,6 @@ public final class ClusterInitializer {
     ManagedProcess emulator = directory.getEmulatorProcess(index);
     Files.createDirectories(emulator.directory());
     createEmulatorConfig(topology, controlPort, routes).write(emulator.getConfigFile());
-  }
-
-  private boolean isSingleHost() {
-    return members.stream().allMatch(this::isLocal);
   }
 
   private boolean isLocal(Member member) {
@@ -198,86 +189,10 @@ public final class ClusterInitializer {
         ? new NodeConfig.Member(
             peer.name(),
             peer.site(),
-            Ports.LOOPBACK_HOST,
-            ports.getRoutePort(source.siteIndex(), peer.index()))
+            hosts.emulatorHosts().get(source.siteIndex()),
+            emulators.getDialPort(source, peer))
         : new NodeConfig.Member(
             peer.name(), peer.site(), getAddress(peer), ports.getPeerPort(peer.index()));
-  }
-
-  /**
-   * Both halves of a route use one port: on the source's loopback, and at the destination's host.
-   */
-  private List<WanConfig.Route> listTunnelRoutes() {
-    List<WanConfig.Route> routes = new ArrayList<>();
-    for (Member source : hosts.listFirstMembers()) {
-      for (Member destination : members) {
-        int port = ports.getRoutePort(source.siteIndex(), destination.index());
-        if (isLocal(source) && !isLocal(destination)) {
-          routes.add(
-              new WanConfig.Route(
-                  source.site(),
-                  destination.site(),
-                  port,
-                  destination.host(),
-                  port,
-                  WanConfig.Tunnel.OUTBOUND,
-                  null));
-        } else if (!isLocal(source) && isLocal(destination)) {
-          routes.add(
-              new WanConfig.Route(
-                  source.site(),
-                  destination.site(),
-                  port,
-                  Ports.LOOPBACK_HOST,
-                  ports.getPeerPort(destination.index()),
-                  WanConfig.Tunnel.INBOUND,
-                  host));
-        }
-      }
-    }
-    return routes;
-  }
-
-  /** Each connection between sites takes two of the emulator's file descriptors, each route one. */
-  private int countEmulatorProcesses() {
-    long descriptorCount =
-        (long) members.size()
-            * (members.size() * TrafficClass.values().length + topology.sites().size());
-    long limit =
-        ManagementFactory.getPlatformMXBean(UnixOperatingSystemMXBean.class)
-            .getMaxFileDescriptorCount();
-    // The slack is for the JVM's own files, uneven shares and reconnections.
-    return Math.clamp(Math.ceilDiv(descriptorCount, limit * 4 / 5), 1, topology.sites().size());
-  }
-
-  /** A further process takes the port of a route within one site, which is otherwise unused. */
-  private int getControlPort(int emulatorIndex) {
-    if (emulatorIndex == 0) {
-      return ports.getControlPort();
-    }
-    return ports.getRoutePort(emulatorIndex, hosts.listFirstMembers().get(emulatorIndex).index());
-  }
-
-  /**
-   * A link belongs to the process of its lower site, so one process has all of the head office's.
-   */
-  private List<WanConfig.Route> listRoutes(int emulatorIndex, int emulatorCount) {
-    List<WanConfig.Route> routes = new ArrayList<>();
-    for (int siteIndex = 0; siteIndex < topology.sites().size(); siteIndex++) {
-      for (Member destination : members) {
-        if (destination.siteIndex() != siteIndex
-            && Math.min(siteIndex, destination.siteIndex()) % emulatorCount == emulatorIndex) {
-          routes.add(
-              new WanConfig.Route(
-                  topology.sites().get(siteIndex).name(),
-                  destination.site(),
-                  ports.getRoutePort(siteIndex, destination.index()),
-                  Ports.LOOPBACK_HOST,
-                  ports.getPeerPort(destination.index())));
-        }
-      }
-    }
-    return routes;
   }
 
   static WanConfig createEmulatorConfig(

@@ -40,7 +40,7 @@ public final class LocalCluster {
   /** Opens the cluster in {@code directory}, whether or not it is running. */
   public static LocalCluster open(ClusterDirectory directory) throws IOException {
     ClusterDescription description = directory.readDescription();
-    if (description.listLocalNodes().isEmpty()) {
+    if (description.listLocalNodes().isEmpty() && directory.listEmulatorProcesses().isEmpty()) {
       throw new IOException(
           directory.root() + " has no nodes of its own; pass the directory of one host");
     }
@@ -62,29 +62,43 @@ public final class LocalCluster {
 
   /**
    * Stops what is running, starts the emulator and all nodes from the current build, and returns
-   * when every node answers SQL. After a failure nothing is left running.
+   * when every node answers SQL. After a failure nothing is left running, except that nodes which
+   * wait for other hosts outlast the timeout.
    *
    * @param detached whether the processes are shielded from the terminal's signals
    */
   public void start(boolean detached) throws IOException, InterruptedException {
+    int nodeCount = description.listLocalNodes().size();
+    start(detached, START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodeCount)));
+  }
+
+  /** The same, with a {@code timeout} of the caller's choice. */
+  public void start(boolean detached, Duration timeout) throws IOException, InterruptedException {
+    boolean awaitsOtherHosts = false;
     try (FileChannel _ = directory.acquireLock()) {
       stop();
       directory.copyClassPath();
       try {
         List<Node> nodes = description.listLocalNodes();
-        Deadline deadline =
-            Deadline.after(START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodes.size())));
-        new LocalEmulator(directory).start(detached, deadline);
+        Deadline deadline = Deadline.after(timeout);
+        new LocalEmulator(directory).start(detached, Deadline.after(START_TIMEOUT));
         Map<Node, Process> processes = startNodes(nodes, detached);
         for (Node node : nodes) {
           if (!waitForSql(node, processes, deadline)) {
             String failure = SqlProbe.findFailure(description, node).orElse("timeout");
-            throw getProcess(node).createFailure("does not answer SQL: " + failure);
+            awaitsOtherHosts = nodes.size() < description.listNodes().size();
+            throw getProcess(node)
+                .createFailure(
+                    (awaitsOtherHosts ? "keeps running, but " : "")
+                        + "does not answer SQL: "
+                        + failure);
           }
         }
         disableBootstrap(nodes);
       } catch (IOException | InterruptedException e) {
-        ManagedProcess.killAll(listProcesses());
+        if (!awaitsOtherHosts) {
+          ManagedProcess.killAll(listProcesses());
+        }
         throw e;
       }
     }
@@ -189,11 +203,18 @@ public final class LocalCluster {
 
   /** Silently drops the traffic between {@code sites} and the other sites. */
   public void partitionSites(List<String> sites) throws IOException {
+    boolean servesAnySite = false;
     for (String site : sites) {
       if (!description.listSiteNames().contains(site)) {
         throw new IllegalArgumentException(
             "no site is called %s; the sites are %s".formatted(site, description.listSiteNames()));
       }
+      servesAnySite |= new LocalEmulator(directory).servesSite(site);
+    }
+    if (!servesAnySite) {
+      throw new IllegalArgumentException(
+          "no link emulator of %s runs on this host; run the command on each site's emulator host"
+              .formatted(sites));
     }
     requireEmulator();
     for (WanControlClient client : createEmulatorClients()) {
@@ -239,6 +260,10 @@ public final class LocalCluster {
     return getProcesses(description.listLocalNodes()).stream()
         .mapToDouble(process -> ProcessCpu.readSeconds(process.readPid()))
         .sum();
+  }
+
+  public boolean hasEmulator() {
+    return !directory.listEmulatorProcesses().isEmpty();
   }
 
   public ProcessState getEmulatorState() {

@@ -5,6 +5,7 @@ import dev.muro.wan.DelayError;
 import dev.muro.wan.WanConfig;
 import dev.muro.wan.WanControlClient;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -38,11 +39,25 @@ final class LocalEmulator implements EmulatorProbe {
     return clients;
   }
 
+  /** Returns whether all links of {@code site} pass through this host's emulator. */
+  boolean servesSite(String site) throws IOException {
+    for (ManagedProcess process : processes) {
+      for (WanConfig.Route route : WanConfig.read(process.getConfigFile()).routes()) {
+        if (route.tunnel() == WanConfig.Tunnel.OUTBOUND) {
+          return route.sourceSite().equals(site);
+        }
+      }
+    }
+    return !processes.isEmpty();
+  }
+
   private void startProcess(ManagedProcess process, boolean detached, Deadline deadline)
       throws IOException, InterruptedException {
     WanConfig config = WanConfig.read(process.getConfigFile());
     Ports.requireFree(List.of(config.controlPort()));
-    Ports.requireFree(config.routes().stream().map(WanConfig.Route::listenPort).toList());
+    for (WanConfig.Route route : config.routes()) {
+      Ports.requireFree(InetAddress.getByName(route.listenHost()), route.listenPort());
+    }
     Process started =
         process.start(
             JvmOptions.createForEmulator(), directory.getClassPathArgumentFile(), detached);

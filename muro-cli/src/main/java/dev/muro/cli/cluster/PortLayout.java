@@ -8,10 +8,17 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The consecutive ports of a local cluster: SQL, HTTP and peer port for each node, the emulator's
- * control port, and one emulator port for each pair of a source site and a destination node.
+ * The consecutive ports of a cluster. Each node has a SQL, an HTTP and a peer port.
+ *
+ * <p>On one machine, these are followed by the emulator's control port and one route port for each
+ * pair of a source site and a destination node. With an emulator host per site, they are followed
+ * by one route port for each destination node and the tunnel ports, which are the same in every
+ * site.
  */
-public record PortLayout(int basePort, int siteCount, int nodeCount) {
+public record PortLayout(int basePort, int nodeCount, int emulatorPortCount) {
+  /** The most emulator processes on one site's emulator host. Each has a tunnel port. */
+  static final int TUNNEL_PORT_COUNT = 8;
+
   private static final int DEFAULT_BASE_PORT = 15_432;
 
   private static final int PORTS_PER_NODE = 3;
@@ -25,17 +32,17 @@ public record PortLayout(int basePort, int siteCount, int nodeCount) {
       @Nullable Integer basePort, Topology topology, boolean emulatesLinks) {
     return of(
         Objects.requireNonNullElse(basePort, DEFAULT_BASE_PORT),
-        emulatesLinks ? topology.sites().size() : 0,
-        topology.countNodes());
+        topology.countNodes(),
+        emulatesLinks ? topology.countNodes() + TUNNEL_PORT_COUNT : 0);
   }
 
   /** Returns the layout of {@code topology} from {@code basePort} on. */
   private static PortLayout of(int basePort, Topology topology) {
-    return of(basePort, topology.sites().size(), topology.countNodes());
+    return of(basePort, topology.countNodes(), 1 + topology.sites().size() * topology.countNodes());
   }
 
-  private static PortLayout of(int basePort, int siteCount, int nodeCount) {
-    PortLayout layout = new PortLayout(basePort, siteCount, nodeCount);
+  private static PortLayout of(int basePort, int nodeCount, int emulatorPortCount) {
+    PortLayout layout = new PortLayout(basePort, nodeCount, emulatorPortCount);
     if (basePort < 1 || basePort > MAX_PORT + 1 - layout.getPortCount()) {
       throw new IllegalArgumentException(
           "--base-port is %s, but this cluster needs %s consecutive ports between 1 and %s"
@@ -84,11 +91,21 @@ public record PortLayout(int basePort, int siteCount, int nodeCount) {
     return getControlPort() + 1 + sourceSiteIndex * nodeCount + destinationNodeIndex;
   }
 
+  /** Returns the port at which every site's emulator host accepts connections to a node. */
+  int getOutboundPort(int destinationNodeIndex) {
+    return getSqlPort(nodeCount) + destinationNodeIndex;
+  }
+
+  /** Returns the port at which an emulator process accepts the other sites' emulators. */
+  int getTunnelPort(int processIndex) {
+    return getOutboundPort(nodeCount) + processIndex;
+  }
+
   List<Integer> listPorts() {
     return IntStream.range(basePort, basePort + getPortCount()).boxed().toList();
   }
 
   private int getPortCount() {
-    return (PORTS_PER_NODE + siteCount) * nodeCount + 1;
+    return PORTS_PER_NODE * nodeCount + emulatorPortCount;
   }
 }

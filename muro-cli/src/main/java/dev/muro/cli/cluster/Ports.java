@@ -7,7 +7,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 
-/** Checks that loopback ports can be bound. */
+/** Checks that ports can be bound. */
 final class Ports {
   static final String LOOPBACK_HOST = "127.0.0.1";
 
@@ -17,9 +17,13 @@ final class Ports {
   private Ports() {}
 
   static boolean isFree(int port) {
+    return isFree(InetAddress.getLoopbackAddress(), port);
+  }
+
+  private static boolean isFree(InetAddress address, int port) {
     try (ServerSocket socket = new ServerSocket()) {
       socket.setReuseAddress(true);
-      socket.bind(new InetSocketAddress(InetAddress.getLoopbackAddress(), port));
+      socket.bind(new InetSocketAddress(address, port));
       return true;
     } catch (IOException _) {
       return false;
@@ -27,12 +31,17 @@ final class Ports {
   }
 
   static void requireFree(List<Integer> ports) throws IOException, InterruptedException {
-    Deadline deadline = Deadline.after(RELEASE_TIMEOUT);
     for (int port : ports) {
-      if (!deadline.waitUntil(() -> isFree(port))) {
-        throw new IOException(
-            "port %s is in use; a new cluster can use another --base-port".formatted(port));
-      }
+      requireFree(InetAddress.getLoopbackAddress(), port);
+    }
+  }
+
+  static void requireFree(InetAddress address, int port) throws IOException, InterruptedException {
+    if (!Deadline.after(RELEASE_TIMEOUT).waitUntil(() -> isFree(address, port))) {
+      throw new IOException(
+          isFree(address, 0)
+              ? "port %s is in use; a new cluster can use another --base-port".formatted(port)
+              : "%s is not an address of this machine".formatted(address));
     }
   }
 }

@@ -14,11 +14,14 @@ public record TopologyFile(
   /**
    * A site. Without {@code nodeCount} it has {@code --nodes-per-site} nodes, and at least one for
    * each of its {@code hosts}.
+   *
+   * @param emulatorHost runs the site's link emulator; null for the first of {@code hosts}
    */
   public record SiteEntry(
       @JsonSetter(nulls = Nulls.FAIL) String name,
       @Nullable Integer nodeCount,
-      @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) List<String> hosts) {}
+      @JsonSetter(nulls = Nulls.AS_EMPTY, contentNulls = Nulls.FAIL) List<String> hosts,
+      @Nullable String emulatorHost) {}
 
   /** A link, in both directions. A missing value is the generated one. */
   public record LinkEntry(

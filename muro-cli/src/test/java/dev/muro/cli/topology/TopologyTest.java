@@ -43,7 +43,7 @@ class TopologyTest {
   void appliesOverrides() {
     TopologyFile file =
         new TopologyFile(
-            List.of(new SiteEntry("r01", 3, List.of())),
+            List.of(new SiteEntry("r01", 3, List.of(), null)),
             List.of(new LinkEntry("r01", "hq", 5, null)));
     Topology topology =
         Topology.generate(Topology.inferSiteCount(file, 5), 1, LinkProfile.STANDARD, file);
@@ -57,8 +57,8 @@ class TopologyTest {
   void rejectsUnknownSitesAndInvalidValues() {
     for (TopologyFile file :
         List.of(
-            new TopologyFile(List.of(new SiteEntry("r09", 1, List.of())), List.of()),
-            new TopologyFile(List.of(new SiteEntry("hq", 0, List.of())), List.of()),
+            new TopologyFile(List.of(new SiteEntry("r09", 1, List.of(), null)), List.of()),
+            new TopologyFile(List.of(new SiteEntry("hq", 0, List.of(), null)), List.of()),
             new TopologyFile(List.of(), List.of(new LinkEntry("hq", "hq", 1, 1))),
             new TopologyFile(List.of(), List.of(new LinkEntry("hq", "r01", -1, 1))))) {
       assertThatIllegalArgumentException()
