@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import dev.muro.common.CLibrary;
 import dev.muro.common.DiskSpace;
+import dev.muro.common.FileChecks;
 import dev.muro.net.netty.FileDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -132,14 +133,14 @@ public record DataDirectory(Path root) {
    */
   void quarantineIfCorrupt() throws IOException {
     Path marker = root.resolve(CORRUPTION_MARKER);
-    if (!Files.exists(marker)) {
+    if (!FileChecks.exists(marker)) {
       return;
     }
     Path target = Files.createDirectories(findUnusedQuarantine());
     syncDirectory(getQuarantineDirectory());
     for (Path source :
         List.of(getStoreDirectory(), getLogDirectory(), getCatalogDirectory(), marker)) {
-      if (Files.exists(source)) {
+      if (FileChecks.exists(source)) {
         Files.move(source, target.resolve(source.getFileName()));
         syncDirectory(target);
         syncDirectory(root);
@@ -157,8 +158,8 @@ public record DataDirectory(Path root) {
   }
 
   /** Returns whether this node has discarded data, and so must not bootstrap a second history. */
-  boolean hasQuarantine() {
-    return Files.exists(getQuarantineDirectory());
+  boolean hasQuarantine() throws IOException {
+    return FileChecks.exists(getQuarantineDirectory());
   }
 
   static void syncDirectory(Path directory) throws IOException {

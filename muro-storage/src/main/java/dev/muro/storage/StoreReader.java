@@ -11,7 +11,10 @@ public interface StoreReader {
   /** Returns the value of {@code key}, or null if the key is absent. */
   @Nullable Bytes get(Bytes key);
 
-  /** Returns the value of each of {@code keys}. A view shares the work per file among them. */
+  /**
+   * Returns the value of each of {@code keys}. A view shares the work per file among the absent
+   * ones.
+   */
   default List<@Nullable Bytes> getAll(List<Bytes> keys) {
     List<@Nullable Bytes> values = new ArrayList<>(keys.size());
     keys.forEach(key -> values.add(get(key)));

@@ -1,8 +1,11 @@
 package dev.muro.net.netty;
 
+import dev.muro.common.CorruptDataException;
 import dev.muro.common.Disk;
 import dev.muro.common.DiskFile;
 import dev.muro.common.DiskSpace;
+import dev.muro.common.Errno;
+import dev.muro.common.FileChecks;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -12,6 +15,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -52,7 +56,7 @@ public final class FileDisk implements Disk {
   @Override
   public DiskFile open(String name) throws IOException {
     Path path = directory.resolve(name);
-    if (!Files.exists(path)) {
+    if (!FileChecks.exists(path)) {
       Files.createFile(path);
       syncDirectory(directory);
     }
@@ -63,11 +67,13 @@ public final class FileDisk implements Disk {
   @Override
   public List<String> list() throws IOException {
     try (Stream<Path> paths = Files.list(directory)) {
-      return paths
-          .filter(Files::isRegularFile)
-          .map(path -> String.valueOf(path.getFileName()))
-          .sorted()
-          .toList();
+      List<String> names = new ArrayList<>();
+      for (Path path : paths.sorted().toList()) {
+        if (FileChecks.isRegularFile(path)) {
+          names.add(String.valueOf(path.getFileName()));
+        }
+      }
+      return names;
     }
   }
 
@@ -107,13 +113,23 @@ public final class FileDisk implements Disk {
     @Override
     public void read(long position, ByteBuffer target) throws IOException {
       for (long offset = position; target.hasRemaining(); ) {
-        int byteCount = channel.read(sliceNextCall(target), offset);
+        int byteCount = readSlice(sliceNextCall(target), offset);
         if (byteCount < 0) {
           throw new EOFException(
               target.remaining() + " bytes at " + offset + " exceed the size " + size());
         }
         target.position(target.position() + byteCount);
         offset += byteCount;
+      }
+    }
+
+    private int readSlice(ByteBuffer slice, long offset) throws IOException {
+      try {
+        return channel.read(slice, offset);
+      } catch (IOException e) {
+        throw Errno.isDiskDamage(e)
+            ? new CorruptDataException("the read at offset " + offset + " failed", e)
+            : e;
       }
     }
 

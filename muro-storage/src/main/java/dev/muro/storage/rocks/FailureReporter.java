@@ -2,6 +2,7 @@ package dev.muro.storage.rocks;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskFullException;
+import dev.muro.common.Errno;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreException;
 import java.util.function.Consumer;
@@ -15,8 +16,7 @@ import org.rocksdb.Status;
 record FailureReporter(Consumer<StoreException> listener) {
   StoreException reportFailure(String message, Exception failure) {
     Status status = failure instanceof RocksDBException rocks ? rocks.getStatus() : null;
-    if (failure instanceof CorruptDataException
-        || (status != null && status.getCode() == Status.Code.Corruption)) {
+    if (failure instanceof CorruptDataException || (status != null && isDamage(status, failure))) {
       StoreException corruption =
           new StoreException(
               message, new CorruptDataException(String.valueOf(failure.getMessage()), failure));
@@ -30,5 +30,17 @@ record FailureReporter(Consumer<StoreException> listener) {
       return new StoreException(message, new DiskFullException(status.getState(), failure));
     }
     return new StoreException(message, failure);
+  }
+
+  /**
+   * Returns whether stored data is corrupt, unreadable or missing. A lack of descriptors, memory or
+   * space is also an {@code IOError}, but leaves the data intact.
+   */
+  private static boolean isDamage(Status status, Exception failure) {
+    boolean isTableMissing =
+        Errno.ENOENT.isReportedBy(failure) && String.valueOf(failure.getMessage()).contains(".sst");
+    return status.getCode() == Status.Code.Corruption
+        || (status.getCode() == Status.Code.IOError
+            && (Errno.isDiskDamage(failure) || isTableMissing));
   }
 }

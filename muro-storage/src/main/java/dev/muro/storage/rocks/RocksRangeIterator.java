@@ -3,7 +3,9 @@ package dev.muro.storage.rocks;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
+import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -23,6 +25,9 @@ final class RocksRangeIterator implements StoreIterator {
   private boolean started;
   private boolean exhausted;
   private boolean closed;
+
+  /** Thrown again by each later step, which would otherwise report the end of the range. */
+  private @Nullable StoreException failure;
 
   /** Copies {@code template}, and holds a reference to {@code owner} until it is closed. */
   RocksRangeIterator(
@@ -47,6 +52,9 @@ final class RocksRangeIterator implements StoreIterator {
 
   @Override
   public boolean next() {
+    if (failure != null) {
+      throw failure;
+    }
     if (exhausted) {
       return false;
     }
@@ -63,11 +71,13 @@ final class RocksRangeIterator implements StoreIterator {
     if (iterator.isValid()) {
       return true;
     }
-    exhausted = true;
     try {
       iterator.status();
     } catch (RocksDBException e) {
-      throw failures.reportFailure("iteration over range " + range + " failed", e);
+      failure = failures.reportFailure("iteration over range " + range + " failed", e);
+      throw failure;
+    } finally {
+      exhausted = true;
     }
     return false;
   }

@@ -39,6 +39,9 @@ final class SstExport implements RangeExport {
   private @Nullable InputStream currentFile;
   private long remainingFileBytes;
 
+  /** Thrown again by each later read, which would otherwise skip the range that failed. */
+  private @Nullable StoreException failure;
+
   SstExport(RocksStore store, StoreView view, List<Span> ranges, Path path) {
     this.store = store;
     this.view = view;
@@ -58,6 +61,18 @@ final class SstExport implements RangeExport {
 
   @Override
   public @Nullable Bytes readChunk(int maxBytes) {
+    if (failure != null) {
+      throw failure;
+    }
+    try {
+      return readNextChunk(maxBytes);
+    } catch (StoreException e) {
+      failure = e;
+      throw e;
+    }
+  }
+
+  private @Nullable Bytes readNextChunk(int maxBytes) {
     try {
       boolean startsFile = currentFile == null;
       while (currentFile == null) {

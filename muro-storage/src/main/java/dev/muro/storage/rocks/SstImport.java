@@ -2,6 +2,7 @@ package dev.muro.storage.rocks;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
+import dev.muro.common.FileChecks;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -77,7 +78,7 @@ final class SstImport implements RangeImport {
 
   private static List<String> listFileNames(Path directory) {
     try {
-      return Files.exists(directory)
+      return FileChecks.exists(directory)
           ? TransferFiles.listSorted(directory).stream()
               .map(path -> String.valueOf(path.getFileName()))
               .toList()
@@ -130,15 +131,20 @@ final class SstImport implements RangeImport {
   /** The ranges are cleared by now, so a missing file is damage to the store. */
   private static void ingestFiles(
       RocksStore store, Path directory, List<String> fileNames, List<Span> clearedRanges)
-      throws CorruptDataException {
+      throws IOException {
     if (!fileNames.contains(INTENT_DELETION_FILE_NAME) || !hasAllFiles(directory, fileNames)) {
       throw new CorruptDataException("a file of the import in " + directory + " is missing");
     }
     store.ingestFiles(fileNames.stream().map(directory::resolve).toList(), clearedRanges);
   }
 
-  private static boolean hasAllFiles(Path directory, List<String> fileNames) {
-    return fileNames.stream().map(directory::resolve).allMatch(Files::exists);
+  private static boolean hasAllFiles(Path directory, List<String> fileNames) throws IOException {
+    for (String name : fileNames) {
+      if (!FileChecks.exists(directory.resolve(name))) {
+        return false;
+      }
+    }
+    return true;
   }
 
   private static Bytes encodeIntentKey(Path directory) {

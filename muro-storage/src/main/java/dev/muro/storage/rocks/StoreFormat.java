@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.FileChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,14 +28,14 @@ final class StoreFormat {
    */
   static void checkFormat(Path directory, Path tables) throws IOException {
     List<String> names = new ArrayList<>(listNames(directory));
-    if (Files.exists(tables)) {
+    if (FileChecks.exists(tables)) {
       names.addAll(listNames(tables));
     }
     if (!READABLE_NAMES.containsAll(names)) {
       throw new IOException(
           "unknown format version " + names + ", expected one of " + READABLE_NAMES);
     }
-    if (!Files.exists(tables)) {
+    if (!FileChecks.exists(tables)) {
       markCurrent(directory);
     } else if (names.isEmpty()) {
       throw new IOException(

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.FileChecks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -26,7 +27,7 @@ final class TransferFiles {
   }
 
   static void deleteRecursively(Path path) throws IOException {
-    if (Files.isDirectory(path)) {
+    if (FileChecks.isDirectory(path)) {
       for (Path entry : listSorted(path)) {
         deleteRecursively(entry);
       }

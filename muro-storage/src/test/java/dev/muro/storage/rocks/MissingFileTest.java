@@ -95,6 +95,16 @@ final class MissingFileTest {
   }
 
   @Test
+  void unreadableStagingDirectoryIsNotEmpty() throws IOException {
+    try (Store target = openStore("target");
+        RangeImport staging = target.openImport(1)) {
+      Path cyclicLink = directory.resolve("target/transfers/import-1");
+      Files.createSymbolicLink(cyclicLink, cyclicLink);
+      assertThatThrownBy(staging::listParts).isInstanceOf(StoreException.class);
+    }
+  }
+
+  @Test
   void missingFormatFileIsRestored() throws IOException {
     Path formatFile = TransferFiles.listSorted(directory.resolve("source")).getFirst();
     assertThat(formatFile.getFileName().toString()).startsWith("format-");

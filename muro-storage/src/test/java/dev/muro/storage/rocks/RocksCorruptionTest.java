@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.CLibrary;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -12,9 +13,12 @@ import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import java.io.IOException;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,9 +38,19 @@ final class RocksCorruptionTest {
 
   /** Writes two tables, so that a skipped block of the newer one would expose old values. */
   @BeforeEach
-  void writeTables() {
+  void writeTwoTables() {
+    writeTables("old", "new");
+  }
+
+  /** Switches to a store with one table, which no compaction replaces while a test reads it. */
+  private void useSingleTable() {
+    directory = directory.resolve("single");
+    writeTables("new");
+  }
+
+  private void writeTables(String... valuePrefixes) {
     try (Store store = openStore()) {
-      for (String prefix : List.of("old", "new")) {
+      for (String prefix : valuePrefixes) {
         WriteBatch batch = store.createBatch();
         for (int index = 0; index < KEY_COUNT; index++) {
           batch.put(encodeKey(index), Bytes.ofUtf8(prefix + index));
@@ -69,6 +83,7 @@ final class RocksCorruptionTest {
     List<Consumer<Store>> readers =
         List.of(
             RocksCorruptionTest::checkPointReads,
+            RocksCorruptionTest::checkBatchedReads,
             store -> checkScan(store, Direction.FORWARD),
             store -> checkScan(store, Direction.REVERSE));
     int failureCount = 0;
@@ -87,12 +102,21 @@ final class RocksCorruptionTest {
         }
       }
     }
-    assertThat(failureCount).isGreaterThan(60);
+    assertThat(failureCount).isGreaterThan(80);
   }
 
   private static void checkPointReads(Store store) {
     for (int index = 0; index < KEY_COUNT; index++) {
       assertThat(store.get(encodeKey(index))).isEqualTo(Bytes.ofUtf8("new" + index));
+    }
+  }
+
+  private static void checkBatchedReads(Store store) {
+    try (StoreView view = store.openView()) {
+      for (int index = 0; index < KEY_COUNT; index += 2) {
+        assertThat(view.getAll(List.of(encodeKey(index), encodeKey(index + 1))))
+            .containsExactly(Bytes.ofUtf8("new" + index), Bytes.ofUtf8("new" + (index + 1)));
+      }
     }
   }
 
@@ -105,6 +129,74 @@ final class RocksCorruptionTest {
       }
     }
     assertThat(rowCount).isEqualTo(KEY_COUNT);
+  }
+
+  @Test
+  void eioIsReportedAsCorruptionByEveryRead() throws IOException {
+    useSingleTable();
+    List<Consumer<Store>> readers =
+        List.of(
+            RocksCorruptionTest::checkPointReads,
+            RocksCorruptionTest::checkBatchedReads,
+            store -> store.getNonBlockingReader().get(encodeKey(KEY_COUNT / 2)),
+            store -> checkScan(store, Direction.FORWARD),
+            store -> checkScan(store, Direction.REVERSE));
+    for (Consumer<Store> reader : readers) {
+      reports.clear();
+      try (Store store = openStore()) {
+        injectEio(findNewestTable());
+        assertThatThrownBy(() -> reader.accept(store)).matches(CorruptDataException::isCauseOf);
+        assertThat(reports).hasSize(1);
+      }
+    }
+  }
+
+  @Test
+  void failedIteratorNeverReportsTheEndOfItsRange() throws IOException {
+    useSingleTable();
+    try (Store store = openStore();
+        StoreIterator iterator = store.openIterator(RANGE, Direction.REVERSE)) {
+      injectEio(findNewestTable());
+      assertThatThrownBy(iterator::next).isInstanceOf(StoreException.class);
+      assertThatThrownBy(iterator::next).isInstanceOf(StoreException.class);
+    }
+  }
+
+  @Test
+  void failedExportNeverReportsItsEnd() throws IOException {
+    useSingleTable();
+    try (Store store = openStore();
+        RangeExport export = store.openExport(List.of(RANGE))) {
+      injectEio(findNewestTable());
+      assertThatThrownBy(() -> export.readChunk(1 << 20)).isInstanceOf(StoreException.class);
+      assertThatThrownBy(() -> export.readChunk(1 << 20)).isInstanceOf(StoreException.class);
+    }
+  }
+
+  /**
+   * Points the open descriptor of {@code file} at /proc/self/mem. The kernel fails its reads with
+   * EIO, because the addresses that equal the file's offsets are unmapped.
+   */
+  private static void injectEio(Path file) throws IOException {
+    Path memory = Path.of("/proc/self/mem");
+    try (FileChannel _ = FileChannel.open(memory)) {
+      int descriptor = findDescriptor(file);
+      assertThat((int) CLibrary.callFunction("dup2", findDescriptor(memory), descriptor))
+          .isEqualTo(descriptor);
+    }
+  }
+
+  private static int findDescriptor(Path file) throws IOException {
+    for (Path link : TransferFiles.listSorted(Path.of("/proc/self/fd"))) {
+      try {
+        if (Files.readSymbolicLink(link).equals(file.toRealPath())) {
+          return Integer.parseInt(link.getFileName().toString());
+        }
+      } catch (NoSuchFileException _) {
+        // The descriptor was closed after the listing.
+      }
+    }
+    throw new AssertionError("file " + file + " is not open");
   }
 
   @Test
