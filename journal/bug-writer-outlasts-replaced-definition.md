@@ -11,6 +11,6 @@
   The first fix also missed errors that arise when a statement is bound.
 - **Cost:** A writer that has used a view, or has outlasted an error of class 22, 23 (but for 23505) or 42, needs the system group for its
   commit, which takes up to two more round trips.
-- **Still open:** A binding error before the transaction's first executed statement, when it has no catalog yet, and those such as 42601 for
-  too many values, which do not name their table. Validating all tables for these would fail writers after any syntax error.
-- **Test:** `MigrationVisibilityTest`, whose `bindingErrorBeforeTheFirstStatementIsValidated` is an expected failure.
+- **Second fix:** Guessing the cause from the SQLSTATE missed errors that name no table, such as 42601 for too many values, and errors before the
+  first executed statement. A binding error now [carries its dependencies](transaction-catalog.md), and the session keeps them until its transaction begins.
+- **Test:** `MigrationVisibilityTest`.

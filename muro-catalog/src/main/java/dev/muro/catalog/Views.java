@@ -12,7 +12,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
@@ -103,14 +102,6 @@ public final class Views {
     return listDependencies(catalog, view).stream()
         .flatMap(name -> catalog.findTable(name).stream())
         .flatMap(table -> table.listSpans().stream())
-        .toList();
-  }
-
-  /** Returns the views among {@code relationNames}, and all views that those read. */
-  public static List<ViewDescriptor> listViews(Catalog catalog, List<String> relationNames) {
-    return expandNames(catalog, relationNames).stream()
-        .map(catalog.views()::get)
-        .filter(Objects::nonNull)
         .toList();
   }
 

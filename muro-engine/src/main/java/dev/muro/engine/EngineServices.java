@@ -8,6 +8,7 @@ import dev.muro.planner.statistics.StatisticsService;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.schema.SchemaChanger;
+import dev.muro.schema.lease.CatalogLeases;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.sql.plan.SystemView;
@@ -22,6 +23,7 @@ public record EngineServices(
     KvClient client,
     GroupDirectory directory,
     CatalogStore catalogStore,
+    CatalogLeases leases,
     SchemaChanger schemaChanger,
     RewriteService rewrites,
     QueryEngine queries,

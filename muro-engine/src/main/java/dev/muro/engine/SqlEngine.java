@@ -4,7 +4,6 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.statement.CompiledStatement;
@@ -20,6 +19,7 @@ import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.engine.SpilledText;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.BindException;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -27,14 +27,12 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
-import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements of sessions and begins their transactions. */
 public final class SqlEngine implements Engine {
-  /** The SQLSTATE class of names and types that do not resolve. */
-  private static final String SEMANTIC_ERROR_CLASS = "42";
 
   private static final String CLASS_LOADING_QUERY =
       """
@@ -69,8 +67,8 @@ public final class SqlEngine implements Engine {
     StoredCatalog cached = services.catalogStore().getCache().getCurrent();
     try {
       return new CompiledStatement(services, statement, cached);
-    } catch (MuroException e) {
-      if (!dependsOnCatalog(e, statement)) {
+    } catch (BindException e) {
+      if (!dependsOnCatalog(e)) {
         throw e;
       }
       // Another node may have just created what the statement names.
@@ -95,21 +93,10 @@ public final class SqlEngine implements Engine {
     }
   }
 
-  /** Returns whether another catalog may bind {@code statement} without {@code error}. */
-  private boolean dependsOnCatalog(MuroException error, UnboundStatement statement) {
-    String code = error.getSqlState().getCode();
-    if (code.startsWith("53") || code.startsWith("57")) {
-      return false;
-    }
-    if (code.startsWith(SEMANTIC_ERROR_CLASS) && error.getSqlState() != SqlState.SYNTAX_ERROR) {
-      return true;
-    }
-    try {
-      var _ = new CompiledStatement(services, statement, StoredCatalog.EMPTY);
-      return true;
-    } catch (MuroException withoutCatalog) {
-      return !Objects.equals(withoutCatalog.getMessage(), error.getMessage());
-    }
+  /** Returns whether another catalog may avoid {@code error}, unlike a shortage or cancellation. */
+  private static boolean dependsOnCatalog(BindException error) {
+    return !error.getDependencies().getEntries().isEmpty()
+        && Stream.of("53", "57").noneMatch(error.getSqlState().getCode()::startsWith);
   }
 
   @Override
@@ -128,9 +115,7 @@ public final class SqlEngine implements Engine {
   @Override
   public void awaitCurrentSchema() {
     Futures.await(
-        services
-            .client()
-            .applyDeadline(services.rewrites().getCatalogLease().findRequiredVersion()));
+        services.client().applyDeadline(services.leases().catalog().findRequiredVersion()));
   }
 
   @Override

@@ -15,6 +15,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.schema.lease.ViewLocks;
 import dev.muro.schema.rewrite.AllowedSitePlacer;
 import dev.muro.schema.rewrite.PostponedRewrites;
 import dev.muro.schema.rewrite.RewriteService;
@@ -250,6 +251,8 @@ public final class SchemaTransaction {
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
     try {
       dropped.checkUnused(after);
+      // Precedes the lock on the version, which the readers of the views need for their commits.
+      ViewLocks.recordChange(transaction, listChangedViews(before, after), version);
       store.writeCatalog(transaction, result);
       if (!usedSpans.isEmpty()) {
         DroppedSpanCollector.recordSpans(transaction, dropped);
@@ -286,14 +289,16 @@ public final class SchemaTransaction {
       }
     }
     // A gateway that still has a view's old text learns of the change from the view's tables.
-    for (ViewDescriptor view : before.views().values()) {
-      if (!view.equals(after.views().get(view.name()))) {
-        spans.addAll(Views.listSpans(before, view));
-      }
-    }
+    listChangedViews(before, after).forEach(view -> spans.addAll(Views.listSpans(before, view)));
     SchemaObjects.listAffectedTables(before, after)
         .forEach(table -> spans.addAll(table.listSpans()));
     return List.copyOf(spans);
+  }
+
+  private static List<ViewDescriptor> listChangedViews(Catalog before, Catalog after) {
+    return before.views().values().stream()
+        .filter(view -> !view.equals(after.views().get(view.name())))
+        .toList();
   }
 
   private void setCatalog(Catalog catalog) {

@@ -9,6 +9,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.net.Transport;
 import dev.muro.replica.host.ReplicaManager;
+import dev.muro.schema.lease.CatalogLeases;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
@@ -32,6 +33,7 @@ public record DataServices(
     AllocatorStore moves,
     StatusService status,
     CatalogStore catalogStore,
+    CatalogLeases leases,
     RewriteService rewrites) {
 
   /**
@@ -71,12 +73,16 @@ public record DataServices(
             transport,
             replicas.getDirectory(),
             executor);
+    CatalogLeases leases =
+        CatalogLeases.create(
+            environment, transport, replicas.getDirectory(), catalogStore, executor);
     RewriteService rewrites =
         new RewriteService(
             environment,
             transport,
             transactions.getClient(),
             catalogStore,
+            leases.openTransactions(),
             replicas,
             executor,
             backfillBatchRows);
@@ -99,6 +105,7 @@ public record DataServices(
         moves,
         new StatusService(environment, transport, replicas),
         catalogStore,
+        leases,
         rewrites);
   }
 }

@@ -89,7 +89,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     SystemViews views =
         new SystemViews(
             topology,
-            data.rewrites().getCatalogLease(),
+            data.leases().catalog(),
             new FragmentView(environment.loop(), topology, groups, admin),
             data.moves(),
             placements,
@@ -115,7 +115,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             resources.storage(),
             limits);
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
-    refreshTasks.put(CATALOG_TASK, data.rewrites().getCatalogLease()::refreshCache);
+    refreshTasks.put(CATALOG_TASK, data.leases().catalog()::refreshCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
@@ -135,6 +135,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             data.client(),
             groups,
             catalogStore,
+            data.leases(),
             new SchemaChanger(
                 catalogStore, data.rewrites(), sequences, statistics::getWholeMebibytes),
             data.rewrites(),

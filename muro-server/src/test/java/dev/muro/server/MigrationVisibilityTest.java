@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.Types;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -106,7 +108,6 @@ class MigrationVisibilityTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "writer-outlasts-replaced-definition", message = "the error of the commit")
   void bindingErrorBeforeTheFirstStatementIsValidated() throws SQLException {
     assertSqlState("42P01", "BEGIN; SAVEPOINT attempt; SELECT FROM regions");
     runMigration("CREATE TABLE regions (id int)");
@@ -120,13 +121,95 @@ class MigrationVisibilityTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "constant-view-blocks-schema-changes", message = "lock timeout")
   void writerThatReadAViewWithoutTablesBlocksNoOtherChange() throws SQLException {
     beginWriter("CREATE VIEW constants AS SELECT 1 AS amount");
     executeSql("TABLE constants");
     runMigration("SET lock_timeout = '300ms'; CREATE TABLE others (id int)");
 
     assertThat(executeSql("COMMIT", "SELECT count(*) FROM others")).containsExactly("0");
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          INSERT INTO slips VALUES (1, NULL, 2) | ALTER TABLE slips ADD amount int
+          INSERT INTO slips VALUES (1, 'late') | ALTER TYPE stage ADD VALUE 'late'
+          INSERT INTO totals VALUES (1) | DROP VIEW totals; CREATE TABLE totals (id int); DROP TABLE totals
+          SELECT nextval('tickets') | CREATE SEQUENCE tickets
+          SELECT nextval(lower('TICKETS')) | CREATE SEQUENCE tickets
+          SELECT round('a'::text) | CREATE FUNCTION round(text) RETURNS int RETURN 1
+          DO $$BEGIN PERFORM 'tickets'::regclass; END$$ | CREATE SEQUENCE tickets
+          """)
+  void survivedErrorConflictsOnlyWithTheMigrationThatRemovesItsCause(
+      String failing, String migration) throws SQLException {
+    executeSql("CREATE TABLE IF NOT EXISTS requests (id int)");
+    for (String begin : List.of("BEGIN", "BEGIN; INSERT INTO requests VALUES (1)")) {
+      executeSql(
+          "CREATE TYPE stage AS ENUM ('new'); CREATE TABLE slips (id int, stage stage); CREATE VIEW totals AS SELECT 1");
+      surviveError(begin, failing);
+      runMigration("COMMENT ON TABLE slips IS 'unrelated'");
+      executeSql("COMMIT");
+      surviveError(begin, failing);
+      runMigration(migration + "; SELECT 1");
+      assertSqlState("40001", "COMMIT");
+      executeSql(
+          "DROP TABLE slips; DROP TYPE stage; DROP VIEW IF EXISTS totals; DROP SEQUENCE IF EXISTS tickets; DROP FUNCTION IF EXISTS round(text)");
+    }
+  }
+
+  @Test
+  void rejectedLabelOfAParameterIsValidated() throws SQLException {
+    beginWriter("CREATE TYPE tier AS ENUM ('basic')");
+    executeSql("SAVEPOINT attempt");
+    try (PreparedStatement query = connection.prepareStatement("SELECT ?::tier")) {
+      query.setObject(1, "gold", Types.OTHER);
+      assertThatThrownBy(query::execute).hasFieldOrPropertyWithValue("SQLState", "22P02");
+    }
+    runMigration("ALTER TYPE tier ADD VALUE 'gold'");
+    assertSqlState("40001", "ROLLBACK TO attempt; COMMIT");
+  }
+
+  @Test
+  void firstSchemaChangeValidatesAnEarlierBindingError() throws SQLException {
+    assertSqlState("42P01", "BEGIN; SAVEPOINT attempt; SELECT FROM versions");
+    runMigration("CREATE TABLE versions (id int)");
+    assertSqlState("40001", "ROLLBACK TO attempt; CREATE TABLE first_version (id int)");
+  }
+
+  @Test
+  void readerCommitsAfterAnOutdatedBindingError() throws SQLException {
+    assertSqlState("42P01", "BEGIN; SAVEPOINT attempt; SELECT FROM desks");
+    runMigration("CREATE TABLE desks (id int)");
+    assertThat(
+            executeSql(
+                "ROLLBACK TO attempt",
+                "SELECT FROM pg_class",
+                "COMMIT",
+                "SELECT count(*) FROM desks"))
+        .containsExactly("0");
+  }
+
+  @Test
+  void changeOfAViewWithoutTablesWaitsForItsWriters() throws SQLException {
+    String migration = "CREATE OR REPLACE VIEW ceilings AS SELECT 2 AS amount";
+    beginWriter("CREATE VIEW ceilings AS SELECT 1 AS amount; CREATE VIEW caps AS TABLE ceilings");
+    executeSql("TABLE caps");
+    assertThatThrownBy(() -> runMigration("SET lock_timeout = '300ms'; " + migration))
+        .hasFieldOrPropertyWithValue("SQLState", "55P03");
+    assertThat(executeSql("TABLE caps")).containsExactly("1");
+    executeSql("COMMIT");
+    runMigration(migration);
+    assertThat(executeSql("TABLE caps")).containsExactly("2");
+  }
+
+  /** Leaves a block open that has rolled back the error of {@code failing}, and then written. */
+  private void surviveError(String begin, String failing) throws SQLException {
+    executeSql(begin, "SAVEPOINT attempt");
+    assertThatThrownBy(() -> executeSql(failing)).isInstanceOf(SQLException.class);
+    executeSql("ROLLBACK TO attempt", "INSERT INTO requests VALUES (2)");
   }
 
   private void surviveViolation(String setup, String migration) throws SQLException {

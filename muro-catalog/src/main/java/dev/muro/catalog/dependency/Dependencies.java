@@ -21,6 +21,11 @@ public final class Dependencies {
     this.hashCode = this.entries.hashCode();
   }
 
+  public static Dependencies ofRelations(Stream<String> names) {
+    return new Dependencies(
+        names.map(name -> new Dependency(Dependency.Kind.RELATION, name)).toList());
+  }
+
   /** Returns the dependencies in the order of their lookups. */
   public List<Dependency> getEntries() {
     return entries;

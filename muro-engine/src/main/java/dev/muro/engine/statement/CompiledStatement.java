@@ -4,6 +4,8 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
+import dev.muro.catalog.dependency.Dependencies;
+import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.Timing;
@@ -15,6 +17,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.planner.StatementPlan;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.BindException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
@@ -26,6 +29,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.Collection;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -89,10 +93,12 @@ public final class CompiledStatement implements PreparedStatement {
             .toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
     this.views =
-        Views.listViews(
-            schema.catalog(),
-            Stream.concat(bound.relationNames().stream(), bound.effects().viewNames().stream())
-                .toList());
+        bound
+            .dependencies()
+            .streamRelationNames()
+            .map(schema.catalog().views()::get)
+            .filter(Objects::nonNull)
+            .toList();
     this.hasUnfencedObjects =
         bound.effects().readsCatalog()
             || Stream.concat(
@@ -232,12 +238,20 @@ public final class CompiledStatement implements PreparedStatement {
     return source.text().sql().length();
   }
 
+  public boolean usesRelationsOrRoutines() {
+    return !bound.relationNames().isEmpty() || bound.effects().callsRoutines();
+  }
+
+  /** Returns the tables of the system catalog that it or its routines may read. */
+  public Set<BaseTable> getCatalogTables() {
+    return bound.effects().catalogTables();
+  }
+
   /** Returns whether it is a query of the system catalog alone, without side effects. */
   public boolean readsOnlyCatalog() {
     return !bound.effects().catalogTables().isEmpty()
         && isQuery()
-        && bound.relationNames().isEmpty()
-        && !bound.effects().callsRoutines()
+        && !usesRelationsOrRoutines()
         && !bound.effects().hasSideEffects();
   }
 
@@ -249,14 +263,39 @@ public final class CompiledStatement implements PreparedStatement {
     Set<BaseTable> tables = bound.effects().catalogTables();
     return tables.size() == 1
         && tables.contains(BaseTable.TYPES)
-        && bound.relationNames().isEmpty()
-        && !bound.effects().callsRoutines()
+        && !usesRelationsOrRoutines()
         && TypeLookup.hasConstantResult(source.syntax(), schema.catalog(), evaluation);
   }
 
   /** Returns the views that it or its routines may read. */
   public List<ViewDescriptor> getViews() {
     return views;
+  }
+
+  /** Returns every name that its binding has looked up. */
+  public Dependencies getDependencies() {
+    return bound.dependencies();
+  }
+
+  /** Returns the dependencies on {@link #getViews}. */
+  public Dependencies getViewDependencies() {
+    return views.isEmpty()
+        ? Dependencies.NONE
+        : Dependencies.ofRelations(views.stream().map(ViewDescriptor::name));
+  }
+
+  /** Returns the names of the tables that it names, through views but not through routines. */
+  public List<String> listTableNames() {
+    return bound.dependencies().getEntries().stream()
+        .filter(dependency -> dependency.kind() == Dependency.Kind.RELATION)
+        .map(Dependency::name)
+        .filter(name -> schema.catalog().findTable(name).isPresent())
+        .toList();
+  }
+
+  @Override
+  public MuroException createParameterError(MuroException cause) {
+    return new BindException(cause, schema.catalog(), bound.dependencies());
   }
 
   public StoredCatalog getSchema() {
@@ -317,11 +356,6 @@ public final class CompiledStatement implements PreparedStatement {
   /** Returns whether {@code plan} reads no table of a view, whose change no fence then reports. */
   public boolean hasUnfencedViews(StatementPlan plan) {
     return !views.isEmpty() && !views.stream().allMatch(view -> readsTableOf(plan, view));
-  }
-
-  /** Returns whether {@code other} defines the statement's views as its own catalog does. */
-  public boolean hasViewsOf(StoredCatalog other) {
-    return other.catalog().views().values().containsAll(views);
   }
 
   private boolean readsTableOf(StatementPlan plan, ViewDescriptor view) {

@@ -18,6 +18,9 @@ record CatalogQuery(
     StatementPlan plan,
     EvaluationContext evaluation) {
   boolean hasSameRowsIn(StoredCatalog newest) {
+    if (statement.getSchema().catalog().version() == newest.catalog().version()) {
+      return true;
+    }
     try (ResultCursor oldRows = openCursor(plan);
         ResultCursor newRows = openCursor(statement.rebind(newest).getPlan(true, evaluation))) {
       for (var row = oldRows.nextRow(); row != null; row = oldRows.nextRow()) {

@@ -2,42 +2,30 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
-import dev.muro.catalog.EnumDescriptor;
-import dev.muro.catalog.ForeignKey;
-import dev.muro.catalog.TableDescriptor;
-import dev.muro.catalog.ViewDescriptor;
-import dev.muro.catalog.postgres.BaseTable;
-import dev.muro.catalog.postgres.PostgresCatalog;
-import dev.muro.common.Futures;
+import dev.muro.catalog.dependency.CatalogReadSet;
+import dev.muro.catalog.dependency.Dependencies;
+import dev.muro.catalog.dependency.Dependency;
 import dev.muro.common.MuroException;
-import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
-import dev.muro.pgwire.engine.RetryTransactionException;
-import dev.muro.planner.StatementPlan;
-import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.BindException;
 import dev.muro.sql.RaisedException;
-import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
 import java.util.ArrayList;
-import java.util.EnumSet;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The definitions that a transaction has used, perhaps without meeting their fences. A writer
- * validates them at its commit, since an earlier lock would hold up all schema changes.
+ * The dependencies of a transaction that may have met no fence. A writer validates them at its end,
+ * since an earlier lock would delay all schema changes.
  */
 final class CatalogReads {
   /** Further queries count as reads of their whole relations. */
@@ -45,47 +33,96 @@ final class CatalogReads {
 
   private static final long MAX_QUERY_HEAP_BYTES = 1 << 20;
 
+  /** With more entries in {@link #executedStatements}, an error depends on the whole catalog. */
+  private static final int MAX_EXECUTED_DEPENDENCY_COUNT = 8192;
+
+  /** The SQLSTATE classes of unsupported features, data, constraints and names. */
+  private static final List<String> DEFINITION_ERROR_CLASSES = List.of("0A", "22", "23", "42");
+
+  private final EngineServices services;
+  private final CatalogReadSet readSet = new CatalogReadSet();
+
+  /** Validated by their results, so that a change of rows that they don't show is no conflict. */
   private final List<CatalogQuery> catalogQueries = new ArrayList<>(0);
+
   private long queryHeapBytes;
   private @Nullable LedgerAccount memory;
-  private final Set<BaseTable> tables = EnumSet.noneOf(BaseTable.class);
-  private final Set<ViewDescriptor> views = new HashSet<>();
 
-  private final Set<String> namedRelations = new HashSet<>();
-  private final Set<Span> routineSpans = new HashSet<>();
+  /** The dependencies of all statements, any of which may still run as a cursor and fail. */
+  private final Set<Dependencies> executedStatements = new LinkedHashSet<>();
 
-  /** The {@link #routineSpans} at the last error. */
-  private final Set<Span> failedRoutineSpans = new HashSet<>();
+  /** The catalog of the last statement. */
+ private Catalog catalog = Catalog.EMPTY;
 
-  private boolean mayLackEnumLabel;
+ private int executedDependencyCount;
+  private boolean reliesOnFences;
 
-  /** The tables whose columns or constraints may have caused an error. */
-  private final Set<String> violatedTableNames = new HashSet<>();
+  CatalogReads(EngineServices services) {
+    this.services = services;
+  }
 
   /**
-   * {@code memoryReserver} returns whether the retained queries may take that many bytes in all.
+   * Adds the views of {@code statement}, and its reads of the system catalog in {@code evaluation}.
    */
-  void addStatement(
-      CompiledStatement statement,
-      StatementPlan plan,
-      EngineServices services,
-      EvaluationContext evaluation) {
-    boolean isCandidate = statement.readsOnlyCatalog() && catalogQueries.size() < MAX_QUERY_COUNT;
-    long heapBytes = isCandidate ? estimateHeapBytes(statement, evaluation) : 0;
-    if (isCandidate
-        && heapBytes <= MAX_QUERY_HEAP_BYTES
-        && getMemory(services).tryGrowTo(queryHeapBytes + heapBytes)) {
-      queryHeapBytes += heapBytes;
-      catalogQueries.add(
-          new CatalogQuery(services.queries(), statement, plan, evaluation.withoutBindings()));
-    } else {
-      tables.addAll(plan.getCatalogTables());
+  void addStatement(CompiledStatement statement, EvaluationContext evaluation) {
+    Dependencies dependencies = statement.getDependencies();
+    if (executedDependencyCount <= MAX_EXECUTED_DEPENDENCY_COUNT
+        && executedStatements.add(dependencies)) {
+      executedDependencyCount += dependencies.getEntries().size();
     }
-    views.addAll(statement.getViews());
-    namedRelations.addAll(statement.getRelationNames());
-    if (plan.callsRoutines()) {
-      routineSpans.addAll(plan.getReadSpans());
+    reliesOnFences |= statement.usesRelationsOrRoutines();
+    catalog = statement.getSchema().catalog();
+    readSet.addReads(catalog, statement.getViewDependencies().getEntries());
+    if (!statement.getCatalogTables().isEmpty() && !tryRetainQuery(statement, evaluation)) {
+      readSet.addReads(catalog, statement.getCatalogTables().stream().map(Dependency::of).toList());
     }
+  }
+
+  void addBindError(BindException error) {
+    readSet.addReads(error.getCatalog(), error.getDependencies().getEntries());
+  }
+
+  void addEarlierReads(CatalogReadSet earlierReads) {
+    readSet.addAll(earlierReads);
+  }
+
+  /**
+   * Adds all dependencies of the statements so far, if a definition may
+   * have caused {@code error} before any request met its fence.
+   */
+  void addExecutionError(MuroException error) {
+    // The check of a unique key has met the fence of its table.
+    if (error instanceof RaisedException
+        || error.getSqlState() == SqlState.UNIQUE_VIOLATION
+        || DEFINITION_ERROR_CLASSES.stream().noneMatch(error.getSqlState().getCode()::startsWith)) {
+      return;
+    }
+    if (executedDependencyCount > MAX_EXECUTED_DEPENDENCY_COUNT) {
+      readSet.addWholeCatalog(catalog);
+    }
+    executedStatements.forEach(
+        dependencies -> readSet.addReads(catalog, dependencies.getEntries()));
+    executedStatements.clear();
+    executedDependencyCount = 0;
+    if (error instanceof ConstraintViolationException violation) {
+      // A foreign key can belong to a table that no statement names.
+      readSet.addReads(
+          catalog, List.of(new Dependency(Dependency.Kind.RELATION, violation.getTableName())));
+    }
+  }
+
+  /** Returns whether only fences validate some of the statements' dependencies. */
+  boolean reliesOnFences() {
+    return reliesOnFences;
+  }
+
+  boolean isEmpty() {
+    return readSet.isEmpty() && catalogQueries.isEmpty();
+  }
+
+  boolean areUnchangedIn(StoredCatalog newest) {
+    return readSet.isUnchangedIn(newest.catalog())
+        && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(newest));
   }
 
   void releaseMemory() {
@@ -94,11 +131,25 @@ final class CatalogReads {
     }
   }
 
-  private LedgerAccount getMemory(EngineServices services) {
+  private boolean tryRetainQuery(CompiledStatement statement, EvaluationContext evaluation) {
+    if (!statement.readsOnlyCatalog() || catalogQueries.size() == MAX_QUERY_COUNT) {
+      return false;
+    }
     if (memory == null) {
       memory = new LedgerAccount(services.controls().memory(), MemoryUse.SESSIONS);
     }
-    return memory;
+    long heapBytes = estimateHeapBytes(statement, evaluation);
+    if (heapBytes > MAX_QUERY_HEAP_BYTES || !memory.tryGrowTo(queryHeapBytes + heapBytes)) {
+      return false;
+    }
+    queryHeapBytes += heapBytes;
+    catalogQueries.add(
+        new CatalogQuery(
+            services.queries(),
+            statement,
+            statement.getPlan(true, evaluation),
+            evaluation.withoutBindings()));
+    return true;
   }
 
   private static long estimateHeapBytes(CompiledStatement statement, EvaluationContext evaluation) {
@@ -108,86 +159,5 @@ final class CatalogReads {
         + IntStream.range(0, evaluation.getParameterCount())
             .mapToLong(index -> Values.estimateHeapBytes(evaluation.getParameter(index)))
             .sum();
-  }
-
-  /** Adds the definitions that may have caused {@code error}, which the transaction may outlast. */
-  void addError(MuroException error) {
-    SqlState state = error.getSqlState();
-    if (error instanceof ConstraintViolationException violation) {
-      // The check of a unique key has met the fence of its table.
-      if (state != SqlState.UNIQUE_VIOLATION) {
-        violatedTableNames.add(violation.getTableName());
-      }
-    } else if (!(error instanceof RaisedException)
-        && Stream.of("22", "42").anyMatch(state.getCode()::startsWith)) {
-      violatedTableNames.addAll(namedRelations);
-      failedRoutineSpans.addAll(routineSpans);
-      switch (state) {
-        case UNDEFINED_TABLE -> tables.add(BaseTable.RELATIONS);
-        case UNDEFINED_COLUMN -> tables.add(BaseTable.COLUMNS);
-        case UNDEFINED_FUNCTION -> tables.add(BaseTable.ROUTINES);
-        case UNDEFINED_OBJECT -> tables.addAll(List.of(BaseTable.TYPES, BaseTable.CONSTRAINTS));
-        case INVALID_COLUMN_REFERENCE -> tables.add(BaseTable.INDEXES);
-        case INVALID_TEXT_REPRESENTATION -> mayLackEnumLabel = true;
-        default -> {}
-      }
-    }
-  }
-
-  /** Returns whether {@code stored} has the definitions that were read from {@code used}. */
-  boolean areUnchanged(Catalog used, StoredCatalog stored) {
-    Catalog newest = stored.catalog();
-    return used.version() == newest.version()
-        || (newest.views().values().containsAll(views)
-            && (!mayLackEnumLabel
-                || newest.objects().containsAll(used.listObjects(EnumDescriptor.class)))
-            && Stream.concat(
-                    violatedTableNames.stream(),
-                    used.tables().values().stream()
-                        .filter(
-                            table ->
-                                failedRoutineSpans.stream()
-                                    .anyMatch(table.listSpans().getFirst()::overlaps))
-                        .map(TableDescriptor::name))
-                .allMatch(name -> findConstraints(used, name).equals(findConstraints(newest, name)))
-            && tables.stream().allMatch(table -> PostgresCatalog.hasEqualRows(used, newest, table))
-            && catalogQueries.stream().allMatch(query -> query.hasSameRowsIn(stored)));
-  }
-
-  private static Optional<List<?>> findConstraints(Catalog catalog, String tableName) {
-    return catalog
-        .findTable(tableName)
-        .map(
-            table ->
-                List.of(
-                    table.columns(),
-                    table.checks(),
-                    table.foreignKeys().stream().map(ForeignKey::name).toList()));
-  }
-
-  /**
-   * Orders {@code transaction} before later schema changes, or fails with 40001 after one that
-   * matters. Blocks.
-   */
-  void validateReads(KvTransaction transaction, Catalog used, CatalogStore store) {
-    if (catalogQueries.isEmpty()
-        && tables.isEmpty()
-        && views.isEmpty()
-        && violatedTableNames.isEmpty()
-        && failedRoutineSpans.isEmpty()
-        && !mayLackEnumLabel) {
-      return;
-    }
-    transaction.setReadPolicy(ReadPolicy.LOCK);
-    transaction.setLeasedReads(false);
-    if (store.readVersion(transaction) != used.version()) {
-      // The version may be that of a commit which is not replicated yet.
-      Futures.await(transaction.confirmReads());
-      store.refreshCache();
-      if (!areUnchanged(used, store.getCache().getCurrent())) {
-        throw new RetryTransactionException(
-            "the system catalog changed after the transaction read it");
-      }
-    }
   }
 }

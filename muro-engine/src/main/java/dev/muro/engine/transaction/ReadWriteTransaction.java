@@ -2,18 +2,13 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
-import dev.muro.catalog.RewriteInProgressException;
-import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.common.resource.LedgerAccount;
-import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
-import dev.muro.engine.copy.CopyLoader;
 import dev.muro.engine.statement.CompiledStatement;
-import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
@@ -26,21 +21,15 @@ import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.planner.AnalyticReads;
 import dev.muro.planner.OwnCatalogSource;
 import dev.muro.planner.StatementPlan;
-import dev.muro.schema.BulkLoad;
-import dev.muro.schema.SchemaChanger;
 import dev.muro.schema.SchemaTransaction;
-import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.table.write.DeferredChecks;
-import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
-import dev.muro.txn.api.KvSavepoint;
+import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import java.time.Duration;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -57,9 +46,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private static final Duration CONFIRMATION_TIMEOUT = Duration.ofMillis(300);
 
   private final int attemptCount;
-  private @Nullable LedgerAccount copyMemory;
   private final AnalyticReads analyticReads = new AnalyticReads(services.queries());
   private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
+  private final TransactionSavepoints savepoints = new TransactionSavepoints(catalog, replacedRows);
 
   /** The attempt whose lock priority this one inherits. */
   private final @Nullable KvTransaction previousAttempt;
@@ -70,15 +59,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   /** Begun by the first statement, which determines the schema version. */
   private @Nullable KvTransaction transaction;
 
-  /** Begun by the first schema change. */
-  private @Nullable SchemaTransaction schemaChanges;
-
   private boolean hasDeferredChecks;
-
-  private final CatalogReads catalogReads = new CatalogReads();
-
-  /** Whether no statement has used a table or a routine. */
-  private boolean hasOnlyReadCatalog = true;
 
   /** Whether the next statement should begin {@link #deferredWrites}. */
   private boolean beginsDeferredWrites;
@@ -88,15 +69,8 @@ public final class ReadWriteTransaction extends AbstractTransaction
   /** The replay actions that precede {@link #deferredWrites}. */
   private int verifiedActionCount;
 
-  /**
-   * Whether a savepoint precedes the first statement, which then creates {@link #initialSavepoint}.
-   */
-  private boolean needsInitialSavepoint;
-
-  private @Nullable KvSavepoint initialSavepoint;
-
-  /** Set when a COPY, which can't be replayed, leaves its unique checks to the commit. */
-  private @Nullable TableWriter copyWriter;
+  /** Created by the first COPY. */
+  private @Nullable CopyExecutor copies;
 
   public ReadWriteTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
@@ -121,13 +95,15 @@ public final class ReadWriteTransaction extends AbstractTransaction
       if (lookup != null) {
         return lookup;
       }
-      CompiledStatement statement = pinSchema(prepared);
-      statement = context.isCursor() ? statement.getCursorForm() : statement;
+      CompiledStatement bound = bindStatement(prepared);
+      CompiledStatement statement = context.isCursor() ? bound.getCursorForm() : bound;
       if (!statement.isReadOnly()) {
         beginLocking(context);
       }
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
-        return StatementResult.ofTag(changeSchema(statement, change, context));
+        new SchemaChangeExecutor(this, statement, context)
+            .executeChange(change, () -> beginStatement(bound, context, ReadPolicy.LOCK));
+        return StatementResult.ofTag(change.getCommandTag());
       }
       if (statement.getAction() instanceof BoundStatement.Call call) {
         return services.procedures().callProcedure(call, context, options.singleStatement());
@@ -146,7 +122,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       }
       KvTransaction current = beginStatement(statement, context, policy);
       if (opensSnapshot
-          && !openProtectedSnapshot(
+          && !catalog.openSnapshot(
               () -> Futures.await(current.shareSnapshot(List.of())),
               this::discardUnusedTransaction)) {
         return execute(prepared, context);
@@ -154,29 +130,26 @@ public final class ReadWriteTransaction extends AbstractTransaction
       boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
       if (policy == ReadPolicy.SNAPSHOT
           && (hasUnfencedViews || !plan.getCatalogTables().isEmpty())) {
-        statement = confirmSystemCatalog(statement);
+        statement = catalog.bindToExactCatalog(statement);
         plan = statement.getPlan(true, context.getEvaluationContext());
-      } else if (hasUnfencedViews && schemaChanges == null) {
-        // A transaction with schema changes has locked the catalog, and may have views of its own.
-        var _ = services.catalogStore().readVersion(current);
-        confirmViews(statement);
+      } else if (hasUnfencedViews) {
+        catalog.lockViews(statement, current);
       }
-      catalogReads.addStatement(statement, plan, services, context.getEvaluationContext());
-      hasOnlyReadCatalog &=
-          !isLocking && !plan.callsRoutines() && statement.getRelationNames().isEmpty();
+      catalog.recordExecution(statement, context.getEvaluationContext());
+      boolean hasSchemaChanges = catalog.findChanges() != null;
       // An open locking cursor goes on reading after this statement.
       current.setLeasedReads(
           attemptCount <= MAX_LEASED_ATTEMPT_COUNT
-              && schemaChanges == null
+              && !hasSchemaChanges
               && !plan.sharesLocks()
               && !replacedRows.isActive());
-      if (deferChecks && schemaChanges == null) {
+      if (deferChecks && !hasSchemaChanges) {
         current.allowSpeculativeReads();
       }
       if (plan.callsRoutines()) {
         // A routine's notices can reach the client while it runs, and then no replay is possible.
         verifyDeferredWrites();
-      } else if (beginsDeferredWrites && schemaChanges == null) {
+      } else if (beginsDeferredWrites && !hasSchemaChanges) {
         verifiedActionCount = replayActions.getActionCount();
         deferredWrites = current.beginDeferredWrites();
       }
@@ -205,7 +178,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       KvTransaction current,
       boolean deferChecks,
       StatementContext context) {
-    return executeWithCurrentRelations(
+    return catalog.executeWithCurrentRelations(
         statement,
         () ->
             (!isLocking && plan.isAnalyticQuery())
@@ -221,10 +194,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   private ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {
-    return executeWithCurrentRelations(
+ catalog.recordExecution(statement, context.getEvaluationContext());
+    return catalog.executeWithCurrentRelations(
         statement,
         () -> {
-          unpinSchema();
+          catalog.unpinCatalog();
           return executeAlone(statement, context);
         });
   }
@@ -232,7 +206,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private void discardUnusedTransaction() {
     Optional.ofNullable(transaction).ifPresent(KvTransaction::rollback);
     transaction = null;
-    initialSavepoint = null;
+    savepoints.setTransaction(null);
   }
 
   /**
@@ -257,99 +231,25 @@ public final class ReadWriteTransaction extends AbstractTransaction
     isLocking = true;
   }
 
-  private String changeSchema(
-      CompiledStatement statement, BoundStatement.SchemaChange change, StatementContext context) {
-    if (change instanceof BoundStatement.Maintenance(var commandTag, var tableNames)) {
-      services.statistics().analyzeTables(tableNames);
-      return commandTag;
-    }
-    recordExactSchema();
-    try {
-      if (options.singleStatement() && SchemaChanger.canRunOnline(change)) {
-        services
-            .schemaChanger()
-            .changeOnline(
-                stored -> statement.bindChange(stored, context.getEvaluationContext()),
-                change.getCommandTag(),
-                context);
-      } else {
-        changeOwnSchema(statement, context);
-      }
-    } catch (RewriteInProgressException e) {
-      // The rewrite needs the catalog's lock to go on.
-      rollback();
-      services
-          .rewrites()
-          .awaitConflictingJob(e.getRewriteId(), options.singleStatement() ? change : null);
-      throw new RetryTransactionException(String.valueOf(e.getMessage()));
-    }
-    return change.getCommandTag();
-  }
-
-  private void changeOwnSchema(CompiledStatement statement, StatementContext context) {
-    KvTransaction current = beginStatement(statement, context, ReadPolicy.LOCK);
-    SchemaTransaction changes = schemaChanges;
-    if (changes == null) {
-      changes = services.schemaChanger().beginChanges(current);
-      long lockedVersion = changes.getSchema().catalog().version();
-      if (lockedVersion != statement.getSchema().catalog().version()
-          && !(hasOnlyReadCatalog
-              && catalogReads.areUnchanged(statement.getSchema().catalog(), changes.getSchema()))) {
-        services.catalogStore().refreshCache();
-        throw new RetryTransactionException("the schema changed during the transaction");
-      }
-      schemaChanges = changes;
-    }
-    changes.applyChange(
-        statement.bindChange(changes.getSchema(), context.getEvaluationContext()), context);
-    schema = changes.getSchema();
-  }
-
   @Override
-  Optional<PreparedStatement> bindToOwnSchema(UnboundStatement statement) {
-    return isLocking
-        ? Optional.ofNullable(schemaChanges)
-            .map(changes -> new CompiledStatement(services, statement, changes.getSchema()))
-        : super.bindToOwnSchema(statement);
+  boolean isLocking() {
+    return isLocking;
   }
 
   @Override
   public CopySink beginCopy(PreparedStatement prepared, StatementContext context) {
-    if (schema == null) {
-      registerTransaction();
-    }
-    CompiledStatement statement = pinSchema(prepared);
-    hasOnlyReadCatalog = false;
+    // A COPY cannot be replayed, so rewrites must wait for it.
+    catalog.convertToBlock();
+    CompiledStatement statement = bindStatement(prepared);
+    catalog.recordExecution(statement, context.getEvaluationContext());
     beginLocking(context);
-    Catalog catalog = statement.getSchema().catalog();
-
-    TableWriter writer =
-        new TableWriter(
-            catalog,
-            beginStatement(statement, context, ReadPolicy.LOCK),
-            services.hints(),
-            context.getEvaluationContext(),
-            options.singleStatement() ? DeferredChecks.UNIQUE_KEYS : DeferredChecks.NONE);
-    copyWriter = options.singleStatement() ? writer : null;
-    if (copyMemory == null) {
-      copyMemory = new LedgerAccount(services.controls().memory(), MemoryUse.SESSIONS);
+    if (copies == null) {
+      copies = new CopyExecutor(this);
     }
-    return new CopyLoader(
-        (BoundStatement.CopyFrom) statement.getAction(),
-        writer,
-        services.queries().attachSequences(context.getEvaluationContext(), () -> catalog),
-        copyMemory,
-        this::beginBulkLoad,
-        this::translateError);
-  }
-
-  private @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
-    if (schemaChanges == null) {
-      return null;
-    }
-    BulkLoad load = schemaChanges.beginBulkLoad(table);
-    schema = schemaChanges.getSchema();
-    return load;
+    return copies.beginCopy(
+        statement,
+        beginStatement(statement, context, ReadPolicy.LOCK),
+        context.getEvaluationContext());
   }
 
   private KvTransaction beginStatement(
@@ -357,16 +257,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
     if (transaction == null) {
       transaction =
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
+      savepoints.setTransaction(transaction);
     }
     transaction.setReadPolicy(policy);
     transaction.setLeasedReads(false);
-    updateRegistration(registration -> registration.recordRelations(statement.getRelationNames()));
-    if (policy == ReadPolicy.LOCK) {
-      recordLocks();
-    }
-    if (needsInitialSavepoint && initialSavepoint == null) {
-      initialSavepoint = transaction.createSavepoint();
-    }
+    catalog.recordAccess(statement, policy == ReadPolicy.LOCK);
     transaction.setLockTimeout(context.getLockTimeout());
 
     return transaction;
@@ -417,37 +312,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public EngineSavepoint createSavepoint() {
-    needsInitialSavepoint |= transaction == null;
-    KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
-    StoredCatalog ownSchema = schemaChanges == null ? null : schemaChanges.getSchema();
-    Runnable trackerRestorer = replacedRows.createUndoAction();
-    return new EngineSavepoint() {
-      @Override
-      public void undoChanges() {
-        KvSavepoint savepoint = own == null ? initialSavepoint : own;
-        if (savepoint != null) {
-          savepoint.undoWrites();
-        }
-        trackerRestorer.run();
-        if (schemaChanges != null) {
-          schemaChanges.restoreSchema(ownSchema);
-          schema = schemaChanges.getSchema();
-        }
-      }
-
-      @Override
-      public void releaseLocks() {
-        Optional.ofNullable(own == null ? initialSavepoint : own)
-            .ifPresent(KvSavepoint::releaseLocks);
-      }
-
-      @Override
-      public void release() {
-        if (own != null) {
-          own.release();
-        }
-      }
-    };
+    return savepoints.createSavepoint(transaction);
   }
 
   @Override
@@ -477,12 +342,13 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public @Nullable Catalog findOwnCatalog() {
-    return schemaChanges == null ? null : schemaChanges.getSchema().catalog();
+    SchemaTransaction changes = catalog.findChanges();
+    return changes == null ? null : changes.getSchema().catalog();
   }
 
   @Override
   public Catalog awaitNewestCatalog() {
-    Futures.await(services.rewrites().getCatalogLease().findRequiredVersion());
+    Futures.await(services.leases().catalog().findRequiredVersion());
     return services.catalogStore().getCache().getCatalog();
   }
 
@@ -512,6 +378,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   public void commit() {
     releaseMemory();
     long startNanos = services.clock().getMonotonicNanos();
+    SchemaTransaction schemaChanges = catalog.findChanges();
     try {
       if (schemaChanges != null) {
         schemaChanges.commit();
@@ -522,7 +389,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     } catch (MuroException e) {
       throw translateError(e);
     } finally {
-      unregisterTransaction();
+      catalog.close();
       services
           .controls()
           .metrics()
@@ -533,8 +400,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private void validateCatalogReads(KvTransaction current) {
     try {
       if (isLocking) {
-        catalogReads.validateReads(
-            current, Objects.requireNonNull(schema).catalog(), services.catalogStore());
+        catalog.validateReads(current);
       }
     } catch (MuroException e) {
       rollback();
@@ -549,17 +415,20 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void recordCaughtError(MuroException error) {
-    catalogReads.addError(error);
+    catalog.recordError(error);
+  }
+
+  @Override
+  public void recordEarlierReads(CatalogReadSet reads) {
+    catalog.recordEarlierReads(reads);
   }
 
   @Override
   public void rollback() {
     isRolledBack = true;
     releaseMemory();
-    unregisterTransaction();
-    if (schemaChanges != null) {
-      schemaChanges.discardLoadedRows();
-    }
+    catalog.close();
+    Optional.ofNullable(catalog.findChanges()).ifPresent(SchemaTransaction::discardLoadedRows);
     if (transaction != null) {
       transaction.rollback();
     }
@@ -568,27 +437,29 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   MuroException translateError(MuroException error) {
     if (error instanceof ConditionFailedException failed) {
-      return copyWriter == null
+      MuroException violation = copies == null ? null : copies.findUniqueViolation(failed);
+      return violation == null
           ? new RetryTransactionException("a deferred check failed")
-          : copyWriter.createUniqueViolation(failed.getKey());
+          : violation;
     }
     // A deferred check may fail too, and that violation needs no wait.
     if (error instanceof PendingRewriteException && hasDeferredChecks) {
       return new RetryTransactionException("a write with deferred checks conflicts with a rewrite");
     }
     // A value can be rejected by an old type or constraint before any request has met a fence.
-    if (isLocking
-        && Stream.of("22", "23").anyMatch(error.getSqlState().getCode()::startsWith)
-        && isSchemaOutdated()) {
-      return createOutdatedSchemaError();
+    if (isLocking && Stream.of("22", "23").anyMatch(error.getSqlState().getCode()::startsWith)) {
+      try {
+        return catalog.isOutdated() ? TransactionCatalog.createOutdatedError() : error;
+      } catch (GroupUnavailableException unavailable) {
+        return super.translateError(unavailable);
+      }
     }
     return super.translateError(error);
   }
 
   private void releaseMemory() {
-    catalogReads.releaseMemory();
-    if (copyMemory != null) {
-      copyMemory.close();
+    if (copies != null) {
+      copies.releaseMemory();
     }
   }
 }

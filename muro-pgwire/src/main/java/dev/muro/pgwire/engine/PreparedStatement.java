@@ -1,5 +1,6 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.common.MuroException;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
@@ -39,6 +40,13 @@ public interface PreparedStatement {
   /** Returns whether it is a DO, or a CALL of a user-defined procedure. */
   default boolean isRoutineCall() {
     return false;
+  }
+
+  /**
+   * Returns {@code cause}, the rejection of a parameter's value, with the statement's dependencies.
+   */
+  default MuroException createParameterError(MuroException cause) {
+    return cause;
   }
 
   /** Returns false for a statement that must also run on an overloaded node. */

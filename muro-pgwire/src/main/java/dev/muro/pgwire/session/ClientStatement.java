@@ -57,7 +57,7 @@ final class ClientStatement {
   private boolean areTypesExposed;
 
   /** The attempt of the last execution, or of the first one that committed. */
-  private TransactionController.@Nullable Attempt attempt;
+  private @Nullable AttemptOutcome attempt;
 
   ClientStatement(
       @Nullable ParsedStatement parsed,
@@ -151,7 +151,7 @@ final class ClientStatement {
     return getParameterTypes();
   }
 
-  void recordExecution(TransactionController.Attempt currentAttempt) {
+  void recordExecution(AttemptOutcome currentAttempt) {
     if (attempt == null || !attempt.isCommitted()) {
       attempt = currentAttempt;
     }

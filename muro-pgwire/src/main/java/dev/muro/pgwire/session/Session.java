@@ -395,7 +395,13 @@ public final class Session {
       // Another node may have added the label.
       engine.awaitCurrentSchema();
       types = statement.getBindTypes(bind.parameterFormats());
-      parameters = ParameterCodec.decodeValues(bind, types, context);
+      try {
+        parameters = ParameterCodec.decodeValues(bind, types, context);
+      } catch (MuroException rejection) {
+        throw statement
+            .getCurrentPrepared(statement.getSessionPath())
+            .createParameterError(rejection);
+      }
     }
     if (statement.getResultColumns().isPresent()) {
       bind.resultFormats().checkCount(statement.getResultColumns().get().size(), "result columns");

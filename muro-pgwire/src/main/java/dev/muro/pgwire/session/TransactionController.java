@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.EngineSavepoint;
@@ -9,6 +10,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.sql.BindException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
@@ -20,8 +22,6 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Owns a session's transaction: its block status, the engine's transaction and the replay.
@@ -31,7 +31,6 @@ import org.slf4j.LoggerFactory;
  * stays valid until the transaction ends or any output is released to the client.
  */
 final class TransactionController {
-  private static final Logger LOGGER = LoggerFactory.getLogger(TransactionController.class);
   private static final int MAX_REPLAY_COUNT = 64;
 
   /** Lock waits order most replays, so the first ones need no backoff. */
@@ -57,7 +56,7 @@ final class TransactionController {
   private @Nullable EngineTransaction transaction;
   private @Nullable TransactionOptions options;
 
-  private Attempt attempt = new Attempt();
+  private AttemptOutcome attempt = new AttemptOutcome();
 
   /**
    * Precedes the first buffered row or tag that depends on a deferred check, on the commit of an
@@ -83,6 +82,9 @@ final class TransactionController {
   /** Stands for the savepoints that precede the engine's transaction. */
   private @Nullable EngineSavepoint initialSavepoint;
 
+  /** The lookups of the statements that failed to bind before the engine's transaction, if any. */
+  private @Nullable CatalogReadSet earlierReads;
+
   /** Whether the failure of this block has discarded its savepoints. */
   private boolean hasLostSavepoints;
 
@@ -95,16 +97,6 @@ final class TransactionController {
   /** Everything that the steps of a batch change outside the engine. */
   private record Checkpoint(
       int stepPosition, int outputBytes, SessionState state, SessionObjects.Version objects) {}
-
-  /** The outcome of one engine transaction. */
-  static final class Attempt {
-    private boolean isCommitRequested;
-    private boolean isCommitted;
-
-    boolean isCommitted() {
-      return isCommitted;
-    }
-  }
 
   TransactionController(
       SessionServices services,
@@ -226,13 +218,16 @@ final class TransactionController {
     }
     EngineTransaction current = transaction;
     if (current == null) {
-      attempt = new Attempt();
+      attempt = new AttemptOutcome();
       TransactionOptions predicted =
           lookahead.predictOptions(statement, prepared, state, needsImmediateChecks, lastAttempt);
       current = services.engine().begin(predicted);
       transaction = current;
       lastAttempt = current;
       options = predicted;
+      if (earlierReads != null) {
+        current.recordEarlierReads(earlierReads);
+      }
       initialSavepoint = state.savepoint() == null ? null : current.createSavepoint();
     }
     statement.recordExecution(attempt);
@@ -383,9 +378,7 @@ final class TransactionController {
     }
     EngineTransaction committing = detachTransaction();
     if (committing != null) {
-      attempt.isCommitRequested = true;
-      commitEngineTransaction(committing);
-      attempt.isCommitted = true;
+      attempt.commitTransaction(committing);
     }
     endTransaction(state.settingsAfterCommit());
   }
@@ -422,6 +415,11 @@ final class TransactionController {
     }
     if (transaction != null) {
       transaction.recordStatementError(error);
+    } else if (error instanceof BindException failure) {
+      earlierReads = Objects.requireNonNullElseGet(earlierReads, CatalogReadSet::new);
+      earlierReads.addReads(failure.getCatalog(), failure.getDependencies().getEntries());
+      // Deferred checks could use up the few replays that remain.
+      needsImmediateChecks = true;
     }
     boolean canContinue =
         transaction == null || (state.savepoint() != null && transaction.abandonStatement());
@@ -429,9 +427,11 @@ final class TransactionController {
     MuroException cause = confirmError(error);
     FailureKind kind = FailureKind.of(cause);
     Checkpoint target = checkpoint;
+    // No replay repeats the earlier reads, so none resolves their conflict.
+    int maxReplayCount = earlierReads == null ? MAX_REPLAY_COUNT : IMMEDIATE_REPLAY_COUNT;
     // A deferred check may be the first to fail.
     if (target != null
-        && replayCount < MAX_REPLAY_COUNT
+        && replayCount < maxReplayCount
         && (kind == FailureKind.CONFLICT || (kind == FailureKind.DATA && hasDeferredChecks))) {
       abort();
       needsImmediateChecks |=
@@ -485,7 +485,7 @@ final class TransactionController {
     // A ROLLBACK must not seem to undo a commit whose outcome is unknown.
     boolean staysInBlock =
         state.status() != SessionState.Status.NO_BLOCK
-            && !(attempt.isCommitRequested
+            && !(attempt.isCommitRequested()
                 && cause.getSqlState() == SqlState.STATEMENT_COMPLETION_UNKNOWN);
     boolean hadSavepoints = hasLostSavepoints || state.savepoint() != null;
     MuroException earlierError = abortError;
@@ -509,18 +509,6 @@ final class TransactionController {
       }
     }
     return error;
-  }
-
-  private static void commitEngineTransaction(EngineTransaction committing) {
-    try {
-      committing.commit();
-    } catch (MuroException error) {
-      throw error;
-    } catch (RuntimeException bug) {
-      LOGGER.error("Commit failed with an internal error", bug);
-      throw new MuroException(
-          SqlState.STATEMENT_COMPLETION_UNKNOWN, "commit outcome is unknown after " + bug, bug);
-    }
   }
 
   private void confirmRows() {
@@ -575,6 +563,7 @@ final class TransactionController {
     hasConfirmationFailed = false;
     startTime = null;
     lastAttempt = null;
+    earlierReads = null;
     initialSavepoint = null;
     hasLostSavepoints = false;
     abortError = null;

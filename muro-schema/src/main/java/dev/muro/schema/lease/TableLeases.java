@@ -3,11 +3,14 @@ package dev.muro.schema.lease;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.net.LinkStatistics;
+import dev.muro.net.Transport;
+import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.Layout;
-import dev.muro.schema.rewrite.RewriteContext;
+import dev.muro.schema.store.CatalogStore;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
@@ -31,18 +34,29 @@ public final class TableLeases {
   /** The time that the nearest group has to answer before all groups are asked. */
   private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
 
-  private final RewriteContext context;
+  private final Environment environment;
+  private final Transport transport;
+  private final GroupDirectory directory;
+  private final CatalogStore store;
   private final Executor executor;
   private final Map<String, RenewedLease<Boolean>> leases = new ConcurrentHashMap<>();
 
-  public TableLeases(RewriteContext context, Executor executor) {
-    this.context = context;
+  TableLeases(
+      Environment environment,
+      Transport transport,
+      GroupDirectory directory,
+      CatalogStore store,
+      Executor executor) {
+    this.environment = environment;
+    this.transport = transport;
+    this.directory = directory;
+    this.store = store;
     this.executor = executor;
   }
 
   /** Completes once the cache is known to have every acknowledged change of {@code tableName}. */
   public CompletableFuture<Boolean> confirmTable(String tableName) {
-    if (leases.size() > 2 * context.store().getCache().getCatalog().tables().size()) {
+    if (leases.size() > 2 * store.getCache().getCatalog().tables().size()) {
       leases.clear();
     }
     return leases
@@ -50,7 +64,7 @@ public final class TableLeases {
             tableName,
             name ->
                 new RenewedLease<>(
-                    context.environment().clock(),
+                    environment.clock(),
                     () ->
                         CompletableFuture.completedFuture(name)
                             .thenComposeAsync(this::probeTable, executor)))
@@ -58,12 +72,11 @@ public final class TableLeases {
   }
 
   private CompletableFuture<Boolean> probeTable(String tableName) {
-    Catalog catalog = context.store().getCache().getCatalog();
+    Catalog catalog = store.getCache().getCatalog();
     List<Bytes> keys = listProbeKeys(catalog.getTable(tableName));
     CompletableFuture<Boolean> result = new CompletableFuture<>();
     CompletableFuture<Boolean> nearest = probeKey(keys.getFirst(), catalog.version(), result);
-    context
-        .environment()
+    environment
         .loop()
         .schedule(
             HEDGE_DELAY.toNanos(),
@@ -92,7 +105,7 @@ public final class TableLeases {
     return CompletableFuture.completedFuture(version)
         .thenComposeAsync(
             _ -> {
-              KvSnapshot snapshot = context.client().beginAdaptiveSnapshot(version);
+              KvSnapshot snapshot = store.getClient().beginAdaptiveSnapshot(version);
               return snapshot
                   .read(List.of(new ReadRequest.Get(key)))
                   .whenComplete((_, _) -> snapshot.close());
@@ -104,11 +117,11 @@ public final class TableLeases {
   /** Returns an unused key in each group of {@code table}, nearest leader first. */
   private List<Bytes> listProbeKeys(TableDescriptor table) {
     Map<NodeId, Long> roundTripNanos = new HashMap<>();
-    context.transport().getLinkStatistics().stream()
+    transport.getLinkStatistics().stream()
         .filter(LinkStatistics::reachable)
         .forEach(link -> roundTripNanos.put(link.peer(), link.rttNanos()));
-    roundTripNanos.put(context.environment().nodeId(), 0L);
-    Layout layout = context.directory().getLayout();
+    roundTripNanos.put(environment.nodeId(), 0L);
+    Layout layout = directory.getLayout();
     Set<GroupId> groupIds = new HashSet<>();
     return table.listSpans().stream()
         .flatMap(span -> layout.partitionSpan(span).stream())

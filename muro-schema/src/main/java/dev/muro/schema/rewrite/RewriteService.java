@@ -25,7 +25,6 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.lease.OpenTransactions;
-import dev.muro.schema.lease.TableLeases;
 import dev.muro.schema.rewrite.RewriteProtocol.CountTransactions;
 import dev.muro.schema.rewrite.RewriteProtocol.DriverState;
 import dev.muro.schema.rewrite.RewriteProtocol.ProbeDriver;
@@ -72,8 +71,6 @@ public final class RewriteService implements LayoutRewriter {
   private final Executor executor;
   private final PassWorker worker;
   private final OpenTransactions openTransactions;
-  private final CatalogLease lease;
-  private final TableLeases tableLeases;
   private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
 
   /** The catalog version at the previous call of {@link #resumeRewrites}. */
@@ -85,6 +82,7 @@ public final class RewriteService implements LayoutRewriter {
       Transport transport,
       KvClient client,
       CatalogStore store,
+      OpenTransactions openTransactions,
       ReplicaManager replicas,
       Executor executor,
       int batchRows) {
@@ -106,23 +104,9 @@ public final class RewriteService implements LayoutRewriter {
             rpc);
     this.store = store;
     this.executor = executor;
-    this.lease = new CatalogLease(environment.clock(), store, executor);
-    this.tableLeases = new TableLeases(context, executor);
     this.worker = new PassWorker(context, executor, batchRows);
-    this.openTransactions = new OpenTransactions(store.getCache(), environment.clock());
+    this.openTransactions = openTransactions;
     rpc.serve((_, request) -> handleRequest(request));
-  }
-
-  public CatalogLease getCatalogLease() {
-    return lease;
-  }
-
-  public TableLeases getTableLeases() {
-    return tableLeases;
-  }
-
-  public OpenTransactions getOpenTransactions() {
-    return openTransactions;
   }
 
   @Override

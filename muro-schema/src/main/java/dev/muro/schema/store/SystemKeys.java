@@ -38,6 +38,11 @@ public final class SystemKeys {
     return createDroppedSpansKey(version).concat(Bytes.ofUtf8(" " + firstKeySpaceId));
   }
 
+  /** Returns the key that locks a view. Names share 65,536 keys, which need no deletion. */
+  public static Bytes createViewLockKey(String viewName) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("view " + (viewName.hashCode() & 0xffff)));
+  }
+
   /** Returns the key of the progress of a rewrite's pass. */
   public static Bytes createCheckpointKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));

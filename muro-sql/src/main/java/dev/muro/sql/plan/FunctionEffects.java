@@ -15,7 +15,6 @@ import java.util.Set;
  * @param readsCatalog whether one uses a definition whose change need not fence a key that the
  *     statement reads
  * @param catalogTables the tables of the system catalog that they or the statement may read
- * @param viewNames the views that routines may read
  * @param writesRows whether a routine may write or lock rows
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param hasLockingClause whether the statement itself has FOR UPDATE or FOR SHARE
@@ -28,7 +27,6 @@ public record FunctionEffects(
     boolean callsRoutines,
     boolean readsCatalog,
     Set<BaseTable> catalogTables,
-    List<String> viewNames,
     boolean hasSideEffects,
     boolean writesRows,
     boolean sharesLocks,
@@ -38,8 +36,8 @@ public record FunctionEffects(
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
       new FunctionEffects(
-          false, false, false, Set.of(), List.of(), false, false, false, false, List.of(),
-          List.of(), List.of());
+          false, false, false, Set.of(), false, false, false, false, List.of(), List.of(),
+          List.of());
 
   /** Returns whether a volatile routine may read the rows that the statement has written so far. */
   public boolean mayReadOwnWrites() {

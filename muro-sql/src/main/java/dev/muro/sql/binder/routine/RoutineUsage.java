@@ -36,7 +36,6 @@ public final class RoutineUsage {
   private final Set<Span> readSpans = new LinkedHashSet<>();
   private final Set<Span> stableReadSpans = new LinkedHashSet<>();
   private final Set<BaseTable> catalogTables = EnumSet.noneOf(BaseTable.class);
-  private final Set<String> viewNames = new LinkedHashSet<>();
   private boolean callsRoutines;
   private boolean readsCatalog;
   private boolean hasSideEffects;
@@ -144,7 +143,6 @@ public final class RoutineUsage {
             callsRoutines,
             readsCatalog || callsRoutines,
             Set.copyOf(catalogTables),
-            List.copyOf(viewNames),
             hasSideEffects,
             writesRows,
             sharesLocks,
@@ -164,7 +162,7 @@ public final class RoutineUsage {
           case "regtype" -> BaseTable.TYPES;
           case "regproc" -> BaseTable.ROUTINES;
           // A view's dependencies lack the types that its text names.
-          default -> viewNames.contains(word) ? BaseTable.ENUM_LABELS : null;
+          default -> resolver.getCatalog().views().containsKey(word) ? BaseTable.ENUM_LABELS : null;
         };
     if (searchedTable != null) {
       resolver.addDependency(Dependency.of(searchedTable));
@@ -177,7 +175,6 @@ public final class RoutineUsage {
       pending.addAll(catalog.listRoutines(name));
       ViewDescriptor view = catalog.views().get(name);
       if (view != null) {
-        viewNames.add(name);
         for (String dependency : view.dependencies()) {
           addName(
               catalog.findRoutine(dependency).map(RoutineDescriptor::name).orElse(dependency),

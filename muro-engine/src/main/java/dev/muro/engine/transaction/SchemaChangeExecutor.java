@@ -1,0 +1,50 @@
+package dev.muro.engine.transaction;
+
+import dev.muro.catalog.RewriteInProgressException;
+import dev.muro.engine.EngineServices;
+import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.pgwire.engine.RetryTransactionException;
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.schema.SchemaChanger;
+import dev.muro.schema.SchemaTransaction;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.txn.api.KvTransaction;
+import java.util.function.Supplier;
+
+/**
+ * Runs one schema statement of {@code owner}: online if it can, and else under the catalog's lock.
+ */
+record SchemaChangeExecutor(
+    AbstractTransaction owner, CompiledStatement statement, StatementContext context) {
+  /**
+   * Runs {@code change}, the statement's action. {@code transactionSource} supplies a locking
+   * transaction.
+   */
+  void executeChange(
+      BoundStatement.SchemaChange change, Supplier<KvTransaction> transactionSource) {
+    EngineServices services = owner.services;
+    boolean isSingleStatement = owner.options.singleStatement();
+    try {
+      if (change instanceof BoundStatement.Maintenance maintenance) {
+        services.statistics().analyzeTables(maintenance.tableNames());
+      } else if (isSingleStatement && SchemaChanger.canRunOnline(change)) {
+        // The change commits in transactions of its own.
+        owner.catalog.unpinCatalog();
+        services.schemaChanger().changeOnline(this::bindChange, change.getCommandTag(), context);
+      } else {
+        SchemaTransaction changes = owner.catalog.lockCatalog(transactionSource.get());
+        changes.applyChange(bindChange(changes.getSchema()), context);
+      }
+    } catch (RewriteInProgressException e) {
+      // The rewrite needs the catalog's lock to go on.
+      owner.rollback();
+      services.rewrites().awaitConflictingJob(e.getRewriteId(), isSingleStatement ? change : null);
+      throw new RetryTransactionException(e.getMessage());
+    }
+  }
+
+  private BoundStatement.SchemaChange bindChange(StoredCatalog locked) {
+    return statement.bindChange(locked, context.getEvaluationContext());
+  }
+}

@@ -1,0 +1,67 @@
+package dev.muro.engine.transaction;
+
+import dev.muro.exec.ReplacedRowTracker;
+import dev.muro.pgwire.engine.EngineSavepoint;
+import dev.muro.schema.SchemaTransaction;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.txn.api.KvSavepoint;
+import dev.muro.txn.api.KvTransaction;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/** The savepoints of a read-write transaction, which undo its writes and its schema changes. */
+final class TransactionSavepoints {
+  private final TransactionCatalog catalog;
+  private final ReplacedRowTracker replacedRows;
+
+  /** Whether a savepoint precedes the key-value transaction. */
+  private boolean needsInitialSavepoint;
+
+  /** Stands for all savepoints that precede the key-value transaction. */
+  private @Nullable KvSavepoint initialSavepoint;
+
+  TransactionSavepoints(TransactionCatalog catalog, ReplacedRowTracker replacedRows) {
+    this.catalog = catalog;
+    this.replacedRows = replacedRows;
+  }
+
+  /**
+   * Makes the savepoints so far refer to the start of the new {@code transaction}, or to nothing.
+   */
+  void setTransaction(@Nullable KvTransaction transaction) {
+    initialSavepoint =
+        transaction != null && needsInitialSavepoint ? transaction.createSavepoint() : null;
+  }
+
+  /** Creates a savepoint of {@code transaction}, which is null until a statement has begun it. */
+  EngineSavepoint createSavepoint(@Nullable KvTransaction transaction) {
+    needsInitialSavepoint |= transaction == null;
+    KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
+    SchemaTransaction earlierChanges = catalog.findChanges();
+    StoredCatalog ownSchema = earlierChanges == null ? null : earlierChanges.getSchema();
+    Runnable trackerRestorer = replacedRows.createUndoAction();
+    return new EngineSavepoint() {
+      @Override
+      public void undoChanges() {
+        Optional.ofNullable(own == null ? initialSavepoint : own)
+            .ifPresent(KvSavepoint::undoWrites);
+        trackerRestorer.run();
+        Optional.ofNullable(catalog.findChanges())
+            .ifPresent(changes -> changes.restoreSchema(ownSchema));
+      }
+
+      @Override
+      public void releaseLocks() {
+        Optional.ofNullable(own == null ? initialSavepoint : own)
+            .ifPresent(KvSavepoint::releaseLocks);
+      }
+
+      @Override
+      public void release() {
+        if (own != null) {
+          own.release();
+        }
+      }
+    };
+  }
+}
