@@ -393,7 +393,7 @@ final class CatalogRows {
     addRow(
         BaseTable.COMMENTS,
         target.getValue(),
-        getRelationOid(target.getKey()),
+        SYSTEM_RELATION_OIDS.get(target.getKey()),
         comment.kind() == ObjectComment.Kind.COLUMN
             ? catalog.computeColumnNumber(name, Integer.parseInt(comment.member()))
             : 0,

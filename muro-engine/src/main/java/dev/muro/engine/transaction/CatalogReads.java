@@ -52,9 +52,9 @@ final class CatalogReads {
   private final Set<Dependencies> executedStatements = new LinkedHashSet<>();
 
   /** The catalog of the last statement. */
- private Catalog catalog = Catalog.EMPTY;
+  private Catalog catalog = Catalog.EMPTY;
 
- private int executedDependencyCount;
+  private int executedDependencyCount;
   private boolean reliesOnFences;
 
   CatalogReads(EngineServices services) {
@@ -87,8 +87,8 @@ final class CatalogReads {
   }
 
   /**
-   * Adds all dependencies of the statements so far, if a definition may
-   * have caused {@code error} before any request met its fence.
+   * Adds all dependencies of the statements so far, if a definition may have caused {@code error}
+   * before any request met its fence.
    */
   void addExecutionError(MuroException error) {
     // The check of a unique key has met the fence of its table.

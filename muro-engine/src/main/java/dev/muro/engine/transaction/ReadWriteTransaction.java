@@ -194,7 +194,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   private ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {
- catalog.recordExecution(statement, context.getEvaluationContext());
+    catalog.recordExecution(statement, context.getEvaluationContext());
     return catalog.executeWithCurrentRelations(
         statement,
         () -> {
