@@ -71,7 +71,7 @@ import org.jspecify.annotations.Nullable;
 final class TransactionCatalog {
   private static final Unbound UNBOUND = new Unbound();
 
-  /** The required version once the pinned catalog is known to be exactly the snapshot's. */
+  /** The required version once the pinned catalog is exactly the snapshot's. No catalog has it. */
   private static final CompletableFuture<Long> EXACT = CompletableFuture.completedFuture(0L);
 
   private final EngineServices services;
@@ -290,7 +290,8 @@ final class TransactionCatalog {
    * only the changes that have returned. Step 4.
    */
   CompiledStatement bindToExactCatalog(CompiledStatement statement) {
-    if (((Pinned) state).requiredVersion().equals(EXACT)) {
+    CompletableFuture<Long> version = ((Pinned) state).requiredVersion();
+    if (version.state() == Future.State.SUCCESS && version.resultNow().equals(EXACT.resultNow())) {
       return statement;
     }
     // A change that this read misses commits above the timestamp that is already chosen.
