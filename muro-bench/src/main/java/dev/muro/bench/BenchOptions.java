@@ -10,6 +10,7 @@ import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TrafficPlan;
 import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.driver.TransferKeys;
+import dev.muro.bench.outage.FaultInjector;
 import dev.muro.bench.outage.FaultKind;
 import dev.muro.bench.outage.OutageRun;
 import java.time.Duration;
@@ -26,6 +27,16 @@ import picocli.CommandLine.Parameters;
 public final class BenchOptions implements Cloneable {
   /** With fewer sites, the loss of one takes a majority, and spikes cannot alternate. */
   private static final int MIN_SITE_COUNT = 3;
+
+  private static final int DEFAULT_SECONDS = 120;
+
+  /** Gives ramps of 30 s, and holds the burst for 60 s. */
+  private static final int DEFAULT_BURST_SECONDS = 180;
+
+  /** With fewer cores, the probe would take one from the tellers, the emulator or the nodes. */
+  private static final int MIN_CORES_FOR_PROBE = 8;
+
+  private static final int MIN_SITE_GENERATOR_CORES_FOR_PROBE = 4;
 
   @Parameters(index = "0", paramLabel = "SCENARIO", description = "${COMPLETION-CANDIDATES}.")
   public Scenario scenario = Scenario.PAYDAY;
@@ -46,8 +57,8 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--seconds",
-      description = "Measured time, after the warm-up. Default: ${DEFAULT-VALUE}.")
-  public int seconds = 120;
+      description = "Measured time, after the warm-up. Default: 120; 180 for burst.")
+  public @Nullable Integer seconds;
 
   @Option(names = "--rate", description = "Teller operations per second, over all sites.")
   public @Nullable Integer operationsPerSecond;
@@ -129,13 +140,22 @@ public final class BenchOptions implements Cloneable {
   public boolean skipAudits;
 
   @Option(
+      names = "--probe",
+      negatable = true,
+      description =
+          "Also time home reads at the hot site from a thread that polls on a core of its own."
+              + " Default: with 8 cores, or 4 with --site.")
+  public @Nullable Boolean probeRequested;
+
+  @Option(
       names = "--alternate-audits",
       description = "Pause after each audit, and report tellers with and without audits.")
   public boolean alternateAudits;
 
   @Option(
       names = "--audit-repeats",
-      description = "Executions of each audit in the audits scenario. Default: ${DEFAULT-VALUE}.")
+      description =
+          "Executions of each audit without other traffic; 0 skips them. Default: ${DEFAULT-VALUE}.")
   public int auditRepeatCount = 3;
 
   @Option(
@@ -148,8 +168,10 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--fault",
-      description = "pause, partition or kill: how outage loses the hot site. Default: pause.")
-  public FaultKind faultKind = FaultKind.PAUSE;
+      description =
+          "pause, partition or kill: how outage loses the hot site."
+              + " Default: pause, or partition if it has nodes on other hosts.")
+  public @Nullable FaultKind faultKind;
 
   @Option(
       names = "--client-faults",
@@ -181,13 +203,16 @@ public final class BenchOptions implements Cloneable {
 
   void validateRanges() {
     requireAtLeast("--outage-seconds", Objects.requireNonNullElse(outageSeconds, 1), 1);
-    requireAtLeast("--seconds", seconds, 1);
+    requireAtLeast("--seconds", getSeconds(), 1);
     if (overdraftPercent < 0 || overdraftPercent > 100) {
       throw new IllegalArgumentException(
           "--overdraft-percent is %d but must be between 0 and 100".formatted(overdraftPercent));
     }
     requireAtLeast("--update-rate", peakUpdateRate, 1);
-    requireAtLeast("--audit-repeats", auditRepeatCount, 1);
+    requireAtLeast("--audit-repeats", auditRepeatCount, scenario == Scenario.AUDITS ? 1 : 0);
+    if (Boolean.TRUE.equals(probeRequested) && !supportsProbe()) {
+      throw new IllegalArgumentException("--probe cannot run in the scenario " + scenario);
+    }
     requireAtLeast("--connections", Objects.requireNonNullElse(connectionCount, 1), 1);
     requireAtLeast("--rate", getOperationsPerSecond(), 1);
     requireAtLeast("--load-connections", getLoadConnectionCount(), 1);
@@ -211,8 +236,23 @@ public final class BenchOptions implements Cloneable {
         loadConnectionCount, siteName == null || loadsAtHeadOffice ? 8 : 1);
   }
 
-  String describeFault() {
-    return faultKind + (losesOneNode ? " of one node" : "");
+  int getSeconds() {
+    return Objects.requireNonNullElse(
+        seconds, scenario == Scenario.BURST ? DEFAULT_BURST_SECONDS : DEFAULT_SECONDS);
+  }
+
+  /**
+   * Returns whether the hot site's generator, which may use {@code coreCount} cores, runs the
+   * probe.
+   */
+  boolean usesProbe(int coreCount) {
+    int minCoreCount = siteName == null ? MIN_CORES_FOR_PROBE : MIN_SITE_GENERATOR_CORES_FOR_PROBE;
+    return supportsProbe() && Objects.requireNonNullElse(probeRequested, coreCount >= minCoreCount);
+  }
+
+  /** The probe needs tellers whose home is the hot site throughout the measurement. */
+  private boolean supportsProbe() {
+    return scenario != Scenario.OUTAGE && scenario != Scenario.SHIFT && scenario != Scenario.AUDITS;
   }
 
   public int getOperationsPerSecond() {
@@ -224,7 +264,7 @@ public final class BenchOptions implements Cloneable {
     if (scenario == Scenario.OUTAGE || scenario == Scenario.SHIFT || scenario == Scenario.SPIKES) {
       requireAtLeast("the site count of " + scenario, siteNames.size(), MIN_SITE_COUNT);
     }
-    Duration duration = Duration.ofSeconds(seconds);
+    Duration duration = Duration.ofSeconds(getSeconds());
     LoadSchedule schedule = LoadSchedule.create(scenario, siteNames.size(), seed, duration);
     if (hotSiteName != null) {
       schedule = schedule.withHotSite(findSiteIndex("--hot-site", hotSiteName, siteNames));
@@ -258,13 +298,16 @@ public final class BenchOptions implements Cloneable {
   }
 
   /** The fault begins a twelfth of the run into the peak. */
-  OutageRun.Plan createOutagePlan(ClusterFile cluster, LoadSchedule schedule) {
+  OutageRun.Plan createOutagePlan(
+      ClusterFile cluster, LoadSchedule schedule, @Nullable FaultInjector injector) {
     ClusterFile.Site site = cluster.sites().get(schedule.hotSiteIndex());
-    Duration run = Duration.ofSeconds(seconds);
+    Duration run = Duration.ofSeconds(getSeconds());
+    String target = losesOneNode ? site.nodes().getFirst().name() : site.name();
+    boolean canPause = injector == null || injector.supportsFault(FaultKind.PAUSE, target);
     return new OutageRun.Plan(
         schedule.hotSiteIndex(),
-        losesOneNode ? site.nodes().getFirst().name() : site.name(),
-        faultKind,
+        target,
+        Objects.requireNonNullElse(faultKind, canPause ? FaultKind.PAUSE : FaultKind.PARTITION),
         run.dividedBy(12).plusNanos(schedule.peakStartNanos()),
         outageSeconds == null ? run.dividedBy(3) : Duration.ofSeconds(outageSeconds));
   }

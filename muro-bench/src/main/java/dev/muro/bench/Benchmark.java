@@ -69,8 +69,9 @@ public final class Benchmark {
           traffic.warmUp(System.nanoTime(), setup.options().maxWarmUpSeconds);
       Measurement measurement =
           setup.options().scenario == Scenario.AUDITS
-              ? traffic.measureAudits(warmUp, audits.join())
-              : traffic.measureTellers(warmUp, System.nanoTime() + MEASUREMENT_DELAY.toNanos());
+              ? traffic.measureAudits(warmUp)
+              : traffic.addIdleAuditTimes(
+                  traffic.measureTellers(warmUp, System.nanoTime() + MEASUREMENT_DELAY.toNanos()));
       return setup.createReport(
           loadSeconds,
           connectionCount,

@@ -6,11 +6,13 @@ import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.outage.OutageReport;
 import dev.muro.bench.outage.OutageTimeline;
+import dev.muro.bench.report.AuditTimes;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.LayoutMonitor;
 import dev.muro.bench.report.RunStatistics;
 import dev.muro.bench.report.ScenarioReport;
 import java.util.List;
+import org.HdrHistogram.Histogram;
 import org.jspecify.annotations.Nullable;
 
 /** Turns the completions of a measurement, live or recorded, into its figures. Thread-safe. */
@@ -19,12 +21,14 @@ final class MeasurementCollector {
   private final LoadSchedule schedule;
   private final Scenario scenario;
   private final RunStatistics statistics;
+  private final long startNanos;
 
   /** Follows the hot region in {@code outage} and {@code shift}. */
   private final OutageTimeline timeline;
 
   MeasurementCollector(RunSetup setup, long startNanos) {
     this.setup = setup;
+    this.startNanos = startNanos;
     schedule = setup.plan().schedule();
     scenario = setup.options().scenario;
     statistics = new RunStatistics(setup.context().cluster(), schedule, startNanos);
@@ -45,19 +49,42 @@ final class MeasurementCollector {
     }
   }
 
+  /** Summarizes those of the polling probe's {@code reads} that belong to the measurement. */
+  BenchReport.Probe summarizeProbe(List<Completion> reads) {
+    RunStatistics probeStatistics =
+        new RunStatistics(setup.context().cluster(), schedule, startNanos);
+    Histogram sendLagMicros = new Histogram(2);
+    for (Completion read : reads) {
+      long elapsedNanos = read.intendedNanos() - startNanos;
+      if (elapsedNanos >= 0 && elapsedNanos < setup.plan().duration().toNanos()) {
+        probeStatistics.add(read, null);
+        sendLagMicros.recordValue(read.sendLagNanos() / 1_000);
+      }
+    }
+    BenchReport.Tellers latencies = probeStatistics.summarize();
+    return new BenchReport.Probe(
+        setup.getHotSiteName(),
+        latencies.classes().stream().findFirst().orElse(null),
+        latencies.hotSiteClassesAtPeak().stream().findFirst().orElse(null),
+        latencies.hotSiteClassesInBurst().stream().findFirst().orElse(null),
+        sendLagMicros.getValueAtPercentile(99) / 1e3);
+  }
+
   /** {@code faultName} describes the fault of an outage. */
   Measurement summarize(
       BenchReport.WarmUp warmUp,
+      BenchReport.@Nullable Probe probe,
       String faultName,
       LayoutMonitor.@Nullable Report layout,
       InterestRunner.@Nullable Result interestRun,
-      List<BenchReport.AuditTimes> audits,
+      List<AuditTimes> audits,
       BenchReport.Resources resources) {
     BenchReport.Tellers latencies = statistics.summarize();
     String substituteSite = setup.getSiteName(setup.plan().substituteSite());
     return new Measurement(
         warmUp,
         latencies,
+        probe,
         scenario == Scenario.OUTAGE
             ? timeline.summarize(setup.getHotSiteName(), substituteSite, faultName)
             : null,

@@ -90,6 +90,7 @@ final class RecordMerger {
     BenchReport headOffice = records.getFirst().report();
     return collector.summarize(
         convergence.summarize(setup.options().minWarmUpSeconds),
+        hotSite.report().probe(),
         outage == null ? "" : outage.fault(),
         headOffice.layout(),
         headOffice.scenario().interestRun(),

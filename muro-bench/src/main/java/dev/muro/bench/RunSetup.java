@@ -19,6 +19,7 @@ import dev.muro.bench.driver.TrafficPlan;
 import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.driver.TransferKeys;
 import dev.muro.bench.report.BenchReport;
+import dev.muro.bench.report.RunSummary;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -178,7 +179,7 @@ record RunSetup(
         context.cluster().listNodes().size(),
         options.scenario.hasHotSite() ? getHotSiteName() : null,
         options.getOperationsPerSecond(),
-        options.seconds,
+        options.getSeconds(),
         connectionCount,
         loadSeconds);
   }
@@ -190,8 +191,14 @@ record RunSetup(
       BenchReport.Check check) {
     return new BenchReport(
         describeRun(loadSeconds, connectionCount),
+        RunSummary.summarize(
+            measurement.tellers().classes(),
+            measurement.audits(),
+            measurement.resources().nodes(),
+            context.cluster().sites().get(plan.schedule().hotSiteIndex())),
         measurement.warmUp(),
         measurement.tellers(),
+        measurement.probe(),
         measurement.outage(),
         measurement.scenario(),
         measurement.layout(),

@@ -61,6 +61,7 @@ final class SiteGenerator {
                 traffic.warmUp(startNanos, warmUpSeconds), measurementStartNanos);
         clock = clock.extendTo(ClockOffset.measure(cluster));
         barrier.awaitStep("stopped", 0);
+        measurement = traffic.addIdleAuditTimes(measurement);
         List<BankState.Content> states =
             Stream.of(initialState, siteIndex == 0 ? setup.readFinalState() : null)
                 .filter(Objects::nonNull)

@@ -8,6 +8,7 @@ import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.HeadOffice;
 import dev.muro.bench.driver.InterestRunner;
+import dev.muro.bench.driver.PollingProbe;
 import dev.muro.bench.driver.RunContext;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.driver.TellerDriver;
@@ -15,6 +16,7 @@ import dev.muro.bench.driver.TrafficPlan;
 import dev.muro.bench.outage.FaultInjector;
 import dev.muro.bench.outage.OutageRun;
 import dev.muro.bench.outage.OutageTimeline;
+import dev.muro.bench.report.AuditTimes;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.ConvergenceDetector;
 import dev.muro.bench.report.ElectionCounters;
@@ -31,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The traffic that one process sends: its tellers and audits, the warm-up and the measurement. */
@@ -47,7 +50,17 @@ final class TrafficRun implements AutoCloseable {
   private final ConvergenceDetector convergence;
   private final ProgressMeter progress = new ProgressMeter();
   private final ProcessMonitor processes = new ProcessMonitor();
-  private volatile @Nullable MeasurementCollector collector;
+  private final LayoutMonitor layoutMonitor;
+  private final @Nullable PollingProbe probe;
+
+  /** The audits that this process runs, with the trial balance. */
+  private final List<Audit> allAudits;
+
+  /**
+   * The warm-up has a collector too, whose figures are discarded. Otherwise its code would be
+   * loaded and compiled in the first measured seconds.
+   */
+  private volatile MeasurementCollector collector;
 
   /** {@code listener} gets every completion, from one thread. */
   TrafficRun(
@@ -70,10 +83,28 @@ final class TrafficRun implements AutoCloseable {
             options.alternateAudits);
     tellers =
         new TellerDriver(context, plan, maxUpdateId, listener.andThen(this::recordCompletion));
+    allAudits = new ArrayList<>(audits);
+    if (plan.hasClientsAt(0)) {
+      allAudits.add(Audit.createTrialBalance(context.bank()));
+    }
+    collector = new MeasurementCollector(setup, System.nanoTime());
+    layoutMonitor = new LayoutMonitor(context.cluster(), getLayoutInterval());
+    boolean usesProbe =
+        plan.hasClientsAt(plan.schedule().hotSiteIndex())
+            && options.usesProbe(Runtime.getRuntime().availableProcessors());
+    probe = usesProbe ? new PollingProbe(context, plan, maxUpdateId) : null;
   }
 
-  /** Opens the tellers' connections and returns their number. */
+  /**
+   * Opens the tellers' connections and returns their number. Also starts the monitors, since a
+   * node's first answer to each of their queries delays its tellers.
+   */
   int connectTellers() throws InterruptedException {
+    restartLayoutSampling(System.nanoTime());
+    readLinkCounters();
+    ElectionCounters.read(listOwnNodes());
+    localAccess.emulator().takeUsage();
+    sampleProcesses();
     return tellers.connect();
   }
 
@@ -84,6 +115,9 @@ final class TrafficRun implements AutoCloseable {
     sleepUntil(startNanos, 0);
     convergence.setStart(startNanos);
     tellers.startArrivals();
+    if (probe != null) {
+      probe.start();
+    }
     if (plan.hasClientsAt(0)) {
       headOffice.start();
     }
@@ -94,6 +128,7 @@ final class TrafficRun implements AutoCloseable {
             || convergence.summarize(elapsedSeconds).convergenceSeconds() == null)) {
       elapsedSeconds = Math.min(elapsedSeconds + ConvergenceDetector.WINDOW_SECONDS, maxSeconds);
       sleepUntil(startNanos, elapsedSeconds);
+      sampleProcesses();
       printProgress(
           "warm-up",
           elapsedSeconds,
@@ -109,6 +144,7 @@ final class TrafficRun implements AutoCloseable {
     MeasurementCollector measured = new MeasurementCollector(setup, startNanos);
     collector = measured;
     tellers.beginMeasurement(startNanos);
+    restartLayoutSampling(startNanos);
     LinkCounters linksAtStart = readLinkCounters();
     ElectionCounters electionsAtStart = ElectionCounters.read(listOwnNodes());
     sleepUntil(startNanos, 0);
@@ -120,16 +156,9 @@ final class TrafficRun implements AutoCloseable {
       clientFaults.start();
     }
     LayoutMonitor.Report layout;
-    try (OutageRun _ = startOutage(measured.getTimeline());
-        LayoutMonitor monitor =
-            new LayoutMonitor(context.cluster(), getLayoutInterval(), startNanos)) {
-      if (plan.hasClientsAt(0)) {
-        monitor.start();
-      }
-      reportProgressUntilEnd(startNanos);
-      headOffice.requestStop();
-      tellers.stopArrivals();
-      layout = monitor.stopAndSummarize();
+    try (OutageRun _ = startOutage(measured.getTimeline())) {
+      runUntilEnd(startNanos);
+      layout = plan.hasClientsAt(0) ? layoutMonitor.stopAndSummarize() : null;
     }
     double clientCores =
         ProcessMonitor.readOwnCpuTime().minus(cpuAtStart).toNanos()
@@ -139,10 +168,15 @@ final class TrafficRun implements AutoCloseable {
     tellers.stop();
     return measured.summarize(
         warmUp,
-        findFaultInjector() == null ? "external" : options.describeFault(),
+        probe == null ? null : measured.summarizeProbe(probe.stopAndListCompletions()),
+        options.scenario == Scenario.OUTAGE ? describeFault() : "",
         layout,
         interestRun == null ? null : interestRun.join(),
-        BenchReport.AuditTimes.summarize(headOffice.awaitExecutions(), startNanos),
+        AuditTimes.summarize(
+            allAudits,
+            headOffice.awaitExecutions(),
+            startNanos,
+            startNanos + plan.duration().toNanos()),
         new BenchReport.Resources(
             processes.summarize(plan.duration()),
             readLinkCounters().subtractEarlier(linksAtStart),
@@ -153,42 +187,61 @@ final class TrafficRun implements AutoCloseable {
             emulator));
   }
 
-  /** Stops all other traffic first, so that the links carry only the audit's bytes. */
-  Measurement measureAudits(BenchReport.WarmUp warmUp, List<Audit> audits)
-      throws InterruptedException {
-    headOffice.requestStop();
-    List<AuditRunner.Execution> executions = new ArrayList<>(headOffice.awaitExecutions());
-    tellers.stop();
-    List<Audit> allAudits = new ArrayList<>(audits);
-    allAudits.add(Audit.createTrialBalance(context.bank()));
-    setup.output().println("measure  each audit by itself");
-    long startNanos = System.nanoTime();
-    try (AuditRunner runner = new AuditRunner(context, allAudits, _ -> Duration.ZERO, 0)) {
-      executions.addAll(
-          runner.measureAudits(
-              options.auditRepeatCount, () -> readLinkCounters().sumStatementBytes()));
+  /** Times each audit by itself. The traffic of all sites must have stopped. */
+  Measurement addIdleAuditTimes(Measurement measurement) {
+    return measurement.withIdleAuditTimes(runIdleAudits(() -> 0));
+  }
+
+  private List<AuditRunner.Execution> runIdleAudits(LongSupplier wideAreaBytes) {
+    if (allAudits.isEmpty() || options.auditRepeatCount == 0) {
+      return List.of();
     }
+    setup.output().println("measure  each audit by itself");
+    try (AuditRunner runner = new AuditRunner(context, allAudits, _ -> Duration.ZERO, 0)) {
+      return runner.measureAudits(options.auditRepeatCount, wideAreaBytes);
+    }
+  }
+
+  /** Stops all other traffic first, so that the links carry only the audit's bytes. */
+  Measurement measureAudits(BenchReport.WarmUp warmUp) throws InterruptedException {
+    headOffice.requestStop();
+    headOffice.awaitExecutions();
+    tellers.stop();
+    layoutMonitor.stopAndSummarize();
+    long startNanos = System.nanoTime();
+    List<AuditRunner.Execution> executions =
+        runIdleAudits(() -> readLinkCounters().sumStatementBytes());
     return new MeasurementCollector(setup, startNanos)
         .summarize(
             warmUp,
+            null,
             "",
             null,
             null,
-            BenchReport.AuditTimes.summarize(executions, startNanos),
+            AuditTimes.summarize(allAudits, executions, startNanos, System.nanoTime()),
             new BenchReport.Resources(
-                List.of(), Map.of(), ElectionCounters.Counts.NONE, 0, 0, 0, null));
+                List.of(), Map.of(), ElectionCounters.Counts.NONE, 0, 0, 0, null))
+        .withIdleAuditTimes(executions);
   }
 
-  /** Returns null before the measurement. */
   OutageTimeline.@Nullable Events getOutageEvents() {
-    MeasurementCollector measured = collector;
-    return measured == null ? null : measured.getTimeline().getEvents();
+    return collector.getTimeline().getEvents();
   }
 
   @Override
   public void close() {
     tellers.close();
     headOffice.close();
+    layoutMonitor.close();
+    if (probe != null) {
+      probe.close();
+    }
+  }
+
+  private void restartLayoutSampling(long startNanos) {
+    if (plan.hasClientsAt(0)) {
+      layoutMonitor.restartSampling(startNanos);
+    }
   }
 
   private LinkCounters readLinkCounters() {
@@ -205,7 +258,8 @@ final class TrafficRun implements AutoCloseable {
   private Duration getLayoutInterval() {
     return switch (options.scenario) {
       case SHIFT, SPIKES, REFERENCE -> Duration.ofSeconds(1);
-      case STEADY, PAYDAY, OUTAGE, MONTH_END, HOT_KEYS, EMPLOYER, AUDITS -> Duration.ofSeconds(30);
+      case STEADY, PAYDAY, BURST, OUTAGE, MONTH_END, HOT_KEYS, EMPLOYER, AUDITS ->
+          Duration.ofSeconds(30);
     };
   }
 
@@ -228,49 +282,84 @@ final class TrafficRun implements AutoCloseable {
     OutageRun run =
         new OutageRun(
             context,
-            options.createOutagePlan(context.cluster(), plan.schedule()),
+            createOutagePlan(),
             timeline,
             findFaultInjector(),
             plan.hasClientsAt(plan.schedule().hotSiteIndex())
                 || plan.hasClientsAt(plan.substituteSite()),
             setup.output());
-    run.start();
+    run.startRouting();
+    if (plan.hasClientsAt(plan.schedule().hotSiteIndex())) {
+      run.scheduleFault();
+    }
     return run;
   }
 
-  /** With one generator per site, the lost site's own generator injects the fault. */
+  private OutageRun.Plan createOutagePlan() {
+    return options.createOutagePlan(
+        context.cluster(), plan.schedule(), localAccess.faultInjector());
+  }
+
+  /**
+   * Returns null if the fault must come from outside. With one generator per site, the lost site's
+   * own generator injects it.
+   */
   private @Nullable FaultInjector findFaultInjector() {
-    return plan.hasClientsAt(plan.schedule().hotSiteIndex()) ? localAccess.faultInjector() : null;
+    FaultInjector injector = localAccess.faultInjector();
+    OutageRun.Plan outage = createOutagePlan();
+    return injector != null
+            && plan.hasClientsAt(outage.siteIndex())
+            && injector.supportsFault(outage.kind(), outage.target())
+        ? injector
+        : null;
+  }
+
+  private String describeFault() {
+    return findFaultInjector() == null
+        ? "external"
+        : createOutagePlan().kind() + (options.losesOneNode ? " of one node" : "");
   }
 
   private void recordCompletion(Completion completion) {
     progress.add(completion);
-    MeasurementCollector measured = collector;
-    if (measured == null) {
-      convergence.add(completion);
-    } else {
-      measured.add(
-          completion,
-          options.alternateAudits ? headOffice.hasAuditedSince(completion.intendedNanos()) : null);
+    convergence.add(completion);
+    collector.add(
+        completion,
+        options.alternateAudits ? headOffice.hasAuditedSince(completion.intendedNanos()) : null);
+  }
+
+  /** Prints the progress of the measurement, and stops the arrivals and audits at its end. */
+  private void runUntilEnd(long startNanos) throws InterruptedException {
+    processes.discardSamples();
+    sampleProcesses();
+    for (int elapsedSeconds = 0; elapsedSeconds < options.getSeconds(); ) {
+      elapsedSeconds =
+          Math.min(elapsedSeconds + ConvergenceDetector.WINDOW_SECONDS, options.getSeconds());
+      sleepUntil(startNanos, elapsedSeconds);
+      if (elapsedSeconds == options.getSeconds()) {
+        // Before the sample, which may wait for a silent node.
+        headOffice.requestStop();
+        tellers.stopArrivals();
+      }
+      sampleProcesses();
+      printProgress(
+          "measure", elapsedSeconds, describeLoad(TimeUnit.SECONDS.toNanos(elapsedSeconds)));
     }
   }
 
-  private void reportProgressUntilEnd(long startNanos) throws InterruptedException {
-    sampleProcesses();
-    for (int elapsedSeconds = 0; elapsedSeconds < options.seconds; ) {
-      elapsedSeconds =
-          Math.min(elapsedSeconds + ConvergenceDetector.WINDOW_SECONDS, options.seconds);
-      sleepUntil(startNanos, elapsedSeconds);
-      sampleProcesses();
-      long hotPercent =
-          Math.round(100 * plan.schedule().getHotShare(TimeUnit.SECONDS.toNanos(elapsedSeconds)));
-      printProgress(
-          "measure",
-          elapsedSeconds,
-          options.scenario == Scenario.PAYDAY || options.scenario == Scenario.OUTAGE
-              ? "%2d%% at %s".formatted(hotPercent, setup.getHotSiteName())
-              : options.scenario.toString());
-    }
+  private String describeLoad(long elapsedNanos) {
+    String hotShare =
+        "%2d%% at %s"
+            .formatted(
+                Math.round(100 * plan.schedule().getHotShare(elapsedNanos)),
+                setup.getHotSiteName());
+    return switch (options.scenario) {
+      case PAYDAY, OUTAGE -> hotShare;
+      case BURST ->
+          "%s, %.1f times the rate"
+              .formatted(hotShare, plan.schedule().getRateFactor(elapsedNanos));
+      default -> options.scenario.toString();
+    };
   }
 
   private void sampleProcesses() {

@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.muro.bench.outage.FaultKind;
 import dev.muro.cli.cluster.ClusterDirectory;
+import dev.muro.cli.cluster.LocalCluster;
+import dev.muro.cli.cluster.LocalOutageInjector;
+import dev.muro.cli.cluster.ProcessState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,7 +31,7 @@ class SeparateHostsTest {
   private static final List<String> HOSTS = List.of("127.0.0.2", "127.0.0.3", "127.0.0.4");
   private static final String BENCH =
       "bench payday --customers=600 --accounts=1500 --history-rows=3000 --rate=100"
-          + " --min-warm-up-seconds=1 --seconds=3";
+          + " --min-warm-up-seconds=1 --seconds=3 --probe --audit-repeats=1";
 
   @TempDir Path directory;
 
@@ -54,6 +58,11 @@ class SeparateHostsTest {
     JsonNode report = new ObjectMapper().readTree(reportFile.toFile());
     assertThat(report.at("/tellers/sites").findValuesAsText("name")).isEqualTo(SITES);
     assertThat(report.at("/resources/nodes")).hasSize(3);
+    assertThat(report.at("/probe/whole_run/count").asLong()).isPositive();
+    assertThat(report.at("/summary/hot_site_steal/mean_percent").isNumber()).isTrue();
+    assertThat(report.at("/summary/audits").findValues("idle_seconds"))
+        .hasSize(6)
+        .allMatch(JsonNode::isNumber);
     assertThat(report.at("/check/coverage/acknowledged_transfer_count").asLong()).isPositive();
     assertThat(runCommand(BENCH + " --merge --seed=2", records, cluster)).isEqualTo(2);
 
@@ -92,6 +101,41 @@ class SeparateHostsTest {
   }
 
   @Test
+  void emulatorHostCutsItsSiteAndANodeOutlastsTheStartTimeout() throws Exception {
+    String topology =
+        """
+        {"sites": [{"name": "hq", "hosts": ["127.0.0.2", "127.0.0.3"], "emulator_host": "127.0.0.4"},
+                   {"name": "r01", "hosts": ["127.0.0.5"]}, {"name": "r02", "hosts": ["127.0.0.6"]}]}
+        """;
+    assertThat(configureTopology(topology)).isZero();
+    String nodeHost = "--dir=" + getHostDirectory(0);
+    String emulatorHost = "--dir=" + getHostDirectory(2);
+    LocalCluster node = LocalCluster.open(ClusterDirectory.of(getHostDirectory(0)));
+    LocalCluster emulator = LocalCluster.open(ClusterDirectory.of(getHostDirectory(2)));
+    try {
+      assertThat(runCommand("cluster start", emulatorHost)).isZero();
+      assertThat(runCommand("cluster start --timeout-seconds=1", nodeHost)).isOne();
+      assertThat(node.probeNode(node.getDescription().listLocalNodes().getFirst()).state())
+          .isEqualTo(ProcessState.RUNNING);
+
+      assertThat(runCommand("cluster fault partition hq", nodeHost)).isEqualTo(2);
+      assertThat(runCommand("cluster fault partition r01", emulatorHost)).isEqualTo(2);
+      assertThat(emulator.listCutLinks()).isEmpty();
+      assertThat(runCommand("cluster fault partition hq", emulatorHost)).isZero();
+      assertThat(emulator.listCutLinks()).hasSize(4);
+
+      LocalOutageInjector injector = new LocalOutageInjector(getHostDirectory(2));
+      assertThat(injector.supportsFault(FaultKind.PAUSE, "hq")).isFalse();
+      assertThat(injector.supportsFault(FaultKind.PARTITION, "hq")).isTrue();
+      injector.endFault(FaultKind.PARTITION, "hq");
+      assertThat(emulator.listCutLinks()).isEmpty();
+    } finally {
+      node.killNodes(node.getDescription().listLocalNodes());
+      emulator.stop();
+    }
+  }
+
+  @Test
   void rejectsARepeatedHostAndAPathWithoutCreatingFiles() throws IOException {
     assertThat(configureHosts(List.of("127.0.0.2", "127.0.0.3", "127.0.0.2"))).isEqualTo(2);
     assertThat(configureHosts(List.of("127.0.0.2", "127.0.0.3", "../other"))).isEqualTo(2);
@@ -105,15 +149,17 @@ class SeparateHostsTest {
   }
 
   private int configureHosts(List<String> hosts) throws IOException {
-    Path topologyFile =
-        Files.writeString(
-            directory.resolve("topology.json"),
-            IntStream.range(0, SITES.size())
-                .mapToObj(
-                    index ->
-                        "{\"name\": \"%s\", \"hosts\": [\"%s\"]}"
-                            .formatted(SITES.get(index), hosts.get(index)))
-                .collect(Collectors.joining(",", "{\"sites\": [", "]}")));
+    return configureTopology(
+        IntStream.range(0, SITES.size())
+            .mapToObj(
+                index ->
+                    "{\"name\": \"%s\", \"hosts\": [\"%s\"]}"
+                        .formatted(SITES.get(index), hosts.get(index)))
+            .collect(Collectors.joining(",", "{\"sites\": [", "]}")));
+  }
+
+  private int configureTopology(String topology) throws IOException {
+    Path topologyFile = Files.writeString(directory.resolve("topology.json"), topology);
     return runCommand(
         "cluster configure --emulate-links --base-port=" + ClusterCommandTest.findBasePort(),
         "--topology=" + topologyFile,

@@ -15,6 +15,20 @@ final class Arrivals {
     long getTimeoutNanos() {
       return (measured ? OPERATION_TIMEOUT : WARM_UP_OPERATION_TIMEOUT).toNanos();
     }
+
+    /** Returns the outcome of this request, which ends now. */
+    Completion createCompletion(long sendNanos, boolean answered) {
+      long elapsedNanos = System.nanoTime() - intendedNanos;
+      boolean missed = !answered || elapsedNanos > getTimeoutNanos();
+      return new Completion(
+          draw.operationClass(),
+          draw.region(),
+          intendedNanos,
+          missed ? Math.max(elapsedNanos, getTimeoutNanos()) : elapsedNanos,
+          draw.baselineNanos(),
+          Math.max(0, sendNanos - intendedNanos),
+          missed);
+    }
   }
 
   private final TrafficPlan plan;
@@ -23,11 +37,11 @@ final class Arrivals {
   private final SplittableRandom random;
   private volatile @Nullable Long measurementStartNanos;
 
-  Arrivals(RunContext context, TrafficPlan plan) {
+  Arrivals(RunContext context, TrafficPlan plan, long trafficSeed) {
     this.plan = plan;
 
-    workload = new Workload(context, plan);
-    random = new SplittableRandom(~context.bank().getParameters().seed());
+    workload = new Workload(context, plan, trafficSeed);
+    random = new SplittableRandom(~trafficSeed);
   }
 
   void setMeasurementStart(long startNanos) {

@@ -29,7 +29,11 @@ public final class AuditRunner implements AutoCloseable {
       long startNanos,
       long durationNanos,
       boolean answered,
-      @Nullable Long wideAreaBytes) {}
+      @Nullable Long wideAreaBytes) {
+    public long getEndNanos() {
+      return startNanos + durationNanos;
+    }
+  }
 
   private final RunContext context;
   private final List<Audit> audits;

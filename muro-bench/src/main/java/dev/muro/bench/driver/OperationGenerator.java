@@ -146,6 +146,10 @@ final class OperationGenerator {
             random.nextDouble() < HOME_READ_SHARE ? region : drawOtherRegion(region)));
   }
 
+  Draw drawHomeRead(int region) {
+    return drawRead(new Origin(region, region), drawRetailAccount(region));
+  }
+
   /** The account decides the site: its own, but for the remote share of the reads. */
   Draw drawHotKeyOperation() {
     int account = drawHotAccount();

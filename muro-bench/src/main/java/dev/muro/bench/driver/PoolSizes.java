@@ -7,6 +7,7 @@ import java.util.Map;
 /** Sizes each site's connection pools by Little's law, from samples of the whole run's traffic. */
 final class PoolSizes {
   private static final int MIN_CONNECTIONS_PER_POOL = 6;
+  private static final int MIN_CONNECTIONS_PER_NODE = 3;
   private static final int INSTANT_COUNT = 25;
   private static final int DRAWS_PER_INSTANT = 20_000;
 
@@ -38,7 +39,7 @@ final class PoolSizes {
         peaks.put(new Key(site, pool), new Demand(0, 0));
       }
     }
-    Workload workload = new Workload(context, plan);
+    Workload workload = new Workload(context, plan, context.bank().getParameters().seed());
     for (int instant = 0; instant < INSTANT_COUNT; instant++) {
       sampleDemand(context, workload, plan.duration().toNanos() * instant / (INSTANT_COUNT - 1))
           .forEach(
@@ -49,7 +50,10 @@ final class PoolSizes {
                       (first, second) ->
                           first.busyConnections() > second.busyConnections() ? first : second));
     }
-    double totalCount = peaks.values().stream().mapToDouble(PoolSizes::countConnections).sum();
+    double totalCount =
+        peaks.entrySet().stream()
+            .mapToDouble(peak -> countConnections(context, peak.getKey(), peak.getValue()))
+            .sum();
     Integer requestedCount = plan.connectionCount();
     double scale = requestedCount == null ? 1 : requestedCount / totalCount;
     Map<Key, Size> sizes = new LinkedHashMap<>();
@@ -58,7 +62,7 @@ final class PoolSizes {
             sizes.put(
                 key,
                 new Size(
-                    (int) Math.max(1, Math.round(countConnections(demand) * scale)),
+                    (int) Math.max(1, Math.round(countConnections(context, key, demand) * scale)),
                     demand.rate())));
     sizes
         .keySet()
@@ -66,8 +70,11 @@ final class PoolSizes {
     return sizes;
   }
 
-  private static double countConnections(Demand demand) {
-    return MIN_CONNECTIONS_PER_POOL + Math.floor(demand.busyConnections());
+  /** Each node of the site gets its share of the requests, and a queue of its own. */
+  private static double countConnections(RunContext context, Key key, Demand demand) {
+    int nodeCount = context.cluster().sites().get(key.site()).nodes().size();
+    return Math.max(MIN_CONNECTIONS_PER_POOL, MIN_CONNECTIONS_PER_NODE * nodeCount)
+        + Math.floor(demand.busyConnections());
   }
 
   private static Map<Key, Demand> sampleDemand(

@@ -12,8 +12,10 @@ import java.util.function.Consumer;
  * those since its last answer are sent here, as the backlog of its clients.
  */
 final class RequestHandover {
-  /** Longer than a health check takes to remove a site. */
-  private static final long RETENTION_NANOS = Duration.ofSeconds(2).toNanos();
+  /**
+   * Longer than a health check takes to remove a site, whose nodes' leases may expire 2 s apart.
+   */
+  private static final long RETENTION_NANOS = Duration.ofSeconds(4).toNanos();
 
   private final SiteRouting routing;
   private final Consumer<Request> sender;

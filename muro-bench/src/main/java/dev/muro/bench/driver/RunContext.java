@@ -14,6 +14,16 @@ public record RunContext(
     ClientHistory history,
     Violations violations,
     FailureCounts failures) {
+  /**
+   * Returns the seed of a run's traffic, which differs after each run on the same data. A repeated
+   * sequence of keys would find its rows in the caches.
+   *
+   * @param maxUpdateId the highest transfer identifier or house number before the run
+   */
+  long computeTrafficSeed(long maxUpdateId) {
+    return bank.getParameters().seed() ^ Long.reverse(maxUpdateId);
+  }
+
   void checkRowCount(long updateId, int actualRowCount, int expectedRowCount) {
     if (actualRowCount != expectedRowCount) {
       violations.add(

@@ -8,6 +8,8 @@ public enum Scenario {
   STEADY,
   /** Even load, then 60% at one regional site. */
   PAYDAY,
+  /** Payday, then three times its rates. */
+  BURST,
   /** Payday, whose busy site is lost at the peak and returns later. */
   OUTAGE,
   /** One region's customers are served for good from a distant site. */
@@ -28,7 +30,7 @@ public enum Scenario {
   /** Returns whether one site or region has a special role. */
   public boolean hasHotSite() {
     return switch (this) {
-      case PAYDAY, OUTAGE, SHIFT, SPIKES, EMPLOYER -> true;
+      case PAYDAY, BURST, OUTAGE, SHIFT, SPIKES, EMPLOYER -> true;
       case STEADY, REFERENCE, MONTH_END, HOT_KEYS, AUDITS -> false;
     };
   }

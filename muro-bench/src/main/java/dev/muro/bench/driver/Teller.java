@@ -36,8 +36,32 @@ final class Teller {
     this.updateIds = updateIds;
   }
 
-  /** Returns whether the operation got a definite answer. Each attempt needs {@code mayAttempt}. */
-  boolean runOperation(Operation operation, BooleanSupplier mayAttempt)
+  /**
+   * Returns whether {@code request} got a definite answer. Each attempt needs {@code mayAttempt}.
+   */
+  boolean runRequest(Arrivals.Request request, BooleanSupplier mayAttempt)
+      throws InterruptedException {
+    // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
+    if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2
+        || !mayAttempt.getAsBoolean()) {
+      return false;
+    }
+    try {
+      return runOperation(
+          request.draw().operation(),
+          () ->
+              System.nanoTime() - request.intendedNanos() < request.getTimeoutNanos()
+                  && mayAttempt.getAsBoolean());
+    } catch (RuntimeException e) {
+      // Such as NULL in a NOT NULL column, or money with more than two decimals.
+      context
+          .violations()
+          .add(Promise.P2, "%s got a malformed answer: %s", request.draw().operation(), e);
+      return false;
+    }
+  }
+
+  private boolean runOperation(Operation operation, BooleanSupplier mayAttempt)
       throws InterruptedException {
     boolean isUpdate =
         operation instanceof Operation.Transfer

@@ -1,7 +1,6 @@
 package dev.muro.bench.driver;
 
 import dev.muro.bench.bank.Bank;
-import dev.muro.bench.check.Violations.Promise;
 import dev.muro.bench.cluster.ClientLoop;
 import dev.muro.bench.cluster.FailoverConnection;
 import dev.muro.bench.driver.Arrivals.Request;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class TellerDriver implements AutoCloseable {
   /** Longer than the 5 s in which a node must report an unreachable majority. */
-  private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(6);
+  static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(6);
 
   /** Keeps a loop idle most of the time, so that few requests wait for it. */
   private static final double OPERATIONS_PER_SECOND_PER_LOOP = 7_000;
@@ -87,7 +86,7 @@ public final class TellerDriver implements AutoCloseable {
     this.context = context;
     this.plan = plan;
     this.listener = listener;
-    this.arrivals = new Arrivals(context, plan);
+    this.arrivals = new Arrivals(context, plan, context.computeTrafficSeed(maxUpdateId));
     this.handover = new RequestHandover(context.routing(), this::queueRequest);
     this.lastUpdateId = new AtomicLong(Math.max(maxUpdateId, Bank.getMicrosBeforeHistoryEnd(0)));
   }
@@ -227,7 +226,7 @@ public final class TellerDriver implements AutoCloseable {
             new PoolSizes.Key(request.draw().clientSite(), request.draw().operationClass().pool));
     if (pool == null
         || !pool.get(ThreadLocalRandom.current().nextInt(pool.size())).offer(request)) {
-      completeRequest(request, request.intendedNanos(), false);
+      completions.add(request.createCompletion(request.intendedNanos(), false));
     }
   }
 
@@ -264,11 +263,7 @@ public final class TellerDriver implements AutoCloseable {
         }
         request = queue.poll(FAILBACK_INTERVAL, request != null);
         if (request != null) {
-          long sendNanos = System.nanoTime();
-          boolean answered = runRequest(teller, request);
-          if (answered || !isHandedOver(request)) {
-            completeRequest(request, sendNanos, answered);
-          }
+          runRequest(teller, request);
         }
         if (serving && System.nanoTime() - nextFailbackNanos > 0) {
           connection.returnToPreferredNode();
@@ -296,24 +291,11 @@ public final class TellerDriver implements AutoCloseable {
     }
   }
 
-  private boolean runRequest(Teller teller, Request request) throws InterruptedException {
-    // Like a pool's acquisition timeout: otherwise a backlog sends only requests about to expire.
-    if (System.nanoTime() - request.intendedNanos() > request.getTimeoutNanos() / 2
-        || isHandedOver(request)) {
-      return false;
-    }
-    try {
-      return teller.runOperation(
-          request.draw().operation(),
-          () ->
-              System.nanoTime() - request.intendedNanos() < request.getTimeoutNanos()
-                  && !isHandedOver(request));
-    } catch (RuntimeException e) {
-      // Such as NULL in a NOT NULL column, or money with more than two decimals.
-      context
-          .violations()
-          .add(Promise.P2, "%s got a malformed answer: %s", request.draw().operation(), e);
-      return false;
+  private void runRequest(Teller teller, Request request) throws InterruptedException {
+    long sendNanos = System.nanoTime();
+    boolean answered = teller.runRequest(request, () -> !isHandedOver(request));
+    if (answered || !isHandedOver(request)) {
+      completions.add(request.createCompletion(sendNanos, answered));
     }
   }
 
@@ -342,19 +324,5 @@ public final class TellerDriver implements AutoCloseable {
               ? next
               : next + Math.floorMod(site - next, plan.schedule().siteCount());
         });
-  }
-
-  private void completeRequest(Request request, long sendNanos, boolean answered) {
-    long elapsedNanos = System.nanoTime() - request.intendedNanos();
-    boolean missed = !answered || elapsedNanos > request.getTimeoutNanos();
-    completions.add(
-        new Completion(
-            request.draw().operationClass(),
-            request.draw().region(),
-            request.intendedNanos(),
-            missed ? Math.max(elapsedNanos, request.getTimeoutNanos()) : elapsedNanos,
-            request.draw().baselineNanos(),
-            Math.max(0, sendNanos - request.intendedNanos()),
-            missed));
   }
 }

@@ -21,11 +21,11 @@ final class Workload {
   private final SplittableRandom random;
   private final RunContext context;
 
-  Workload(RunContext context, TrafficPlan plan) {
+  Workload(RunContext context, TrafficPlan plan, long trafficSeed) {
     this.context = context;
     this.plan = plan;
     schedule = plan.schedule();
-    random = new SplittableRandom(context.bank().getParameters().seed());
+    random = new SplittableRandom(trafficSeed);
     generator =
         new OperationGenerator(
             context.bank(),
@@ -37,7 +37,7 @@ final class Workload {
 
   /** Returns the operations per second, over all sites. */
   double getRate(long elapsedNanos) {
-    return plan.tellerRate()
+    return getTellerRate(elapsedNanos)
         + switch (plan.scenario()) {
           case REFERENCE -> getReferenceReadRate() + getReferenceUpdateRate(elapsedNanos);
           case SPIKES ->
@@ -45,7 +45,7 @@ final class Workload {
           case EMPLOYER ->
               plan.peakUpdateRate()
                   * Math.clamp((double) elapsedNanos / schedule.peakStartNanos(), 0, 1);
-          case STEADY, PAYDAY, OUTAGE, SHIFT, MONTH_END, HOT_KEYS, AUDITS -> 0;
+          case STEADY, PAYDAY, BURST, OUTAGE, SHIFT, MONTH_END, HOT_KEYS, AUDITS -> 0;
         };
   }
 
@@ -54,7 +54,7 @@ final class Workload {
     generator.setFailedSite(context.routing().getFailedSiteIndex());
     boolean shifted = plan.scenario() == Scenario.SHIFT && hasBegun(elapsedNanos);
     generator.setHomeSite(hotRegion, shifted ? plan.guestSites().getFirst() : hotRegion);
-    double addedRate = random.nextDouble() * getRate(elapsedNanos) - plan.tellerRate();
+    double addedRate = random.nextDouble() * getRate(elapsedNanos) - getTellerRate(elapsedNanos);
     if (addedRate < 0) {
       return plan.scenario() == Scenario.HOT_KEYS
           ? generator.drawHotKeyOperation()
@@ -76,6 +76,10 @@ final class Workload {
 
   boolean hasHotKeys() {
     return plan.scenario() == Scenario.HOT_KEYS;
+  }
+
+  private double getTellerRate(long elapsedNanos) {
+    return plan.tellerRate() * schedule.getRateFactor(elapsedNanos);
   }
 
   private boolean hasBegun(long elapsedNanos) {

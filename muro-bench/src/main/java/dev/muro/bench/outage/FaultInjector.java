@@ -6,6 +6,9 @@ import java.io.IOException;
  * Takes a site or a node out of service and returns it. Whoever manages the cluster supplies it.
  */
 public interface FaultInjector {
+  /** Returns whether the processes that the fault acts on run on this machine. */
+  boolean supportsFault(FaultKind kind, String target);
+
   void beginFault(FaultKind kind, String target) throws IOException, InterruptedException;
 
   void endFault(FaultKind kind, String target) throws IOException, InterruptedException;

@@ -6,6 +6,7 @@ import dev.muro.bench.driver.RunContext;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,9 @@ public final class OutageRun implements AutoCloseable {
   /** For a generator whose clients stay where they are. Forty of them would be a load. */
   private static final Duration OBSERVER_PROBE_INTERVAL = Duration.ofMillis(400);
 
+  /** Such a generator also asks only this many of the site's nodes. */
+  private static final int OBSERVED_NODE_COUNT = 3;
+
   /** They return once it has succeeded for this long. */
   private static final Duration RECOVERY_THRESHOLD = Duration.ofSeconds(3);
 
@@ -43,6 +47,7 @@ public final class OutageRun implements AutoCloseable {
   private final @Nullable FaultInjector injector;
   private final PrintStream output;
   private final String siteName;
+  private final List<ClusterFile.Node> probedNodes;
   private final SiteHealthCheck livenessCheck;
   private final SiteHealthCheck readCheck;
   private final OutageTimeline timeline;
@@ -71,21 +76,27 @@ public final class OutageRun implements AutoCloseable {
             .bank()
             .getAccountId(context.bank().getFirstAccountOfRegion(plan.siteIndex() + 1) - 1);
     Duration interval = movesClients ? PROBE_INTERVAL : OBSERVER_PROBE_INTERVAL;
-    livenessCheck = new SiteHealthCheck(context.cluster(), plan.siteIndex(), "SELECT 1", interval);
+    List<ClusterFile.Node> nodes = context.cluster().sites().get(plan.siteIndex()).nodes();
+    probedNodes = movesClients ? nodes : nodes.stream().limit(OBSERVED_NODE_COUNT).toList();
+    livenessCheck = new SiteHealthCheck(context.cluster(), probedNodes, "SELECT 1", interval);
     readCheck =
         new SiteHealthCheck(
             context.cluster(),
-            plan.siteIndex(),
+            probedNodes,
             "SELECT balance FROM accounts WHERE account_id = " + accountId,
             interval);
     this.timeline = timeline;
   }
 
-  /** Starts the plan's clock. */
-  public void start() {
+  /** Starts the health checks, which route this process's clients. */
+  public void startRouting() {
     livenessCheck.start();
     readCheck.start();
     routingThread.start();
+  }
+
+  /** Starts the plan's clock. Only one generator of a run calls this. */
+  public void scheduleFault() {
     faultThread.start();
   }
 
@@ -109,7 +120,7 @@ public final class OutageRun implements AutoCloseable {
         return;
       }
       if (injector == null) {
-        output.printf("outage   take %s out of service now%n", siteName);
+        output.printf("outage   take %s out of service now%n", plan.target());
         return;
       }
       timeline.recordFault(System.nanoTime());
@@ -132,7 +143,7 @@ public final class OutageRun implements AutoCloseable {
   private void updateFailedNodes(long nowNanos) {
     // The clients of a lost site must not first try its other nodes.
     if (nowNanos - livenessCheck.getLastAnswerNanos() < SILENCE_THRESHOLD.toNanos() / 2) {
-      for (ClusterFile.Node node : context.cluster().sites().get(plan.siteIndex()).nodes()) {
+      for (ClusterFile.Node node : probedNodes) {
         long silentNanos = nowNanos - livenessCheck.getLastAnswerNanos(node);
         context.routing().setNodeFailed(node, silentNanos > SILENCE_THRESHOLD.toNanos());
       }

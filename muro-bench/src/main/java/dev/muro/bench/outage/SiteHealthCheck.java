@@ -11,7 +11,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Repeats one query at each node of a site. */
+/** Repeats one query at each of some nodes of a site. */
 final class SiteHealthCheck implements AutoCloseable {
   private static final Duration SOCKET_TIMEOUT = Duration.ofSeconds(2);
 
@@ -26,11 +26,11 @@ final class SiteHealthCheck implements AutoCloseable {
   private final List<Thread> threads;
   private final Map<ClusterFile.Node, Long> answerNanos = new ConcurrentHashMap<>();
 
-  SiteHealthCheck(ClusterFile cluster, int siteIndex, String query, Duration interval) {
+  SiteHealthCheck(
+      ClusterFile cluster, List<ClusterFile.Node> nodes, String query, Duration interval) {
     this.cluster = cluster;
     this.query = query;
     this.interval = interval;
-    List<ClusterFile.Node> nodes = cluster.sites().get(siteIndex).nodes();
     nodes.forEach(
         node -> answerNanos.put(node, System.nanoTime() + FIRST_ANSWER_TIMEOUT.toNanos()));
     threads =

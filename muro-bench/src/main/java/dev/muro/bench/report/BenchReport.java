@@ -3,7 +3,6 @@ package dev.muro.bench.report;
 import dev.muro.bench.bank.BankParameters;
 import dev.muro.bench.check.HistoryChecker;
 import dev.muro.bench.check.Violations;
-import dev.muro.bench.driver.AuditRunner;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.InterestRunner;
 import dev.muro.bench.driver.Scenario;
@@ -11,22 +10,23 @@ import dev.muro.bench.driver.TransferForm;
 import dev.muro.bench.outage.OutageReport;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The result of a run. Its components, in snake case, are the fields of the JSON report.
  *
+ * @param probe null unless the polling probe ran
  * @param outage null unless a site was lost in the outage scenario
  * @param failures the failed attempts of the whole run, with the warm-up
  */
 public record BenchReport(
     Setup setup,
+    RunSummary summary,
     WarmUp warmUp,
     Tellers tellers,
+    @Nullable Probe probe,
     @Nullable OutageReport outage,
     ScenarioReport scenario,
     LayoutMonitor.@Nullable Report layout,
@@ -65,6 +65,7 @@ public record BenchReport(
       Latencies total,
       List<Latencies> classes,
       List<Latencies> hotSiteClassesAtPeak,
+      List<Latencies> hotSiteClassesInBurst,
       List<Latencies> sites,
       List<Latencies> windows,
       List<Latencies> classesWithAudits,
@@ -85,59 +86,33 @@ public record BenchReport(
   public record Second(
       long second, long answerCount, long referenceUpdateCount, Map<String, Double> p99Ms) {}
 
-  /** The executions of one audit that ended after the warm-up. The bytes are a median. */
-  public record AuditTimes(
+  /**
+   * The polling probe's home reads at {@code site}. A phase without reads is null.
+   *
+   * @param sendLagP99Ms how late it sent its reads; well below 1 ms if it had a core to itself
+   */
+  public record Probe(
+      String site,
+      @Nullable Latencies wholeRun,
+      @Nullable Latencies atPeak,
+      @Nullable Latencies inBurst,
+      double sendLagP99Ms) {}
+
+  /** The share of some cores' time that the hypervisor took: overall, and in the worst interval. */
+  public record Steal(double meanPercent, double peakPercent) {}
+
+  /**
+   * {@code peakCores} is the mean over the busiest progress interval. {@code peakResidentMib} is 0
+   * for a node on another machine.
+   */
+  public record NodeUsage(
       String name,
-      long answerCount,
-      long failureCount,
-      double medianSeconds,
-      double maxSeconds,
-      @Nullable Long wideAreaBytes,
-      long shippingBytes) {
-    public static List<AuditTimes> summarize(
-        List<AuditRunner.Execution> executions, long startNanos) {
-      return executions.stream()
-          .filter(execution -> execution.startNanos() + execution.durationNanos() - startNanos >= 0)
-          .collect(
-              Collectors.groupingBy(
-                  execution -> execution.audit().name(), TreeMap::new, Collectors.toList()))
-          .entrySet()
-          .stream()
-          .map(entry -> summarizeAudit(entry.getKey(), entry.getValue()))
-          .toList();
-    }
+      double meanCores,
+      double peakCores,
+      long peakResidentMib,
+      @Nullable Steal steal) {}
 
-    private static AuditTimes summarizeAudit(String name, List<AuditRunner.Execution> executions) {
-      double[] seconds =
-          executions.stream()
-              .filter(AuditRunner.Execution::answered)
-              .mapToDouble(execution -> execution.durationNanos() / 1e9)
-              .sorted()
-              .toArray();
-      List<Long> bytes =
-          executions.stream()
-              .map(AuditRunner.Execution::wideAreaBytes)
-              .filter(Objects::nonNull)
-              .sorted()
-              .toList();
-      long shippingBytes = executions.getFirst().audit().shippingBytes();
-      return seconds.length == 0
-          ? new AuditTimes(name, 0, executions.size(), 0, 0, null, shippingBytes)
-          : new AuditTimes(
-              name,
-              seconds.length,
-              executions.size() - seconds.length,
-              seconds[seconds.length / 2],
-              seconds[seconds.length - 1],
-              bytes.isEmpty() ? null : bytes.get(bytes.size() / 2),
-              shippingBytes);
-    }
-  }
-
-  /** {@code peakCores} is the mean over the busiest progress interval. */
-  public record NodeUsage(String name, double meanCores, double peakCores, long peakResidentMib) {}
-
-  /** {@code nodes} lists local processes only; {@code wideAreaBytes} is by traffic class. */
+  /** {@code wideAreaBytes} is by traffic class. */
   public record Resources(
       List<NodeUsage> nodes,
       Map<String, Long> wideAreaBytes,

@@ -2,11 +2,6 @@ package dev.muro.bench.report;
 
 import dev.muro.bench.cluster.ClusterFile;
 import java.io.IOException;
-import java.io.InputStream;
-import java.net.URI;
-import java.net.URISyntaxException;
-import java.net.URLConnection;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -15,8 +10,6 @@ import java.util.concurrent.Executors;
 
 /** A reading of the election counters that the nodes publish at {@code /metrics}. */
 public final class ElectionCounters {
-  private static final int TIMEOUT_MILLIS = 3_000;
-
   /** The elections that {@code nodeCount} nodes won. Transfers and splits are the planned ones. */
   public record Counts(int nodeCount, long plannedCount, long unplannedCount) {
     public static final Counts NONE = new Counts(0, 0, 0);
@@ -61,16 +54,8 @@ public final class ElectionCounters {
 
   private void readNode(ClusterFile.Node node) {
     try {
-      URLConnection connection =
-          new URI("http", null, node.host(), node.httpPort(), "/metrics", null, null)
-              .toURL()
-              .openConnection();
-      connection.setConnectTimeout(TIMEOUT_MILLIS);
-      connection.setReadTimeout(TIMEOUT_MILLIS);
-      try (InputStream input = connection.getInputStream()) {
-        addReading(node.name(), new String(input.readAllBytes(), StandardCharsets.UTF_8));
-      }
-    } catch (IOException | URISyntaxException e) {
+      addReading(node.name(), NodeMetrics.fetchText(node));
+    } catch (IOException e) {
       // The node is down, or the database is not Muro: the report's node count leaves it out.
     }
   }
@@ -79,17 +64,7 @@ public final class ElectionCounters {
     readingsByNode.put(
         nodeName,
         new Reading(
-            parseCounter(metricsText, "muro_elections_won_total"),
-            parseCounter(metricsText, "muro_unplanned_elections_won_total")));
-  }
-
-  private static long parseCounter(String metricsText, String name) throws IOException {
-    String line =
-        metricsText
-            .lines()
-            .filter(candidate -> candidate.startsWith(name + " "))
-            .findFirst()
-            .orElseThrow(() -> new IOException("/metrics lacks " + name));
-    return (long) Double.parseDouble(line.substring(name.length()));
+            (long) NodeMetrics.parseValue(metricsText, "muro_elections_won_total"),
+            (long) NodeMetrics.parseValue(metricsText, "muro_unplanned_elections_won_total")));
   }
 }

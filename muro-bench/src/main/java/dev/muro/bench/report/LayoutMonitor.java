@@ -14,7 +14,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -49,31 +52,49 @@ public final class LayoutMonitor implements AutoCloseable {
 
   private final FailoverConnection connection;
   private final Duration interval;
-  private final CountDownLatch stopRequested = new CountDownLatch(1);
-  private final Thread thread =
-      Thread.ofPlatform().name("bench-layout").daemon().unstarted(this::sampleUntilStopped);
+  private final ScheduledExecutorService executor =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("bench-layout").daemon().factory());
+  private Future<?> sampling = CompletableFuture.completedFuture(null);
+
+  /** This and the following fields are confined to the executor while it runs. */
   private final Map<String, Move> moves = new HashMap<>();
+
   private final Map<String, Move> earlierMoves = new HashMap<>();
   private final Map<String, Set<String>> sitesByGroup = new HashMap<>();
   private final Set<List<String>> droppedCopies = new HashSet<>();
   private final List<Sample> samples = new ArrayList<>();
-  private final long startNanos;
+  private long startNanos;
   private long returningCopyCount;
 
-  public LayoutMonitor(ClusterFile cluster, Duration interval, long startNanos) {
+  public LayoutMonitor(ClusterFile cluster, Duration interval) {
     this.connection = new FailoverConnection(cluster, 0, 0, QUERY_TIMEOUT);
     this.interval = interval;
-    this.startNanos = startNanos;
   }
 
-  public void start() {
-    thread.start();
+  /**
+   * Discards the samples so far, takes one at once and then one per interval. Their times count
+   * from {@code newStartNanos}; an earlier one has the time 0.
+   */
+  public void restartSampling(long newStartNanos) {
+    sampling.cancel(false);
+    executor.execute(
+        () -> {
+          startNanos = newStartNanos;
+          returningCopyCount = 0;
+          sitesByGroup.clear();
+          droppedCopies.clear();
+          samples.clear();
+        });
+    sampling =
+        executor.scheduleWithFixedDelay(
+            this::takeSample, 0, interval.toNanos(), TimeUnit.NANOSECONDS);
   }
 
   /** Takes a last sample. Returns null if the database has no such views. */
-  public @Nullable Report stopAndSummarize() throws InterruptedException {
-    close();
-    thread.join();
+  public @Nullable Report stopAndSummarize() {
+    sampling.cancel(false);
+    CompletableFuture.runAsync(this::takeSample, executor).join();
     Map<String, Long> counts = new TreeMap<>();
     moves.forEach(
         (id, move) -> {
@@ -86,18 +107,9 @@ public final class LayoutMonitor implements AutoCloseable {
 
   @Override
   public void close() {
-    stopRequested.countDown();
-  }
-
-  private void sampleUntilStopped() {
-    try (connection) {
-      do {
-        takeSample();
-      } while (!stopRequested.await(interval.toNanos(), TimeUnit.NANOSECONDS));
-      takeSample();
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
+    sampling.cancel(false);
+    executor.execute(connection::close);
+    executor.shutdown();
   }
 
   private void takeSample() {

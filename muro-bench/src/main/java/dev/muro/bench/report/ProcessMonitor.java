@@ -1,27 +1,62 @@
 package dev.muro.bench.report;
 
 import dev.muro.bench.cluster.ClusterFile;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import java.util.stream.Gatherers;
 
-/** Samples the CPU time and peak resident memory of the nodes that run on this machine. */
+/** Accumulates the nodes' CPU time, steal time and peak resident memory. Not thread-safe. */
 public final class ProcessMonitor {
-  private static final Set<String> LOCAL_HOSTS = Set.of("127.0.0.1", "localhost", "::1");
+  private static final int MAX_CONCURRENT_READS = 128;
 
   private static final class Usage {
-    long pid;
-    long lastSampleNanos;
-    long lastCpuNanos;
-    long cpuNanos;
+    ProcessSample lastSample;
+    double cpuSeconds;
     double peakCores;
+    double stealSeconds;
+
+    /** The length of the intervals that {@link #stealSeconds} covers. */
+    double stealSampledSeconds;
+
+    double peakStealShare;
     long peakResidentKib;
+
+    Usage(ProcessSample firstSample) {
+      lastSample = firstSample;
+    }
+
+    /** An interval in which the node restarted is left out. */
+    void addSample(ProcessSample sample) {
+      double seconds = (sample.timeNanos() - lastSample.timeNanos()) / 1e9;
+      double addedCpuSeconds = sample.cpuSeconds() - lastSample.cpuSeconds();
+      double addedStealSeconds = sample.stealSeconds() - lastSample.stealSeconds();
+      if (seconds > 0 && sample.pid() == lastSample.pid() && addedCpuSeconds >= 0) {
+        cpuSeconds += addedCpuSeconds;
+        peakCores = Math.max(peakCores, addedCpuSeconds / seconds);
+        if (addedStealSeconds >= 0) {
+          stealSeconds += addedStealSeconds;
+          stealSampledSeconds += seconds;
+          peakStealShare = Math.max(peakStealShare, addedStealSeconds / seconds);
+        }
+      }
+      peakResidentKib = Math.max(peakResidentKib, sample.peakResidentKib());
+      lastSample = sample;
+    }
+
+    BenchReport.NodeUsage summarize(String nodeName, Duration duration) {
+      return new BenchReport.NodeUsage(
+          nodeName,
+          cpuSeconds * 1e9 / duration.toNanos(),
+          peakCores,
+          peakResidentKib / 1024,
+          stealSampledSeconds == 0
+              ? null
+              : new BenchReport.Steal(
+                  100 * stealSeconds / stealSampledSeconds, 100 * peakStealShare));
+    }
   }
 
   private final Map<String, Usage> usageByNode = new LinkedHashMap<>();
@@ -30,59 +65,32 @@ public final class ProcessMonitor {
    * Adds the usage since the previous sample. A node that restarted has a new pid in {@code nodes}.
    */
   public void sampleNodes(List<ClusterFile.Node> nodes) {
-    for (ClusterFile.Node node : nodes) {
-      Long pid = node.pid();
-      if (pid != null && LOCAL_HOSTS.contains(node.host())) {
-        readCpuTime(pid).ifPresent(cpuTime -> addSample(node.name(), pid, cpuTime.toNanos()));
-      }
+    List<Optional<ProcessSample>> samples =
+        nodes.stream()
+            .gather(Gatherers.mapConcurrent(MAX_CONCURRENT_READS, ProcessSample::readNode))
+            .toList();
+    for (int index = 0; index < nodes.size(); index++) {
+      String nodeName = nodes.get(index).name();
+      samples.get(index).ifPresent(sample -> addSample(nodeName, sample));
     }
   }
 
-  private void addSample(String nodeName, long pid, long cpuNanos) {
-    long nowNanos = System.nanoTime();
-    Usage usage = usageByNode.computeIfAbsent(nodeName, _ -> new Usage());
-    if (usage.pid == pid) {
-      long addedNanos = cpuNanos - usage.lastCpuNanos;
-      usage.cpuNanos += addedNanos;
-      usage.peakCores =
-          Math.max(usage.peakCores, (double) addedNanos / (nowNanos - usage.lastSampleNanos));
-    }
-    usage.pid = pid;
-    usage.lastCpuNanos = cpuNanos;
-    usage.lastSampleNanos = nowNanos;
-    usage.peakResidentKib = Math.max(usage.peakResidentKib, readPeakResidentKib(pid));
+  void addSample(String nodeName, ProcessSample sample) {
+    usageByNode.computeIfAbsent(nodeName, _ -> new Usage(sample)).addSample(sample);
+  }
+
+  public void discardSamples() {
+    usageByNode.clear();
   }
 
   public List<BenchReport.NodeUsage> summarize(Duration duration) {
     return usageByNode.entrySet().stream()
-        .map(
-            entry ->
-                new BenchReport.NodeUsage(
-                    entry.getKey(),
-                    (double) entry.getValue().cpuNanos / duration.toNanos(),
-                    entry.getValue().peakCores,
-                    entry.getValue().peakResidentKib / 1024))
+        .map(entry -> entry.getValue().summarize(entry.getKey(), duration))
         .toList();
-  }
-
-  private static Optional<Duration> readCpuTime(long pid) {
-    return ProcessHandle.of(pid).flatMap(process -> process.info().totalCpuDuration());
-  }
-
-  /** Returns 0 if the process has exited or the system has no procfs. */
-  private static long readPeakResidentKib(long pid) {
-    try {
-      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
-          .filter(line -> line.startsWith("VmHWM:"))
-          .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
-          .sum();
-    } catch (IOException e) {
-      return 0;
-    }
   }
 
   /** Returns the CPU time that this process has used. */
   public static Duration readOwnCpuTime() {
-    return readCpuTime(ProcessHandle.current().pid()).orElse(Duration.ZERO);
+    return ProcessSample.readCpuTime(ProcessHandle.current().pid()).orElse(Duration.ZERO);
   }
 }

@@ -4,6 +4,7 @@ import com.google.errorprone.annotations.FormatMethod;
 import dev.muro.bench.check.HistoryChecker;
 import dev.muro.bench.driver.FailureCounts;
 import dev.muro.bench.driver.InterestRunner;
+import dev.muro.bench.driver.LoadSchedule;
 import dev.muro.bench.driver.OperationClass;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.outage.OutageReport;
@@ -13,6 +14,8 @@ import java.io.PrintStream;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 /** Prints a {@link BenchReport} for a terminal. */
 public final class ReportPrinter {
   private static final double MAX_MISS_PERCENT = 0.01;
+  private static final int PROBE_TARGET_MILLIS = 1;
   private static final double CORES_PER_NODE = 2;
 
   private final BenchReport report;
@@ -53,6 +57,9 @@ public final class ReportPrinter {
       printResources();
     }
     printFailures();
+    if (report.tellers().countOperations() > 0) {
+      printSummary(report.summary());
+    }
   }
 
   private void printSetup() {
@@ -78,8 +85,11 @@ public final class ReportPrinter {
             .mapToLong(group -> group.count() - group.missCount())
             .sum();
     printLine(
-        "%,.0f operations/s offered and %,.0f answered, for %d s on %d connections",
+        "%,.0f operations/s offered%s and %,.0f answered, for %d s on %d connections",
         setup.operationsPerSecond(),
+        setup.scenario() == Scenario.BURST
+            ? ", " + LoadSchedule.BURST_FACTOR + " times that in the burst,"
+            : "",
         (double) answerCount / setup.seconds(),
         setup.seconds(),
         setup.connectionCount());
@@ -105,10 +115,9 @@ public final class ReportPrinter {
     printLatencies(tellers.total(), tellers.total().name(), "");
     printWorst("worst site ", tellers.sites());
     printWorst("worst window ", tellers.windows());
-    if (!tellers.hotSiteClassesAtPeak().isEmpty()) {
-      output.println();
-      printClasses(report.setup().hotSite() + " at peak", tellers.hotSiteClassesAtPeak());
-    }
+    printProbe(BenchReport.Probe::wholeRun);
+    printHotSite("at peak", tellers.hotSiteClassesAtPeak(), BenchReport.Probe::atPeak);
+    printHotSite("in the burst", tellers.hotSiteClassesInBurst(), BenchReport.Probe::inBurst);
     if (!tellers.classesWithAudits().isEmpty()) {
       output.println();
       printClasses("While an audit ran", tellers.classesWithAudits());
@@ -119,6 +128,72 @@ public final class ReportPrinter {
     printLine(
         "Missed, salaries apart: %.4f%% (at most %.2f%% outside a fault).",
         missPercent, MAX_MISS_PERCENT);
+  }
+
+  private void printHotSite(
+      String phase,
+      List<Latencies> classes,
+      Function<BenchReport.Probe, @Nullable Latencies> probePhase) {
+    if (!classes.isEmpty()) {
+      output.println();
+      printClasses(report.setup().hotSite() + " " + phase, classes);
+      printProbe(probePhase);
+    }
+  }
+
+  private void printProbe(Function<BenchReport.Probe, @Nullable Latencies> phase) {
+    BenchReport.Probe probe = report.probe();
+    Latencies reads = probe == null ? null : phase.apply(probe);
+    if (probe != null && reads != null) {
+      printLatencies(
+          reads, "home_read, probe at " + probe.site(), formatTarget(reads, PROBE_TARGET_MILLIS));
+    }
+  }
+
+  private static String formatTarget(Latencies group, int targetMillis) {
+    return String.format(
+        Locale.ROOT,
+        "%2d %s",
+        targetMillis,
+        group.lessBaseline().p99Ms() <= targetMillis ? "met" : "exceeded");
+  }
+
+  private void printSummary(RunSummary summary) {
+    printLine("%nSummary");
+    printLine("  Missed: %.4f%% of all operations", summary.missedPercent());
+    Map<String, Double> p99Millis = summary.p99AboveBaselineMs();
+    printLine(
+        "  Home read p99, all sites: %s ms", formatNumber("%.1f", p99Millis.get("home_read")));
+    printLine(
+        "  Transfer p99 above the baseline, all sites: home %s ms (interactive %s), cross-region %s ms (interactive %s)",
+        formatNumber("%.1f", p99Millis.get("home_transfer")),
+        formatNumber("%.1f", p99Millis.get("home_transfer_interactive")),
+        formatNumber("%.1f", p99Millis.get("cross_transfer")),
+        formatNumber("%.1f", p99Millis.get("cross_transfer_interactive")));
+    summary.audits().forEach(this::printSlowdown);
+    BenchReport.Steal steal = summary.hotSiteSteal();
+    if (steal != null) {
+      printLine(
+          "  Steal at %s: %.2f%% of its nodes' cores; %.2f%% at one node in the worst interval",
+          summary.hotSite(), steal.meanPercent(), steal.peakPercent());
+    }
+  }
+
+  private void printSlowdown(String auditName, RunSummary.AuditSlowdown slowdown) {
+    if (slowdown.answerCount() == 0) {
+      printLine("  %s: NOT ANSWERED during the measurement", auditName);
+    } else if (slowdown.idleSeconds() != null) {
+      printLine(
+          "  %s: median %s and slowest %s times its idle time of %.3f s",
+          auditName,
+          formatNumber("%.1f", slowdown.medianFactor()),
+          formatNumber("%.1f", slowdown.maxFactor()),
+          slowdown.idleSeconds());
+    }
+  }
+
+  private static String formatNumber(String pattern, @Nullable Double value) {
+    return value == null ? "-" : String.format(Locale.ROOT, pattern, value);
   }
 
   private void printClasses(String title, List<Latencies> classes) {
@@ -139,12 +214,7 @@ public final class ReportPrinter {
     for (Latencies group : classes) {
       int targetMillis =
           OperationClass.valueOf(group.name().toUpperCase(Locale.ROOT)).targetExcessMillis;
-      printLatencies(
-          group,
-          group.name(),
-          (targetMillis < 10 ? " " : "")
-              + targetMillis
-              + (group.lessBaseline().p99Ms() <= targetMillis ? " met" : " exceeded"));
+      printLatencies(group, group.name(), formatTarget(group, targetMillis));
     }
   }
 
@@ -275,16 +345,24 @@ public final class ReportPrinter {
 
   private void printAudits() {
     printLine(
-        "%n%-28s %9s %6s | %9s %9s | %12s %12s",
-        "Head office", "answered", "failed", "median, s", "max, s", "wide-area MB", "shipping MB");
-    for (BenchReport.AuditTimes audit : report.audits()) {
+        "%n%-28s %9s %6s | %9s %9s %9s | %12s %12s",
+        "Head office",
+        "answered",
+        "failed",
+        "median, s",
+        "max, s",
+        "idle, s",
+        "wide-area MB",
+        "shipping MB");
+    for (AuditTimes audit : report.audits()) {
       printLine(
-          "  %-26s %9d %6d | %9.3f %9.3f | %12s %12.2f",
+          "  %-26s %9d %6d | %9.3f %9.3f %9s | %12s %12.2f",
           audit.name(),
           audit.answerCount(),
           audit.failureCount(),
           audit.medianSeconds(),
           audit.maxSeconds(),
+          formatNumber("%.3f", audit.idleSeconds()),
           audit.wideAreaBytes() == null
               ? "-"
               : String.format(Locale.ROOT, "%.2f", audit.wideAreaBytes() / 1e6),
@@ -313,6 +391,7 @@ public final class ReportPrinter {
                       : "");
             });
     resources.nodes().stream()
+        .filter(node -> node.peakResidentMib() > 0)
         .max(Comparator.comparingLong(NodeUsage::peakResidentMib))
         .ifPresent(
             node ->
@@ -339,6 +418,10 @@ public final class ReportPrinter {
         resources.clientCores(),
         resources.clientDispatchLagP99Ms(),
         resources.clientSendLagP99Ms());
+    if (report.probe() != null) {
+      printLine(
+          "The probe: p99 of its own lag until sending %.2f ms", report.probe().sendLagP99Ms());
+    }
     EmulatorProbe.Usage emulator = resources.emulator();
     if (emulator != null) {
       printLine(

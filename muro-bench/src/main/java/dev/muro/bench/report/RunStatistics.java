@@ -26,6 +26,8 @@ public final class RunStatistics {
   private final Map<OperationClass, LatencyGroup> byClass = new EnumMap<>(OperationClass.class);
   private final Map<OperationClass, LatencyGroup> byClassAtPeak =
       new EnumMap<>(OperationClass.class);
+  private final Map<OperationClass, LatencyGroup> byClassInBurst =
+      new EnumMap<>(OperationClass.class);
   private final Map<Integer, LatencyGroup> bySite = new TreeMap<>();
   private final Map<Long, LatencyGroup> byWindow = new TreeMap<>();
 
@@ -52,10 +54,11 @@ public final class RunStatistics {
     if (duringAudit != null) {
       addToGroup(duringAudit ? withAudits : withoutAudits, completion.operationClass(), completion);
     }
-    if (schedule.peakStartNanos() > 0
-        && elapsedNanos >= schedule.peakStartNanos()
-        && completion.siteIndex() == schedule.hotSiteIndex()) {
+    boolean isAtHotSite = completion.siteIndex() == schedule.hotSiteIndex();
+    if (isAtHotSite && schedule.isAtPeak(elapsedNanos)) {
       addToGroup(byClassAtPeak, completion.operationClass(), completion);
+    } else if (isAtHotSite && schedule.isInBurst(elapsedNanos)) {
+      addToGroup(byClassInBurst, completion.operationClass(), completion);
     }
     if (!completion.operationClass().isSalary()) {
       total.add(completion);
@@ -78,6 +81,7 @@ public final class RunStatistics {
         total.summarize("all_but_salaries"),
         summarizeGroups(byClass, className),
         summarizeGroups(byClassAtPeak, className),
+        summarizeGroups(byClassInBurst, className),
         summarizeGroups(bySite, site -> cluster.sites().get(site).name()),
         summarizeGroups(byWindow, second -> second + "-" + (second + WINDOW_SECONDS) + " s"),
         summarizeGroups(withAudits, className),

@@ -53,7 +53,7 @@ public record ClusterDescription(
   }
 
   /** Returns the node called {@code target}, or the nodes of the site called {@code target}. */
-  public List<Node> resolveTarget(String target) {
+  List<Node> listTargetNodes(String target) {
     List<Node> nodes =
         sites.stream()
             .flatMap(
@@ -65,6 +65,12 @@ public record ClusterDescription(
       throw new IllegalArgumentException(
           "no node or site is called %s; the sites are %s".formatted(target, listSiteNames()));
     }
+    return nodes;
+  }
+
+  /** The same, for a {@code target} that must run on this machine. */
+  public List<Node> resolveTarget(String target) {
+    List<Node> nodes = listTargetNodes(target);
     if (!listLocalNodes().containsAll(nodes)) {
       throw new IllegalArgumentException(
           "%s runs on another machine; the nodes here are %s"

@@ -1,18 +1,15 @@
 package dev.muro.cli.cluster;
 
+import dev.muro.bench.cluster.CoreList;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Gives each node cores of its own. The emulator and the benchmark share the other cores. */
 public final class CorePinning {
-  private static final String ALLOWED_CORES_FIELD = "Cpus_allowed_list:";
-
   private CorePinning() {}
 
   /**
@@ -26,12 +23,7 @@ public final class CorePinning {
     }
     long requiredCount = (long) nodeCount * coresPerNode + (hasEmulator ? 1 : 0);
     List<Integer> cores =
-        Files.readAllLines(Path.of("/proc/self/status")).stream()
-            .filter(line -> line.startsWith(ALLOWED_CORES_FIELD))
-            .flatMap(
-                line ->
-                    parseCoreList(line.substring(ALLOWED_CORES_FIELD.length()).strip()).stream())
-            .toList();
+        CoreList.parseAllowedCores(Files.readAllLines(Path.of("/proc/self/status")));
     if (cores.size() < requiredCount) {
       throw new IllegalArgumentException(
           "pinning %d nodes needs %d cores, but only %d are available"
@@ -75,17 +67,5 @@ public final class CorePinning {
               Long.toString(ProcessHandle.current().pid())),
           Map.of());
     }
-  }
-
-  /** Parses the kernel's format, such as {@code 0-3,8}. */
-  static List<Integer> parseCoreList(String list) {
-    return Stream.of(list.split(","))
-        .map(range -> range.split("-"))
-        .flatMap(
-            bounds ->
-                IntStream.rangeClosed(
-                        Integer.parseInt(bounds[0]), Integer.parseInt(bounds[bounds.length - 1]))
-                    .boxed())
-        .toList();
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.muro.bench.cluster.CoreList;
 import dev.muro.common.MemoryPages;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -101,7 +102,7 @@ public final class JvmOptions {
     boolean isPinned = Files.exists(node.getCoresFile());
     int coreCount =
         isPinned
-            ? CorePinning.parseCoreList(Files.readString(node.getCoresFile()).strip()).size()
+            ? CoreList.parseCores(Files.readString(node.getCoresFile()).strip()).size()
             : Math.min(CORES_PER_NODE, machineCores);
     boolean isSmall =
         Files.exists(directory.getSmallNodesFile())

@@ -57,6 +57,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
+    new StealMetrics().bindTo(registry);
     collectorMetrics.bindTo(registry);
     for (Timing timing : Timing.values()) {
       timers.put(timing, registry.timer(formatName(timing)));

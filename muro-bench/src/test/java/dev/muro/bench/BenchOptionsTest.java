@@ -1,0 +1,52 @@
+package dev.muro.bench;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
+
+import dev.muro.bench.driver.LoadSchedule;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+class BenchOptionsTest {
+  @Test
+  void burstTriplesPaydayWithinThirtySecondsAndHoldsForSixty() {
+    BenchOptions options = parseOptions("burst");
+    LoadSchedule schedule =
+        LoadSchedule.create(options.scenario, 5, 1, Duration.ofSeconds(options.getSeconds()));
+    List<Long> instantNanos =
+        Stream.of(-1, 60, 105, 120, 179)
+            .map(second -> Duration.ofSeconds(second).toNanos())
+            .toList();
+
+    assertThat(options.getSeconds()).isEqualTo(180);
+    assertThat(instantNanos.stream().map(schedule::getRateFactor))
+        .containsExactly(1.0, 1.0, 2.0, 3.0, 3.0);
+    assertThat(instantNanos.stream().map(schedule::getHotShare))
+        .containsExactly(0.2, 0.6, 0.6, 0.6, 0.6);
+    assertThat(instantNanos.stream().map(schedule::isAtPeak))
+        .containsExactly(false, true, false, false, false);
+    assertThat(instantNanos.stream().map(schedule::isInBurst))
+        .containsExactly(false, false, false, true, true);
+  }
+
+  @Test
+  void probeRunsByDefaultOnlyWithASpareCore() {
+    assertThat(parseOptions("payday").usesProbe(2)).isFalse();
+    assertThat(parseOptions("payday").usesProbe(12)).isTrue();
+    assertThat(parseOptions("payday", "--site=r01").usesProbe(1)).isFalse();
+    assertThat(parseOptions("payday", "--site=r01").usesProbe(4)).isTrue();
+    assertThat(parseOptions("payday", "--probe").usesProbe(2)).isTrue();
+    assertThat(parseOptions("payday", "--no-probe").usesProbe(12)).isFalse();
+    assertThat(parseOptions("outage").usesProbe(12)).isFalse();
+    assertThatIllegalArgumentException()
+        .isThrownBy(parseOptions("outage", "--probe")::validateRanges)
+        .withMessageContaining("--probe");
+  }
+
+  private static BenchOptions parseOptions(String... arguments) {
+    return CommandLine.populateCommand(new BenchOptions(), arguments);
+  }
+}
