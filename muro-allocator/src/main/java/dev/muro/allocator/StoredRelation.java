@@ -1,5 +1,6 @@
 package dev.muro.allocator;
 
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
@@ -13,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One key space in the terms of SQL: an index, or one column group of one slice of a table.
+ * One key space in the terms of SQL: a sequence, an index, or one column group of one slice of a table.
  *
  * @param sliceConditions what the rows of its slice, or of a partial index, satisfy
  */
@@ -24,7 +25,7 @@ public record StoredRelation(
     List<String> columnNames,
     List<String> sliceConditions) {
 
-  /** Returns the parts and indexes of all tables of {@code catalog}. */
+  /** Returns the parts and indexes of all tables of {@code catalog}, and its sequences. */
   public static List<StoredRelation> listRelations(Catalog catalog) {
     List<StoredRelation> relations = new ArrayList<>();
     for (TableDescriptor table : catalog.tables().values()) {
@@ -52,6 +53,9 @@ public record StoredRelation(
                 listNames(table, index.listReadColumns()),
                 listIndexConditions(table, index)));
       }
+    }
+    for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
+      relations.add(new StoredRelation(sequence.name(), sequence.getKeySpaceId(), List.of(), List.of(), List.of()));
     }
     return relations;
   }

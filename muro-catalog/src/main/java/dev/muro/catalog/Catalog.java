@@ -178,6 +178,8 @@ public record Catalog(
           .filter(index -> index.kind() == IndexDescriptor.Kind.GLOBAL)
           .forEach(index -> families.add(new Family(index.name(), List.of(index.keySpaceId()))));
     }
+    listObjects(SequenceDescriptor.class)
+        .forEach(sequence -> families.add(new Family(sequence.name(), List.of(sequence.getKeySpaceId()))));
     return families;
   }
 

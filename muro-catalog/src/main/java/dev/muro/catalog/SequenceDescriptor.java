@@ -1,5 +1,8 @@
 package dev.muro.catalog;
 
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.types.KeyCodec;
 import dev.muro.common.AddedField;
 import dev.muro.types.SqlType;
 import java.util.concurrent.ThreadLocalRandom;
@@ -12,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param startValue the value of a plain RESTART
  * @param firstValue the first value of the counter
  * @param originalCounterId the first {@code counterId}, or 0 until a restart replaces that
+ * @param cacheSize the value of CACHE. Stored formats 1 to 3 lack it, which stands for 1
  */
 public record SequenceDescriptor(
     String name,
@@ -24,8 +28,18 @@ public record SequenceDescriptor(
     long maxValue,
     boolean cycles,
     @Nullable Owner owner,
-    @AddedField long originalCounterId)
+    @AddedField long originalCounterId,
+    @AddedField long cacheSize)
     implements SchemaObject {
+  /** The key spaces from here on hold counters, so that the allocator can place each sequence. */
+  public static final int FIRST_KEY_SPACE = 0x7000_0000;
+
+  private static final int KEY_SPACE_COUNT = 1 << 27;
+
+  public SequenceDescriptor {
+    cacheSize = Math.max(1, cacheSize);
+  }
+
   /** The column with which a sequence is dropped. */
   public record Owner(String tableName, int columnIndex, Identity identity) {}
 
@@ -48,7 +62,7 @@ public record SequenceDescriptor(
         maxValue,
         cycles,
         newOwner,
-        originalCounterId);
+        originalCounterId, cacheSize);
   }
 
   /** Returns this sequence with an unused counter that begins at {@code value}. */
@@ -64,12 +78,28 @@ public record SequenceDescriptor(
         maxValue,
         cycles,
         owner,
-        getId());
+        getId(), cacheSize);
   }
 
   /** Returns an identifier that lasts from the creation of the sequence until it is dropped. */
   public long getId() {
     return originalCounterId == 0 ? counterId : originalCounterId;
+  }
+
+  /** Returns whether values follow the real-time order of the calls at all nodes. */
+  public boolean isOrdered() {
+    return cacheSize == 1;
+  }
+
+  /** Returns the key space of the counter. Sequences that share one are only placed together. */
+  public int getKeySpaceId() {
+    return FIRST_KEY_SPACE + Math.floorMod(getId(), KEY_SPACE_COUNT);
+  }
+
+  public Bytes getCounterKey() {
+    BytesWriter writer = new BytesWriter().writeInt(getKeySpaceId());
+    KeyCodec.writeValue(writer, counterId, false);
+    return writer.toBytes();
   }
 
   /** Returns whether {@code other} derives the same values from the same counter. */

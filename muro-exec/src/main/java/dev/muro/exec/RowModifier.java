@@ -1,5 +1,7 @@
 package dev.muro.exec;
 
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.SequenceDemand;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -46,6 +48,7 @@ public final class RowModifier {
   private final boolean mayRepeatRows;
   private final boolean ignoresOldValues;
   private final boolean hasSideEffects;
+  private final SequenceDemand sequenceDemand;
   private final @Nullable BitSet loadedColumns;
   private final @Nullable ConflictResolver conflicts;
 
@@ -64,15 +67,14 @@ public final class RowModifier {
     List<BoundStatement.Assignment> assignments = modification.assignments();
     this.assignedColumns =
         assignments.stream().mapToInt(BoundStatement.Assignment::columnIndex).toArray();
-    this.assignedValues =
-        new RowProjector(assignments.stream().map(BoundStatement.Assignment::value).toList());
+    List<Expression> values = assignments.stream().map(BoundStatement.Assignment::value).toList();
+    this.assignedValues = new RowProjector(values);
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
-    this.hasSideEffects =
-        Stream.concat(
-                assignments.stream().map(BoundStatement.Assignment::value),
-                modification.returning().stream())
-            .anyMatch(GatewayFunctions::hasSideEffects);
+    List<Expression> expressions = Stream.concat(values.stream(), modification.returning().stream()).toList();
+    this.hasSideEffects = expressions.stream().anyMatch(GatewayFunctions::hasSideEffects);
+    this.sequenceDemand =
+        SequenceDemand.of(kind == Kind.UPDATE && !mayRepeatRows ? values : List.of()).addUncounted(expressions);
     this.ignoresOldValues =
         kind == Kind.UPDATE
             && assignments.size()
@@ -86,6 +88,11 @@ public final class RowModifier {
 
   public TableDescriptor getTable() {
     return table;
+  }
+
+  /** Returns the calls of {@code nextval} that it makes for every row of its source. */
+  public SequenceDemand getSequenceDemand() {
+    return sequenceDemand;
   }
 
   /** Returns whether it is an UPDATE that assigns a row-independent value to every column. */

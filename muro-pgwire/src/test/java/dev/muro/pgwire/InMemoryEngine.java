@@ -1,5 +1,6 @@
 package dev.muro.pgwire;
 
+import java.util.OptionalLong;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.MuroException;
@@ -106,7 +107,7 @@ final class InMemoryEngine implements Engine {
         binder,
         null,
         (transaction, context) -> {
-          rows.forEach(row -> transaction.addRow(evaluateRow(row, 0, context)));
+          rows.forEach(row -> transaction.addRow(evaluateRow(row, 0, context), 0));
           return StatementResult.ofTag("INSERT 0 " + rows.size());
         });
   }
@@ -227,7 +228,15 @@ final class InMemoryEngine implements Engine {
     }
 
     @Override
-    public void addRow(Object[] values) {
+    public void checkPendingRows() {}
+
+    @Override
+    public OptionalLong findFailedLineNumber() {
+      return OptionalLong.empty();
+    }
+
+    @Override
+    public void addRow(Object[] values, long lineNumber) {
       if (values[0] == null) {
         throw new MuroException(SqlState.NOT_NULL_VIOLATION, "null value in column \"id\"");
       }

@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.types.FetchMode;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
@@ -167,6 +168,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
     EvaluationContext context = searchPath == null ? evaluation : evaluation.attach(searchPath);
     return (session == null ? context : session.refreshSettings(context))
+        .attach(FetchMode.ON_DEMAND)
         .withParameters(values)
         .withCancellation(cancellationCheck::run);
   }

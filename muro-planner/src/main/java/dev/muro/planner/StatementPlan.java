@@ -75,7 +75,7 @@ public final class StatementPlan {
     this.deferredUpdate = deferredUpdate;
     this.catalog = environment.catalog();
     this.physical = physical;
-    this.root = PlanCompiler.compile(physical.root(), 0);
+    this.root = PlanCompiler.compileStatement(physical.root(), modifier == null ? null : modifier.getSequenceDemand());
     this.modifier = modifier;
     this.output = output;
     this.isDistributed = physical.isDistributed();

@@ -1,5 +1,6 @@
 package dev.muro.schema;
 
+import dev.muro.schema.sequence.StatementSequences;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -334,6 +335,15 @@ public final class SchemaTransaction {
   }
 
   private void runPass(long rewriteId, TableBackfill.Pass pass, StatementContext context) {
+    StatementSequences values = sequences.createBulkAccess(current::catalog, FILL_BATCH_ROWS);
+    try {
+      runPass(rewriteId, pass, context, values);
+    } finally {
+      values.returnUnusedValues();
+    }
+  }
+
+  private void runPass(long rewriteId, TableBackfill.Pass pass, StatementContext context, StatementSequences values) {
     for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
       TableBackfill backfill = new TableBackfill(current.catalog(), table, pass);
       Span suffixes = backfill.findSourceKeySpace().isPresent() ? StorageKeys.ALL_SUFFIXES : null;
@@ -343,7 +353,7 @@ public final class SchemaTransaction {
             backfill
                 .processBatch(
                     transaction,
-                    context.getEvaluationContext().attach(sequences.createAccess(current::catalog)),
+                    context.getEvaluationContext().attach(values),
                     suffixes,
                     FILL_BATCH_ROWS)
                 .remainder();

@@ -97,7 +97,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             new StatementView(environment, topology, transport, executor, statements),
             sessions);
     SequenceAllocator sequences =
-        new SequenceAllocator(environment, transport, data.client(), executor);
+        new SequenceAllocator(environment, transport, data.client(), groups, executor);
     QueryEngine queries =
         new QueryEngine(
             environment,
@@ -120,6 +120,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
     refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);
+    refreshTasks.put("sequences", () -> sequences.retainCounters(catalog.getCatalog()));
     refreshTasks.put("statistics", statistics::refreshStatistics);
     refreshTasks.put(
         "hints",

@@ -1,10 +1,18 @@
 package dev.muro.server;
 
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.postgresql.PGConnection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
+import org.postgresql.copy.CopyManager;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import org.junit.jupiter.api.Test;
 
 /** Uses of sequences whose results must equal PostgreSQL's. */
@@ -47,7 +55,6 @@ class SequenceDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "sequence-order-across-nodes", message = "the third value")
   void valuesAscendAcrossNodes() throws SQLException {
     executeSql("CREATE SEQUENCE turns", "SELECT nextval('turns')");
     try (Connection other = cluster.connect(0)) {
@@ -56,6 +63,47 @@ class SequenceDifferenceTest extends ClusterTestBase {
           .as("the third value")
           .containsExactly("t");
     }
+  }
+
+  @Test
+  void outboxReaderMissesNoEventThatIsCommittedInTurn() throws SQLException {
+    executeSql("CREATE TABLE outbox (id bigserial PRIMARY KEY, event int)");
+    List<String> receivedIds = new ArrayList<>(List.of("0"));
+    try (Connection first = cluster.connect(0);
+        Connection second = cluster.connect(1);
+        Connection third = cluster.connect(2)) {
+      for (int event = 0; event < 90; event++) {
+        TestCluster.executeSql(
+            List.of(first, second, third).get(event % 3), "INSERT INTO outbox (event) VALUES (" + event + ")");
+        receivedIds.addAll(executeSql("SELECT id FROM outbox WHERE id > " + receivedIds.getLast() + " ORDER BY id"));
+      }
+    }
+
+    assertThat(receivedIds).isEqualTo(IntStream.rangeClosed(0, 90).mapToObj(String::valueOf).toList());
+  }
+
+  @Test
+  void suspendedPortalTakesNoValueForItsLaterRows() throws SQLException {
+    executeSql("CREATE SEQUENCE pages");
+    connection.setAutoCommit(false);
+    try (Statement statement = connection.createStatement();
+        Connection other = cluster.connect(0)) {
+      statement.setFetchSize(2);
+      statement.executeQuery("SELECT nextval('pages') FROM generate_series(1, 9)");
+
+      assertThat(TestCluster.executeSql(other, "SELECT nextval('pages')")).containsExactly("3");
+    }
+  }
+
+  @Test
+  void copyNamesTheFirstInvalidLine() throws SQLException {
+    executeSql("CREATE TABLE notes (id serial, body text NOT NULL, page int)");
+    CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
+
+    assertThatThrownBy(
+            () -> copies.copyIn("COPY notes (body, page) FROM STDIN CSV", new StringReader("a,1\n,2\n\"c\nd\",3\ne,x\n")))
+        .hasMessageContainingAll("not-null", "COPY notes, line 2");
+    assertThat(executeSql("SELECT nextval('notes_id_seq')")).containsExactly("3");
   }
 
   @Test

@@ -1,5 +1,6 @@
 package dev.muro.types;
 
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The sequences of a statement's catalog. Changes are not transactional. Methods may block. */
@@ -8,6 +9,14 @@ public interface SequenceAccess {
    * Takes the next value. A replay of {@code attempt} gets it again, unless a later one is in use.
    */
   long getNextValue(String sequenceName, @Nullable AttemptAccess attempt);
+
+  /**
+   * Fetches in one round the values for the given numbers of calls of {@link #getNextValue}. Those
+   * calls report a missing or exhausted sequence.
+   *
+   * @return the action that returns the unused values, which must run when the statement ends
+   */
+  Runnable prefetchValues(Map<String, Long> countsBySequenceName);
 
   /**
    * Returns the identifier that no other sequence of this name has had, or fails with 42P01 or

@@ -1,5 +1,6 @@
 package dev.muro.allocator.workload;
 
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
@@ -97,9 +98,9 @@ public final class WorkloadSampler implements WorkloadObserver {
       WorkloadSample.ReadRound reads = sample.readRounds().get(round);
       List<Bytes> keys = new ArrayList<>(reads.keys());
       reads.spans().forEach(span -> keys.add(span.start()));
-      // A read lease also serves a writer's reads of other tables.
+      // A read lease also serves a writer's reads of other tables, but no sequence.
       boolean needsLeader =
-          keys.stream().map(StorageKeys::getKeySpaceId).anyMatch(writtenKeySpaces::contains);
+          keys.stream().map(StorageKeys::getKeySpaceId).anyMatch(id -> writtenKeySpaces.contains(id) || id >= SequenceDescriptor.FIRST_KEY_SPACE);
       KeyAccess.Kind readKind =
           needsLeader ? KeyAccess.Kind.LOCKING_READ : KeyAccess.Kind.SNAPSHOT_READ;
       addAccesses(accesses, keys, readKind, round, reads.resultBytes());

@@ -18,7 +18,7 @@ public enum BaseTable {
   CONSTRAINTS(
       "oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[]"),
   SEQUENCES(
-      "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcycle bool, owner_oid oid, owner_column int4, is_identity bool"),
+      "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool, owner_oid oid, owner_column int4, is_identity bool"),
   TYPES(
       "oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool"),
   ENUM_LABELS("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),

@@ -301,6 +301,7 @@ final class CatalogRows {
         sequence.increment(),
         sequence.maxValue(),
         sequence.minValue(),
+        sequence.cacheSize(),
         sequence.cycles(),
         owner == null ? null : getRelationOid(owner.tableName()),
         owner == null ? null : catalog.computeColumnNumber(owner.tableName(), owner.columnIndex()),

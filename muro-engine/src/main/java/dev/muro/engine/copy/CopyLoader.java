@@ -1,5 +1,8 @@
 package dev.muro.engine.copy;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.OptionalLong;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
@@ -33,7 +36,7 @@ public final class CopyLoader implements CopySink {
   private final TableWriter writer;
   private final EvaluationContext evaluation;
   private final UnaryOperator<MuroException> errorTranslator;
-  private final Evaluator[] defaults;
+  private final CopyDefaults defaults;
 
   /** A row of such a table may reference a later row, so all rows form one batch. */
   private final boolean isSelfReferencing;
@@ -41,6 +44,9 @@ public final class CopyLoader implements CopySink {
   private final List<@Nullable Object[]> batch = new ArrayList<>();
   private final LedgerAccount memory;
   private long batchHeapBytes;
+
+  /** The lines of the last rows of {@link #batch}, which still lack defaults or checks. */
+  private final Deque<Long> pendingLineNumbers = new ArrayDeque<>();
 
   /** Asked once, when the first batch is full. */
   private @Nullable Function<TableDescriptor, @Nullable BulkLoad> bulkLoads;
@@ -61,9 +67,7 @@ public final class CopyLoader implements CopySink {
     this.writer = writer;
     this.evaluation = evaluation;
     this.errorTranslator = errorTranslator;
-    this.defaults =
-        ExpressionCompiler.compileAll(
-            copy.defaults().stream().map(BoundStatement.Assignment::value).toList());
+    this.defaults = new CopyDefaults(copy.defaults(), evaluation);
     this.isSelfReferencing = table.isSelfReferencing();
   }
 
@@ -76,16 +80,17 @@ public final class CopyLoader implements CopySink {
   }
 
   @Override
-  public void addRow(@Nullable Object[] values) {
+  public void addRow(@Nullable Object[] values, long lineNumber) {
     @Nullable Object[] row = new Object[table.columns().size() + 1];
     for (int index = 0; index < values.length; index++) {
       row[copy.columnIndexes().get(index)] = values[index];
     }
-    for (int index = 0; index < defaults.length; index++) {
-      row[copy.defaults().get(index).columnIndex()] = defaults[index].evaluate(row, evaluation);
-    }
-    writer.checkRow(table, row);
     batch.add(row);
+    pendingLineNumbers.addLast(lineNumber);
+    defaults.fillColumns(row, false);
+    if (!defaults.usesSequences()) {
+      completeRows();
+    }
     for (Object value : row) {
       batchHeapBytes += Long.BYTES + Values.estimateHeapBytes(value);
     }
@@ -110,7 +115,33 @@ public final class CopyLoader implements CopySink {
   }
 
   @Override
+  public void checkPendingRows() {
+    if (!pendingLineNumbers.isEmpty()) {
+      Runnable returnAction = defaults.prefetchValues(batch.subList(batch.size() - pendingLineNumbers.size(), batch.size()));
+      try {
+        completeRows();
+      } finally {
+        returnAction.run();
+      }
+    }
+  }
+
+  @Override
+  public OptionalLong findFailedLineNumber() {
+    return pendingLineNumbers.stream().mapToLong(Long::longValue).findFirst();
+  }
+
+  private void completeRows() {
+    for (; !pendingLineNumbers.isEmpty(); pendingLineNumbers.removeFirst()) {
+      @Nullable Object[] row = batch.get(batch.size() - pendingLineNumbers.size());
+      defaults.fillColumns(row, true);
+      writer.checkRow(table, row);
+    }
+  }
+
+  @Override
   public void finish() {
+    checkPendingRows();
     try {
 
       if (bulkLoad == null) {

@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import dev.muro.types.function.SequenceDemand;
+import java.util.HashMap;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
 import dev.muro.exec.operator.aggregate.AggregationOperator;
@@ -45,6 +47,9 @@ public final class PlanCompiler {
   /** The first node below the root's selections of columns. */
   private int topNodeId;
 
+  /** By the identifier of their node. */
+  private final Map<Integer, SequencePrefetch> prefetches = new HashMap<>();
+
   private PlanCompiler(int firstNodeId, Map<Integer, PlanNode> replacements) {
     this.replacements = replacements;
     this.nextNodeId = firstNodeId;
@@ -61,9 +66,37 @@ public final class PlanCompiler {
     return new PlanCompiler(nodeId, replacements).compileCounted(node);
   }
 
+  /**
+   * Compiles the root of a statement's plan.
+   *
+   * @param modifierDemand the calls that its modifier makes for each row, or null for a query
+   */
+  public static OperatorFactory compileStatement(PlanNode root, @Nullable SequenceDemand modifierDemand) {
+    PlanCompiler compiler = new PlanCompiler(0, Map.of());
+    return modifierDemand == null
+        ? compiler.compilePrefetching(root, SequenceDemand.NONE, SequencePrefetch.Condition.IF_FULLY_FETCHED)
+        : compiler.compilePrefetching(root, modifierDemand, SequencePrefetch.Condition.ALWAYS);
+  }
+
+  /** Compiles the input of an operator that reads all its rows at once. */
+  private OperatorFactory compileBlockingInput(PlanNode node) {
+    return compilePrefetching(node, SequenceDemand.NONE, SequencePrefetch.Condition.ALWAYS);
+  }
+
+  private OperatorFactory compilePrefetching(
+      PlanNode node, SequenceDemand consumerDemand, SequencePrefetch.Condition condition) {
+    SequencePrefetch prefetch = SequencePrefetch.findBelow(node, nextNodeId, consumerDemand, condition);
+    if (prefetch != null) {
+      prefetches.put(prefetch.nodeId(), prefetch);
+    }
+    return compileCounted(node);
+  }
+
   private OperatorFactory compileCounted(PlanNode node) {
     int nodeId = nextNodeId++;
-    OperatorFactory factory = compileNode(replacements.getOrDefault(nodeId, node), nodeId);
+    OperatorFactory compiled = compileNode(replacements.getOrDefault(nodeId, node), nodeId);
+    SequencePrefetch prefetch = prefetches.get(nodeId);
+    OperatorFactory factory = prefetch == null ? compiled : prefetch.addTo(compiled, rowAtATimeCount > 0);
     return context -> {
       Operator operator = factory.createOperator(context);
       PlanCounters counters = context.counters();
@@ -108,7 +141,7 @@ public final class PlanCompiler {
       case PlanNode.PathJoin node -> compilePathJoin(node);
       case PlanNode.LookupJoin node -> compileLookupJoin(node);
       case PlanNode.Aggregate node -> {
-        OperatorFactory input = compileCounted(node.input());
+        OperatorFactory input = compileBlockingInput(node.input());
         List<Expression> inputs = AggregationOperator.listInputs(node);
         yield context ->
             new AggregationOperator(
@@ -281,7 +314,7 @@ public final class PlanCompiler {
   }
 
   private OperatorFactory compileSort(PlanNode.Sort node) {
-    OperatorFactory input = compileCounted(node.input());
+    OperatorFactory input = compileBlockingInput(node.input());
     Comparator<@Nullable Object[]> comparator = SortOperator.createComparator(node.keys());
     RowLimitEvaluator keptRows = new RowLimitEvaluator(node.keptRows());
     return context ->

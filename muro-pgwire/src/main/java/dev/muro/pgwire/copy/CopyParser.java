@@ -1,5 +1,6 @@
 package dev.muro.pgwire.copy;
 
+import java.util.OptionalLong;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.CopySink;
@@ -46,13 +47,13 @@ public final class CopyParser {
    * Parses the remaining bytes of {@code chunk}, a heap buffer, and passes its rows to the sink.
    */
   public void acceptChunk(ByteBuffer chunk) {
-    splitter.acceptChunk(
-        chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.arrayOffset() + chunk.limit());
+    parseInput(() -> splitter.acceptChunk(
+        chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.arrayOffset() + chunk.limit()));
   }
 
   /** Ends the input, finishes the sink and returns the number of rows. */
   public long finish() {
-    splitter.finish();
+    parseInput(splitter::finish);
     isInSink = true;
     sink.finish();
     return rowCount;
@@ -61,8 +62,10 @@ public final class CopyParser {
   /** Describes where {@code error} arose, such as {@code COPY t, line 3, column id: "x"}. */
   public String describeErrorLocation(MuroException error) {
     SqlState state = error.getSqlState();
-    if (isInSink && state != SqlState.NOT_NULL_VIOLATION && state != SqlState.CHECK_VIOLATION) {
-      return "COPY " + tableName;
+    if (isInSink) {
+      return state == SqlState.NOT_NULL_VIOLATION || state == SqlState.CHECK_VIOLATION
+          ? "COPY " + tableName + ", line " + sink.findFailedLineNumber().orElse(splitter.getLineNumber())
+          : "COPY " + tableName;
     }
     String line = "COPY " + tableName + ", line " + splitter.getLineNumber();
     if (columnIndex < 0) {
@@ -74,6 +77,20 @@ public final class CopyParser {
             ? field.substring(0, MAX_QUOTED_FIELD_LENGTH) + "..."
             : field;
     return line + ", column " + columns.get(columnIndex).name() + ": \"" + excerpt + "\"";
+  }
+
+  /** Runs {@code parser}. The violation of an earlier row replaces the error of a malformed one. */
+  private void parseInput(Runnable parser) {
+    try {
+      parser.run();
+    } catch (MuroException error) {
+      if (!isInSink) {
+        isInSink = true;
+        sink.checkPendingRows();
+        isInSink = false;
+      }
+      throw error;
+    }
   }
 
   private void parseRecord(byte[] record, int length) {
@@ -104,7 +121,7 @@ public final class CopyParser {
           "missing data for column \"" + columns.get(fieldCount).name() + "\"");
     }
     isInSink = true;
-    sink.addRow(row);
+    sink.addRow(row, splitter.getLineNumber());
     isInSink = false;
     rowCount++;
   }

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.types.FetchMode;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.copy.CopyFormatter;
@@ -239,7 +240,7 @@ final class PortalExecutor {
     }
     StatementContext context =
         createStatementContext(
-            portal, prepared, statementTime, maySuspend && !transactions.isSingleStatement());
+            portal, prepared, statementTime, maySuspend);
     if (syntax instanceof Statement.CopyFrom copy) {
       CopySink sink = transaction.beginCopy(prepared, context);
       long rowCount = receiveCopy(copy, sink, context.getEvaluationContext());
@@ -256,15 +257,14 @@ final class PortalExecutor {
   }
 
   private StatementContext createStatementContext(
-      Portal portal, PreparedStatement prepared, Instant statementTime, boolean isCursor) {
+      Portal portal, PreparedStatement prepared, Instant statementTime, boolean maySuspend) {
     @Nullable Object[] parameters =
         ParameterCodec.convertValues(portal, prepared.getParameterTypes());
+    EvaluationContext evaluation =
+        portal.getStatement().applyLiteralContext(createContext(parameters, statementTime)).attach(functions);
     return new Context(
-        portal
-            .getStatement()
-            .applyLiteralContext(createContext(parameters, statementTime))
-            .attach(functions),
-        isCursor);
+        maySuspend ? evaluation.attach(FetchMode.ON_DEMAND) : evaluation,
+        maySuspend && !transactions.isSingleStatement());
   }
 
   /**

@@ -1,5 +1,9 @@
 package dev.muro.schema.sequence;
 
+import dev.muro.replica.GroupDirectory;
+import dev.muro.replica.GroupRoute;
+import java.util.Set;
+import java.util.stream.Collectors;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.SequenceDescriptor;
@@ -18,6 +22,15 @@ import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.schema.sequence.SequenceCounters.Block;
+import dev.muro.schema.sequence.SequenceProtocol.Invalidation;
+import dev.muro.schema.sequence.SequenceProtocol.NotLeader;
+import dev.muro.schema.sequence.SequenceProtocol.Position;
+import dev.muro.schema.sequence.SequenceProtocol.ReleaseLease;
+import dev.muro.schema.sequence.SequenceProtocol.Released;
+import dev.muro.schema.sequence.SequenceProtocol.Request;
+import dev.muro.schema.sequence.SequenceProtocol.Response;
+import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
+import dev.muro.schema.sequence.SequenceProtocol.UnusedBlocks;
 import dev.muro.txn.api.KvClient;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.SequenceAccess;
@@ -32,12 +45,17 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the values of sequences from blocks that this node has reserved in the system group. The
- * next block is reserved in the background, so only a node's first value waits for that group.
- * Thread-safe.
+ * A node's sequence service. An ordered sequence is served by one {@link SequenceLeaseholder} in
+ * the cluster, and a cached one from each node's {@link SequenceBlockCache}. Thread-safe.
  */
 public final class SequenceAllocator {
   private static final long INVALIDATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** Several round trips. A failover of an ordered sequence can wait this long. */
+  private static final long RELEASE_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
+
+  /** A counter outside the catalog may belong to a transaction that has not committed yet. */
+  private static final long UNLISTED_COUNTER_RETENTION_NANOS = TimeUnit.HOURS.toNanos(1);
 
   /** Outlasts the lease of a node whose clock is 5% slower. */
   private static final long LEASE_EXPIRY_NANOS = SequenceBlockCache.LEASE_NANOS / 10 * 11;
@@ -49,13 +67,22 @@ public final class SequenceAllocator {
    * @param epoch the number of calls of {@code setval}, each of which voids the earlier blocks
    * @param holders the nodes that have reserved a block
    * @param fallbacks for the definitions that a rollback of the last alterations can restore
+   * @param lease if present, its holder issues the values up to {@code value}, which is the ceiling
    */
   record Counter(
       long value,
       boolean isCalled,
       @AddedField long epoch,
       @AddedField List<NodeId> holders,
-      @AddedField List<Fallback> fallbacks) {}
+      @AddedField List<Fallback> fallbacks,
+      @AddedField @Nullable Lease lease) {
+    boolean hasLease(long leaseId) {
+      return lease != null && lease.id() == leaseId;
+    }
+  }
+
+  /** The right of {@code holder} to issue ordered values. Any other write of the counter ends it. */
+  record Lease(NodeId holder, long id) {}
 
   /**
    * The last {@code value} of {@code definition}, or its next one if {@code isUnused}. Another
@@ -63,102 +90,68 @@ public final class SequenceAllocator {
    */
   record Fallback(SequenceDescriptor definition, long value, @AddedField boolean isUnused) {}
 
-  /** Asks a node to discard its blocks from before {@code epoch}, or all if that is null. */
-  record Invalidation(long counterId, @Nullable Long epoch) {}
-
-  /** The answer to an {@link Invalidation}. */
-  record UnusedBlocks(List<Block> blocks) {}
-
   private final SequenceCounters counters;
   private final Clock clock;
   private final Executor executor;
   private final EventLoop loop;
-  private final Rpc<Invalidation, UnusedBlocks> rpc;
+  private final Environment environment;
+  private final Transport transport;
+  private final GroupDirectory directory;
+  private final Rpc<Request, Response> rpc;
+  private final LeaseholderClient leaseholderClient;
 
   /** By counter. A cache of another descriptor is replaced. */
   private final Map<Long, SequenceBlockCache> caches = new ConcurrentHashMap<>();
 
+  /** By counter: the ordered sequences that this node serves or has served. */
+  private final Map<Long, SequenceLeaseholder> leaseholders = new ConcurrentHashMap<>();
+
   /** Creates an allocator whose reservations block threads of {@code executor}. */
   public SequenceAllocator(
-      Environment environment, Transport transport, KvClient client, Executor executor) {
-
-    this.counters = new SequenceCounters(client.withoutSampling(), environment.nodeId());
+      Environment environment, Transport transport, KvClient client, GroupDirectory directory, Executor executor) {
+    this.counters = new SequenceCounters(client.withoutSampling(), environment.nodeId(), this::requestRelease);
+    this.environment = environment;
+    this.transport = transport;
+    this.directory = directory;
     this.clock = environment.clock();
     this.executor = executor;
     this.loop = environment.loop();
     this.rpc =
-        new Rpc<>(
-            environment,
-            transport,
-            Service.SEQUENCES,
-            Codec.of(Invalidation.class),
-            Codec.of(UnusedBlocks.class));
-    rpc.serve(
-        (_, request) -> {
-          SequenceBlockCache cache = caches.get(request.counterId());
-          if (cache != null && request.epoch() != null) {
-            cache.raiseEpoch(request.epoch());
-          }
-          return cache == null || request.epoch() != null
-              ? CompletableFuture.completedFuture(new UnusedBlocks(List.of()))
-              : cache.releaseBlocks().thenApplyAsync(UnusedBlocks::new, loop);
-        });
+        new Rpc<>(environment, transport, Service.SEQUENCES, Codec.of(Request.class), Codec.of(Response.class));
+    this.leaseholderClient = new LeaseholderClient(environment, rpc, directory, client, counters);
+    rpc.serve((_, request) -> handleRequest(request));
   }
 
-  /** Returns the sequences of the catalog that {@code catalogs} supplies at each call. */
+  /** Returns one statement's access to the catalog that {@code catalogs} supplies at each call. */
   public SequenceAccess createAccess(Supplier<Catalog> catalogs) {
-    return new SequenceAccess() {
-      @Override
-      public long getNextValue(String sequenceName, @Nullable AttemptAccess attempt) {
-        Catalog catalog = catalogs.get();
-        SequenceDescriptor sequence = catalog.getSequence(sequenceName);
-        SequenceBlockCache cache = caches.get(sequence.counterId());
-        if (cache == null || !cache.isUsableFor(sequence, catalog)) {
-          caches
-              .values()
-              .removeIf(
-                  other ->
-                      other.getSequence().name().equals(sequenceName)
-                          && other.getSequence().counterId() != sequence.counterId());
-          cache =
-              caches.compute(
-                  sequence.counterId(),
-                  (_, current) ->
-                      current != null && current.isUsableFor(sequence, catalog)
-                          ? current
-                          : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
-        }
-        return cache.takeValue(attempt);
-      }
+    return createBulkAccess(catalogs, 1);
+  }
 
-      @Override
-      public long getSequenceId(String sequenceName) {
-        return catalogs.get().getSequence(sequenceName).getId();
-      }
+  /**
+   * As {@link #createAccess}, but fetches {@code fetchCount} ordered values at a time. The caller
+   * must return the unused ones.
+   */
+  public StatementSequences createBulkAccess(Supplier<Catalog> catalogs, long fetchCount) {
+    return new StatementSequences(this, leaseholderClient, catalogs, fetchCount);
+  }
 
-      @Override
-      public boolean containsSequence(long sequenceId) {
-        return catalogs.get().listObjects(SequenceDescriptor.class).stream()
-            .anyMatch(sequence -> sequence.getId() == sequenceId);
-      }
+  /** Makes all later values of {@code sequence} follow {@code value}. Blocks, and is idempotent. */
+  public void raiseCounter(SequenceDescriptor sequence, long value) {
+    invalidateBlocks(sequence, counters.raiseValue(sequence, value));
+  }
 
-      @Override
-      public void setValue(String sequenceName, long value, boolean isCalled) {
-        setCounter(catalogs.get().getSequence(sequenceName), value, isCalled);
-      }
-
-      @Override
-      public @Nullable String findOwnedSequence(String tableName, String columnName) {
-        Catalog catalog = catalogs.get();
-        LongNames names = new LongNames(catalog);
-        String table = names.resolveIdentifier(tableName);
-        return catalog
-            .findOwnedSequence(
-                table, catalog.getTable(table).getColumnIndex(names.resolveIdentifier(columnName)))
-            .map(SequenceDescriptor::name)
-            .orElse(null);
-      }
-    };
+  /** Frees the memory of the counters that were dropped from {@code catalog} or restarted. */
+  public void retainCounters(Catalog catalog) {
+    Set<Long> counterIds =
+        catalog.listObjects(SequenceDescriptor.class).stream()
+            .map(SequenceDescriptor::counterId)
+            .collect(Collectors.toSet());
+    leaseholders
+        .entrySet()
+        .removeIf(
+            entry ->
+                !counterIds.contains(entry.getKey())
+                    && entry.getValue().getIdleNanos() > UNLISTED_COUNTER_RETENTION_NANOS);
   }
 
   /**
@@ -169,7 +162,8 @@ public final class SequenceAllocator {
     for (SequenceDescriptor altered : target.listObjects(SequenceDescriptor.class)) {
       if (current
           .findSequence(altered.name())
-          .filter(old -> old.counterId() == altered.counterId() && !old.hasSameValuesAs(altered))
+          .filter(old -> old.counterId() == altered.counterId())
+.filter(old -> !old.hasSameValuesAs(altered) || old.cacheSize() != altered.cacheSize())
           .isPresent()) {
         SequenceDescriptor replaced = current.getSequence(altered.name());
         continueFromLastValue(
@@ -180,9 +174,75 @@ public final class SequenceAllocator {
     }
   }
 
-  private void setCounter(SequenceDescriptor sequence, long value, boolean isCalled) {
+  SequenceBlockCache getBlockCache(SequenceDescriptor sequence, Catalog catalog) {
+    SequenceBlockCache cache = caches.get(sequence.counterId());
+    if (cache != null && cache.isUsableFor(sequence, catalog)) {
+      return cache;
+    }
+    caches
+        .values()
+        .removeIf(
+            other ->
+                other.getSequence().name().equals(sequence.name())
+                    && other.getSequence().counterId() != sequence.counterId());
+    return caches.compute(
+        sequence.counterId(),
+        (_, current) ->
+            current != null && current.isUsableFor(sequence, catalog)
+                ? current
+                : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
+  }
+
+  void setCounter(SequenceDescriptor sequence, long value, boolean isCalled) {
     checkBounds(sequence, value, SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "setval: value");
-    Counter counter = counters.setValue(sequence, value, isCalled);
+    invalidateBlocks(sequence, counters.setValue(sequence, value, isCalled));
+  }
+
+  private CompletableFuture<Response> handleRequest(Request request) {
+    return switch (request) {
+      case TakeValues take -> serveValues(take);
+      case ReleaseLease(long counterId, long leaseId) -> {
+        SequenceLeaseholder holder = leaseholders.get(counterId);
+        yield CompletableFuture.completedFuture(
+            new Released(holder == null ? null : holder.releaseLease(leaseId)));
+      }
+      case Invalidation invalidation -> {
+        SequenceBlockCache cache = caches.get(invalidation.counterId());
+        if (cache != null && invalidation.epoch() != null) {
+          cache.raiseEpoch(invalidation.epoch());
+        }
+        yield cache == null || invalidation.epoch() != null
+            ? CompletableFuture.completedFuture(new UnusedBlocks(List.of()))
+            : cache.releaseBlocks().thenApplyAsync(UnusedBlocks::new, loop);
+      }
+    };
+  }
+
+  private CompletableFuture<Response> serveValues(TakeValues request) {
+    GroupRoute route = directory.getLayout().locateKey(request.sequence().getCounterKey());
+    if (!route.leader().equals(environment.nodeId())) {
+      return CompletableFuture.completedFuture(new NotLeader(route));
+    }
+    return leaseholders
+        .computeIfAbsent(
+            request.sequence().counterId(),
+            _ -> new SequenceLeaseholder(counters, clock, executor, environment.random().nextLong()))
+        .submitRequest(request);
+  }
+
+  private @Nullable Position requestRelease(long counterId, Lease lease) {
+    if (!transport.isReachable(lease.holder())) {
+      return null;
+    }
+    return Futures.await(
+            rpc.call(lease.holder(), new ReleaseLease(counterId, lease.id()), TrafficClass.FOREGROUND, RELEASE_TIMEOUT_NANOS)
+                .exceptionally(_ -> new Released(null))
+                .thenApply(Released.class::cast))
+        .position();
+  }
+
+  /** Returns once no node issues values from a block that precedes the epoch of {@code counter}. */
+  private void invalidateBlocks(SequenceDescriptor sequence, Counter counter) {
     List<NodeId> holders = counter.holders();
     long expiryNanos = clock.getMonotonicNanos() + LEASE_EXPIRY_NANOS;
     CompletableFuture<List<UnusedBlocks>> answers =
@@ -231,7 +291,7 @@ public final class SequenceAllocator {
                 .map(
                     node ->
                         rpc.call(node, request, TrafficClass.QUERY, INVALIDATION_TIMEOUT_NANOS)
-                            .handle((answer, _) -> Optional.ofNullable(answer)))
+                            .handle((answer, _) -> Optional.ofNullable((UnusedBlocks) answer)))
                 .toList())
         .thenApply(answers -> answers.stream().flatMap(Optional::stream).toList());
   }

@@ -15,12 +15,12 @@ import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** The current and the next block of one sequence on this node. Thread-safe. */
+/** The current and the next block of one cached sequence on this node. Thread-safe. */
 final class SequenceBlockCache {
   /** A block is usable for this long after the start of a read that found its epoch current. */
   static final long LEASE_NANOS = TimeUnit.SECONDS.toNanos(10);
 
-  /** The rest of a lease outlasts a failover of the system group. */
+  /** The rest of a lease outlasts a failover of the counter's group. */
   private static final long RENEWAL_AGE_NANOS = TimeUnit.SECONDS.toNanos(3);
 
   private static final long MIN_BLOCK_SIZE = 100;
@@ -31,7 +31,7 @@ final class SequenceBlockCache {
 
   /**
    * A block that is half used within this time is followed by a larger one. Its other half then
-   * outlasts a failover of the system group.
+   * outlasts a failover of the counter's group.
    */
   private static final long TARGET_HALF_LIFE_NANOS = TimeUnit.SECONDS.toNanos(30);
 
@@ -92,7 +92,7 @@ final class SequenceBlockCache {
 
   /** After a forced recovery of the system group, other nodes can reserve the same blocks. */
   boolean isUsableFor(SequenceDescriptor definition, Catalog catalog) {
-    return sequence.hasSameValuesAs(definition)
+    return sequence.hasSameValuesAs(definition) && sequence.cacheSize() == definition.cacheSize()
         && Fork.computeEpoch(catalog.version()) <= recoveryEpoch;
   }
 
@@ -115,7 +115,7 @@ final class SequenceBlockCache {
           awaited = renewal;
         }
       }
-      Futures.await(counters.client().applyDeadline(awaited));
+      Futures.await(counters.client().applyDeadline(awaited, sequence.getCounterKey()));
     }
   }
 
@@ -218,7 +218,7 @@ final class SequenceBlockCache {
     long startNanos = clock.getMonotonicNanos();
     return CompletableFuture.supplyAsync(
         () -> {
-          Block block = counters.reserveBlock(sequence, size);
+          Block block = counters.reserveBlock(sequence, Math.max(size, sequence.cacheSize()));
           recordEpoch(block.epoch(), startNanos);
           return block;
         },

@@ -1,5 +1,7 @@
 package dev.muro.schema.sequence;
 
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
@@ -9,6 +11,8 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
 import dev.muro.schema.sequence.SequenceAllocator.Counter;
 import dev.muro.schema.sequence.SequenceAllocator.Fallback;
+import dev.muro.schema.sequence.SequenceAllocator.Lease;
+import dev.muro.schema.sequence.SequenceProtocol.Position;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.schema.store.Transactions;
@@ -25,9 +29,16 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 
-/** The counters of sequences in the system group. Thread-safe; every method blocks. */
-record SequenceCounters(KvClient client, NodeId self) {
+/** The stored counters of sequences. Thread-safe; every method blocks. */
+record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   private static final Codec<Counter> COUNTER_CODEC = Codec.ofStored(Counter.class);
+
+  /** Asks the holder of a lease to end it. */
+  @FunctionalInterface
+  interface LeaseReleaser {
+    /** Returns the final position of {@code lease}, or null if its holder does not report it. */
+    @Nullable Position releaseLease(long counterId, Lease lease);
+  }
 
   /**
    * {@code size} values that one node has reserved while their counter had {@code epoch}.
@@ -43,53 +54,95 @@ record SequenceCounters(KvClient client, NodeId self) {
   }
 
   Block reserveBlock(SequenceDescriptor sequence, long maxSize) {
-    try {
-      return changeCounter(
-          sequence,
-          (counter, writer) -> {
-            long firstValue = computeNextValue(sequence, counter);
-            long size = 1 + Math.clamp(countSteps(sequence, firstValue), 0, maxSize - 1);
-            Block block =
-                new Block(
-                    firstValue,
-                    size,
-                    sequence.increment(),
-                    counter.epoch(),
-                    counter.value() + sequence.increment() == firstValue);
-            writer.accept(
-                new Counter(
-                    block.getValue(size - 1),
-                    true,
-                    counter.epoch(),
-                    Stream.concat(counter.holders().stream(), Stream.of(self)).distinct().toList(),
-                    findFallback(counter, sequence).isEmpty()
-                        ? counter.fallbacks()
-                        : replaceFallback(
-                            counter.fallbacks(),
-                            new Fallback(sequence, block.getValue(size - 1), false))));
-            return block;
-          });
-    } catch (MuroException e) {
-      // A reservation that applies later only leaves a gap.
-      throw CatalogStore.toNotApplied(e, "the counter of sequence " + sequence.name());
+    return changeUnleasedCounter(
+        sequence,
+        (counter, writer) -> {
+          long firstValue = computeNextValue(new Position(sequence, counter.value(), counter.isCalled()));
+          long size = 1 + Math.clamp(countSteps(sequence, firstValue), 0, maxSize - 1);
+          Block block =
+              new Block(firstValue, size, sequence.increment(), counter.epoch(),
+                  counter.value() + sequence.increment() == firstValue);
+          Position end = new Position(sequence, block.getValue(size - 1), true);
+          writer.accept(
+              new Counter(
+                  end.value(),
+                  true,
+                  counter.epoch(),
+                  Stream.concat(counter.holders().stream(), Stream.of(self)).distinct().toList(),
+                  updateFallback(counter, end),
+                  null));
+          return block;
+        });
+  }
+
+  /**
+   * Gives this node the lease, with {@code valueCount} reserved values.
+   *
+   * @param rangeFactory creates the range that follows a position, once for each attempt
+   */
+  LeasedRange acquireLease(
+      SequenceDescriptor sequence, long valueCount, Function<Position, LeasedRange> rangeFactory) {
+    LeasedRange acquired =
+        changeUnleasedCounter(
+            sequence,
+            (counter, writer) -> {
+              LeasedRange range = rangeFactory.apply(new Position(sequence, counter.value(), counter.isCalled()));
+              writer.accept(setCeiling(counter, range, range.computeReservedCount(valueCount)));
+              return range;
+            });
+    acquired.setReservedCount(acquired.computeReservedCount(valueCount));
+    return acquired;
+  }
+
+  /** Reserves {@code reservedCount} values for {@code range}, or releases it if its lease has ended. */
+  void raiseCeiling(LeasedRange range, long reservedCount) {
+    boolean isRaised =
+        changeReservation(
+            range.getSequence(),
+            (counter, writer) -> {
+              if (!counter.hasLease(range.getLeaseId())) {
+                return false;
+              }
+              writer.accept(setCeiling(counter, range, reservedCount));
+              return true;
+            });
+    if (isRaised) {
+      range.setReservedCount(reservedCount);
+    } else {
+      range.releaseLease();
     }
   }
 
   /** Starts a new epoch at {@code value}. Fails with 40003 if the outcome is unknown. */
   Counter setValue(SequenceDescriptor sequence, long value, boolean isCalled) {
     return changeCounter(
+        sequence, (counter, writer) -> startEpoch(counter, new Position(sequence, value, isCalled), writer));
+  }
+
+  /** Starts a new epoch after {@code value} or the counter's own value, whichever is further. */
+  Counter raiseValue(SequenceDescriptor sequence, long value) {
+    return changeUnleasedCounter(
         sequence,
-        (counter, writer) -> {
-          Counter changed =
-              new Counter(
-                  value,
-                  isCalled,
-                  counter.epoch() + 1,
-                  counter.holders(),
-                  omitFallback(counter.fallbacks(), sequence).toList());
-          writer.accept(changed);
-          return changed;
-        });
+        (counter, writer) ->
+            startEpoch(
+                counter,
+                Long.compare(counter.value(), value) == Long.signum(sequence.increment())
+                    ? new Position(sequence, counter.value(), counter.isCalled())
+                    : new Position(sequence, Math.clamp(value, sequence.minValue(), sequence.maxValue()), true),
+                writer));
+  }
+
+  private static Counter startEpoch(Counter counter, Position position, Consumer<Counter> writer) {
+    Counter changed =
+        new Counter(
+            position.value(),
+            position.isCalled(),
+            counter.epoch() + 1,
+            counter.holders(),
+            omitFallback(counter.fallbacks(), position.definition()).toList(),
+            null);
+    writer.accept(changed);
+    return changed;
   }
 
   /**
@@ -99,8 +152,7 @@ record SequenceCounters(KvClient client, NodeId self) {
    */
   Counter releaseBlocks(
       SequenceDescriptor sequence, List<Block> unusedBlocks, boolean isCommitted) {
-    try {
-      return changeCounter(
+      return changeUnleasedCounter(
           sequence,
           (counter, writer) -> {
             Map<Long, Block> blocksByLastValue = new HashMap<>();
@@ -121,28 +173,61 @@ record SequenceCounters(KvClient client, NodeId self) {
                     counter.holders(),
                     replaceFallback(
                         isCommitted ? List.of() : counter.fallbacks(),
-                        new Fallback(sequence, value, !isCalled)));
+                        new Fallback(sequence, value, !isCalled)), null);
             writer.accept(changed);
             return changed;
           });
-    } catch (MuroException e) {
-      throw CatalogStore.toNotApplied(e, "the counter of sequence " + sequence.name());
-    }
   }
 
+  /** Returns the counter with every change that was acknowledged before this call. */
   Counter readCounter(SequenceDescriptor sequence) {
+    return decodeCounter(sequence, readValue(sequence.getCounterKey()));
+  }
+
+  private @Nullable Bytes readValue(Bytes key) {
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
-      return readCounter(sequence, snapshot);
+      return readValue(key, snapshot);
     }
   }
 
-  private static Counter readCounter(SequenceDescriptor sequence, KvReader reader) {
-    Bytes key = SystemKeys.createCounterKey(sequence.counterId());
-    Bytes stored =
-        Futures.await(reader.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
-    return stored == null
-        ? new Counter(sequence.firstValue(), false, 0, List.of(), List.of())
-        : applyFallback(COUNTER_CODEC.decode(stored), sequence);
+  private static @Nullable Bytes readValue(Bytes key, KvReader reader) {
+    return Futures.await(reader.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
+  }
+
+  /**
+   * A counter that was never written continues after all blocks that stored formats 1 to 3 reserved
+   * in the system group. No running node holds one of those.
+   */
+  private Counter decodeCounter(SequenceDescriptor sequence, @Nullable Bytes stored) {
+    if (stored != null) {
+      return COUNTER_CODEC.decode(stored);
+    }
+    Bytes legacyValue = readValue(SystemKeys.createLegacyCounterKey(sequence.counterId()));
+    if (legacyValue == null) {
+      return new Counter(sequence.firstValue(), false, 0, List.of(), List.of(), null);
+    }
+    Counter legacy = COUNTER_CODEC.decode(legacyValue);
+    return new Counter(legacy.value(), legacy.isCalled(), legacy.epoch(), List.of(), legacy.fallbacks(), null);
+  }
+
+  private Counter setCeiling(Counter counter, LeasedRange range, long reservedCount) {
+    return moveCounter(
+        counter,
+        new Position(range.getSequence(), range.getValue(reservedCount - 1), true),
+        new Lease(self, range.getLeaseId()));
+  }
+
+  private static Counter moveCounter(Counter counter, Position position, @Nullable Lease lease) {
+    return new Counter(
+        position.value(), position.isCalled(), counter.epoch(), counter.holders(), updateFallback(counter, position), lease);
+  }
+
+  /** Returns the fallbacks of {@code counter}, with that of the position's definition updated. */
+  private static List<Fallback> updateFallback(Counter counter, Position position) {
+    return findFallback(counter, position.definition()).isEmpty()
+        ? counter.fallbacks()
+        : replaceFallback(
+            counter.fallbacks(), new Fallback(position.definition(), position.value(), !position.isCalled()));
   }
 
   /**
@@ -159,7 +244,7 @@ record SequenceCounters(KvClient client, NodeId self) {
                     !own.isUnused() || (own.value() == counter.value() && counter.isCalled()),
                     counter.epoch(),
                     counter.holders(),
-                    counter.fallbacks()))
+                    counter.fallbacks(), counter.lease()))
         .orElse(counter);
   }
 
@@ -179,34 +264,66 @@ record SequenceCounters(KvClient client, NodeId self) {
     return fallbacks.stream().filter(entry -> !entry.definition().hasSameValuesAs(sequence));
   }
 
+  /**
+   * Applies {@code change} to the counter at the final position of its lease, or at the ceiling if
+   * the holder does not answer. {@code change} must replace or remove the lease.
+   */
+  private <T> T changeUnleasedCounter(
+      SequenceDescriptor sequence, BiFunction<Counter, Consumer<Counter>, T> change) {
+    return changeReservation(
+        sequence,
+        (counter, writer) -> {
+          Position position =
+              counter.lease() == null ? null : releaser.releaseLease(sequence.counterId(), counter.lease());
+          return change.apply(
+              applyFallback(position == null ? counter : moveCounter(counter, position, null), sequence), writer);
+        });
+  }
+
+  /** As {@link #changeCounter}, but an unknown outcome is 57P03, since it can only leave a gap. */
+  private <T> T changeReservation(
+      SequenceDescriptor sequence, BiFunction<Counter, Consumer<Counter>, T> change) {
+    try {
+      return changeCounter(sequence, change);
+    } catch (MuroException e) {
+      throw CatalogStore.toNotApplied(e, "the counter of sequence " + sequence.name());
+    }
+  }
+
   private <T> T changeCounter(
       SequenceDescriptor sequence, BiFunction<Counter, Consumer<Counter>, T> change) {
-    Bytes key = SystemKeys.createCounterKey(sequence.counterId());
+    Bytes key = sequence.getCounterKey();
     return Transactions.runWithRetries(
             client,
             KvClient.ANY_SCHEMA_VERSION,
             transaction ->
                 change.apply(
-                    readCounter(sequence, transaction::readForUpdate),
+                    decodeCounter(sequence, readValue(key, transaction::readForUpdate)),
                     counter -> transaction.put(key, COUNTER_CODEC.encode(counter))))
         .value();
   }
 
-  private static long computeNextValue(SequenceDescriptor sequence, Counter counter) {
-    if (!counter.isCalled()) {
-      return counter.value();
+  /** Returns the value after {@code position}, or fails with 2200H. */
+  static long computeNextValue(Position position) {
+    SequenceDescriptor sequence = position.definition();
+    if (!position.isCalled()) {
+      return position.value();
     }
-    if (countSteps(sequence, counter.value()) > 0) {
+    if (countSteps(sequence, position.value()) > 0) {
       return Math.clamp(
-          counter.value() + sequence.increment(), sequence.minValue(), sequence.maxValue());
+          position.value() + sequence.increment(), sequence.minValue(), sequence.maxValue());
     }
     if (!sequence.cycles()) {
-      throw new MuroException(
-          SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
-          "nextval: reached %s value of sequence \"%s\""
-              .formatted(sequence.increment() > 0 ? "maximum" : "minimum", sequence.name()));
+      throw createLimitError(sequence);
     }
     return getFirstBound(sequence);
+  }
+
+  static MuroException createLimitError(SequenceDescriptor sequence) {
+    return new MuroException(
+        SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED,
+        "nextval: reached %s value of sequence \"%s\""
+            .formatted(sequence.increment() > 0 ? "maximum" : "minimum", sequence.name()));
   }
 
   static long getFirstBound(SequenceDescriptor sequence) {

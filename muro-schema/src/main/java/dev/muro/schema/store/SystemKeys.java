@@ -58,8 +58,8 @@ public final class SystemKeys {
     return StorageKeys.createKey(1, Bytes.ofUtf8("erasure " + tableId));
   }
 
-  /** Returns the key of a sequence's counter. */
-  public static Bytes createCounterKey(long counterId) {
+  /** Returns the key of a sequence's counter in stored formats 1 to 3. It is only read. */
+  public static Bytes createLegacyCounterKey(long counterId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("sequence " + counterId));
   }
 }

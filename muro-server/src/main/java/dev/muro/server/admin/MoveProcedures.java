@@ -1,5 +1,8 @@
 package dev.muro.server.admin;
 
+import dev.muro.allocator.StoredRelation;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.StorageKeys;
 import static dev.muro.server.admin.SystemProcedures.createInvalidArgument;
 import static dev.muro.types.SqlType.INT8;
 import static dev.muro.types.SqlType.TEXT;
@@ -130,8 +133,8 @@ final class MoveProcedures {
     String fragmentId = arguments.getValue("fragment_id", String.class);
     Layout layout = directory.getLayout();
     Span fragment =
-        catalog.get().tables().values().stream()
-            .flatMap(table -> table.listSpans().stream())
+        StoredRelation.listRelations(catalog.get()).stream()
+            .map(StoredRelation::getSpan)
             .flatMap(span -> layout.partitionSpan(span).stream())
             .map(Layout.Segment::span)
             .filter(span -> FragmentView.formatFragmentId(span).equals(fragmentId))
@@ -238,10 +241,17 @@ final class MoveProcedures {
     return group;
   }
 
-  /** Returns the keys of the named table's or index's family from from_key up to to_key. */
+  /** Returns the keys of the named table's, index's or sequence's family from from_key up to to_key. */
   private List<Span> resolveRange(Arguments arguments) {
     Catalog current = catalog.get();
     String name = arguments.getValue("table_name", String.class);
+    SequenceDescriptor sequence = current.findSequence(name).orElse(null);
+    if (sequence != null) {
+      if (!arguments.getList("from_key").isEmpty() || !arguments.getList("to_key").isEmpty()) {
+        throw createInvalidArgument("from_key and to_key must be NULL for sequence " + name);
+      }
+      return List.of(StorageKeys.createSpan(sequence.getKeySpaceId()));
+    }
     IndexDescriptor index =
         current.findIndex(name).orElseGet(() -> current.getTable(name).getClusteredIndex());
     List<KeyColumn> keyColumns = KeyColumn.listKeyColumns(current, current.getOwner(index), index);

@@ -1,5 +1,6 @@
 package dev.muro.sim.sql;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -14,17 +15,23 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
 
-/** Changes of a sequence whose values several nodes have reserved. */
+/** Changes of an ordered or a cached sequence that several nodes have used. */
+@ParameterizedClass
+@ValueSource(ints = {1, 2})
 class SequenceChangeTest {
   private static final String NEXT_VALUE = "SELECT nextval('numbers')";
 
   private final SqlCluster cluster = new SqlCluster(1);
 
+  @Parameter int cacheSize;
+
   @BeforeEach
   void createSequence() {
     cluster.runStatement(0, "CALL muro.pause_allocator()");
-    cluster.runStatement(0, "CREATE SEQUENCE numbers");
+    cluster.runStatement(0, "CREATE SEQUENCE numbers CACHE " + cacheSize);
     cluster.getSimulation().runFor(Duration.ofSeconds(2));
   }
 

@@ -86,7 +86,7 @@ final class SqlSession implements StatementContext {
             engine.prepare(SqlParser.parseWithText(copy).getFirst(), List.of(), SearchPath.DEFAULT),
             session);
     LongStream.range(0, rowCount)
-        .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}));
+        .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}, id + 1));
     sink.finish();
     return transaction;
   }

@@ -53,7 +53,7 @@ class TellerRoundTripTest {
   @Test
   void oneStatementAndOneFunctionCallTakeOnlyTheirBaselines() {
     createBank();
-    cluster.runStatement(0, "CREATE SEQUENCE transfer_ids START 1000000");
+    cluster.runStatement(0, "CREATE SEQUENCE transfer_ids START 1000000 CACHE 100");
     cluster.runStatement(
         0,
         """

@@ -34,7 +34,7 @@ public sealed interface TableAction {
   /** ALTER COLUMN ... ADD GENERATED. */
   record AddIdentity(String column, ColumnSpecification.Identity identity) implements TableAction {}
 
-  /** ALTER COLUMN ... RESTART. */
+  /** ALTER COLUMN ... RESTART or SET CACHE. */
   record AlterIdentity(String column, SequenceOptions options) implements TableAction {}
 
   /** ALTER COLUMN ... DROP IDENTITY. */

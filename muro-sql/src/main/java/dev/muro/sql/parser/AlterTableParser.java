@@ -76,8 +76,8 @@ record AlterTableParser(
       tokens.rejectUnsupported("if", "exists");
       return new TableAction.DropIdentity(column);
     }
-    if (tokens.isAt("restart")) {
-      return new TableAction.AlterIdentity(column, new SequenceParser(tokens).parseOptions());
+    if (tokens.isAt("restart") || tokens.isAt("set", "cache")) {
+      return new TableAction.AlterIdentity(column, new SequenceParser(tokens).parseIdentityAlteration());
     }
     if (tokens.accept("drop", "default")) {
       return new TableAction.SetDefault(column, null);

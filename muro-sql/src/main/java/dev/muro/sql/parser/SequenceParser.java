@@ -59,6 +59,18 @@ record SequenceParser(TokenStream tokens) {
     return new SequenceOptions(numbers, type, cycles, ownedBy, sequenceName);
   }
 
+  /** Parses the clauses RESTART and SET CACHE of ALTER COLUMN. */
+  SequenceOptions parseIdentityAlteration() {
+    Map<Option, OptionalLong> numbers = new EnumMap<>(Option.class);
+    while (tokens.isAt("restart") || (tokens.isAt("set", "cache") && tokens.accept("set"))) {
+      parseNumberOption(numbers);
+    }
+    if (tokens.isAt("set")) {
+      throw SqlErrors.createUnsupported("setting an identity option other than CACHE");
+    }
+    return new SequenceOptions(numbers, null, null, null, null);
+  }
+
   /** Parses {@code [schema.]table.column}, and returns its parts. */
   List<String> parseColumnName() {
     String first = tokens.parseIdentifier();

@@ -1,5 +1,6 @@
 package dev.muro.txn.api;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.time.Duration;
 import java.util.List;
@@ -27,6 +28,12 @@ public interface KvClient {
    */
   default <T extends @Nullable Object> CompletableFuture<T> applyDeadline(
       CompletableFuture<T> shared) {
+    return applyDeadline(shared, Span.SYSTEM.start());
+  }
+
+  /** As above, for a request to the group that owns {@code key}. */
+  default <T extends @Nullable Object> CompletableFuture<T> applyDeadline(
+      CompletableFuture<T> shared, Bytes key) {
     return shared;
   }
 

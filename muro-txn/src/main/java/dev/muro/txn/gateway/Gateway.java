@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -97,13 +98,13 @@ public final class Gateway implements KvClient {
 
   @Override
   public <T extends @Nullable Object> CompletableFuture<T> applyDeadline(
-      CompletableFuture<T> shared) {
+      CompletableFuture<T> shared, Bytes key) {
     StatementDeadline deadline = shared.isDone() ? null : sessionDeadlines.get();
     if (deadline == null) {
       return shared;
     }
     CompletableFuture<T> result = shared.copy();
-    GroupId group = GroupDescriptor.SYSTEM_GROUP;
+    GroupId group = context.node().getLayout().locateKey(key).getGroupId();
     context
         .node()
         .execute(

@@ -1,5 +1,6 @@
 package dev.muro.types.function;
 
+import java.util.Map;
 import static dev.muro.types.TypeKind.ANY;
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT8;
@@ -228,6 +229,24 @@ public final class GatewayFunctions {
     return Expressions.containsNode(
         expression,
         node -> node instanceof Expression.Call call && SIDE_EFFECT_NAMES.contains(call.getName()));
+  }
+
+  /** Returns whether {@code expression} may have an effect that a later {@code nextval} must follow. */
+  static boolean preventsPrefetch(Expression expression) {
+    return Expressions.containsNode(
+        expression,
+        node ->
+            node instanceof Expression.Call call
+                && SIDE_EFFECT_NAMES.contains(call.getName())
+                && !Set.of("nextval", "currval", "lastval").contains(call.getName()));
+  }
+
+  /** Calls {@link SequenceAccess#prefetchValues}, unless the session may not change sequences. */
+  public static Runnable prefetchValues(Map<String, Long> counts, EvaluationContext context) {
+    SessionAccess session = context.findAttachment(SessionAccess.class);
+    return session != null && session.isReadOnly()
+        ? () -> {}
+        : context.getAttachment(SequenceAccess.class).prefetchValues(counts);
   }
 
   /** Returns the call of {@code nextval} as the binder writes it for a constant name. */

@@ -31,7 +31,7 @@ final class SequenceBinder {
         .forEach(option -> numbers.putIfAbsent(option, OptionalLong.empty()));
     return alterSequence(
         catalog,
-        new SequenceDescriptor(name, 0, defaultType, 1, 1, 1, 1, 1, false, null, 0),
+        new SequenceDescriptor(name, 0, defaultType, 1, 1, 1, 1, 1, false, null, 0, 1),
         new SequenceOptions(numbers, options.type(), options.cycles(), options.ownedBy(), null));
   }
 
@@ -62,6 +62,8 @@ final class SequenceBinder {
     long startValue =
         chooseNumber(options, Option.START, old.startValue(), increment > 0 ? minValue : maxValue);
     long restartValue = chooseNumber(options, Option.RESTART, startValue, startValue);
+    long cacheSize = chooseNumber(options, Option.CACHE, old.cacheSize(), 1);
+    checkOption(cacheSize > 0, "CACHE (%d) must be greater than zero".formatted(cacheSize));
     checkOption(increment != 0, "INCREMENT must not be zero");
     checkOption(
         minValue >= ~typeMax && maxValue <= typeMax && minValue < maxValue,
@@ -85,7 +87,7 @@ final class SequenceBinder {
             maxValue,
             Objects.requireNonNullElse(options.cycles(), old.cycles()),
             chooseOwner(catalog, old, options.ownedBy()),
-            old.originalCounterId());
+            old.originalCounterId(), cacheSize);
     return options.numbers().containsKey(Option.RESTART)
         ? altered.restartAt(restartValue)
         : altered;

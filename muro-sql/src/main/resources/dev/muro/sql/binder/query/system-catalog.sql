@@ -49,7 +49,7 @@ CREATE VIEW pg_catalog.pg_type AS
 CREATE VIEW pg_catalog.pg_enum AS TABLE muro_catalog.enum_labels;
 
 CREATE VIEW pg_catalog.pg_sequence AS
-  SELECT seqrelid, seqtypid, seqstart, seqincrement, seqmax, seqmin, 1::int8 seqcache, seqcycle FROM muro_catalog.sequences;
+  SELECT seqrelid, seqtypid, seqstart, seqincrement, seqmax, seqmin, seqcache, seqcycle FROM muro_catalog.sequences;
 
 CREATE VIEW pg_catalog.pg_depend AS
   SELECT 1259::oid classid, seqrelid objid, 0 objsubid, 1259::oid refclassid, owner_oid refobjid, owner_column refobjsubid,
