@@ -1,10 +1,10 @@
-# Sequence values do not ascend across nodes (open)
+# Sequence values did not ascend across nodes
 
 - **Found by:** a review of the documented differences from PostgreSQL.
-- **Symptom:** `nextval` can return less than another node has already returned. PostgreSQL allows that only with `CACHE` above 1. Values stay unique.
-- **Cause:** Each node issues values from its own block.
-- **Attempt:** A node can know of another's last value only by a message after its call begins, so each value needs a wide-area round trip.
-  Sequences with a small range work that way. With three sites 37 to 69 ms apart and six clients, one gave 27 values/s against 2,041 with blocks,
-  and 100 values in one statement took 4 to 14 s against 0.02 s (one run). Batching at the leader would raise the rate, but every insert would
-  still wait for the system group, and all sites would write at one end of the key's index. The blocks stay.
-- **Test:** `SequenceDifferenceTest.valuesAscendAcrossNodes`, an expected failure.
+- **Symptom:** `nextval` could return less than another node had already returned. PostgreSQL allows that only with `CACHE` above 1.
+  An outbox reader (`id > last`) missed 58 of 90 events that were committed one after another at three nodes.
+- **Cause:** Each node issued values from its own block.
+- **First attempt:** One commit in the system group for each value. With three sites 37 to 69 ms apart and six clients, that gave 27 values/s against 2,041
+  with blocks, and 100 values in one statement took 4 to 14 s against 0.02 s (one run).
+- **Fix:** [One leaseholder](ordered-sequences.md) issues the values of a sequence without `CACHE`.
+- **Tests:** `SequenceDifferenceTest.valuesAscendAcrossNodes` and `outboxReaderMissesNoEventThatIsCommittedInTurn`, `SequenceSimulationTest`.

@@ -82,6 +82,11 @@ public final class BenchOptions implements Cloneable {
   @Option(names = "--transfer-form", description = "${COMPLETION-CANDIDATES}. Default: plain.")
   public TransferForm transferForm = TransferForm.PLAIN;
 
+  @Option(
+      names = "--sequence-cache",
+      description = "CACHE of the procedure form's identity key; 1 orders it. Default: 100.")
+  public long sequenceCacheSize = 100;
+
   @Option(names = "--home-payees", description = "In employer, pay only the employer's own region.")
   public boolean paysHomeRegion;
 

@@ -113,7 +113,7 @@ record RunSetup(
         ScenarioTables.addBalanceColumn(connection);
       }
       if (options.transferForm.includesForm(TransferForm.PROCEDURE)) {
-        ScenarioTables.createTransferFunction(connection);
+        ScenarioTables.createTransferFunction(connection, options.sequenceCacheSize);
       }
     }
 

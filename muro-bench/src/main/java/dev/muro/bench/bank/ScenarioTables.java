@@ -39,7 +39,7 @@ public final class ScenarioTables {
   }
 
   /** Creates the table and the function of the {@code procedure} form. */
-  public static void createTransferFunction(FailoverConnection connection) throws SQLException {
+  public static void createTransferFunction(FailoverConnection connection, long sequenceCacheSize) throws SQLException {
     connection.execute(
         """
         CREATE TABLE IF NOT EXISTS transfer_fees (
@@ -47,6 +47,7 @@ public final class ScenarioTables {
           account_id bigint NOT NULL REFERENCES accounts, transfer_id bigint NOT NULL,
           fee numeric(12,2) NOT NULL)
         """);
+    connection.execute("ALTER TABLE transfer_fees ALTER COLUMN fee_id SET CACHE " + sequenceCacheSize);
     connection.execute(
         """
         CREATE OR REPLACE FUNCTION post_transfer(payer bigint, transfer bigint, payee bigint,

@@ -1,0 +1,36 @@
+# Ordered sequences
+
+**Problem.** Values [did not ascend across nodes](bug-sequence-order-across-nodes.md). A node can know of another's last value only by a message that
+it sends after its call begins, so the roofline is one round trip per statement to one place, and none in that place's site.
+
+## Where the values come from
+
+| Option | Trips per statement | Verdict |
+|---|---|---|
+| A commit per value | A lock, a commit and its replication, per value | Measured earlier: 27 values/s. |
+| A new request in the group's Raft leader, under its lease | One | Not built. Transfers, splits and merges would each have to hand over the position, or leave gaps. |
+| A timed lease of the sequence's own | One | Not built. A failover would wait for two leases, and order would depend on another timer. |
+| A lease identifier in the stored counter, checked by a fresh read for each batch | One, plus a local read | Chosen. |
+
+The read begins after the batch has arrived. A successor issues values only after its commit, which every later read sees, so order follows from
+the freshness of reads alone. The group's leadership only says where that read is local. A successor asks the previous holder for its last
+value, which covers every kind of move with one message. `setval` is an ordinary write that removes the lease.
+
+Each counter has a key space of its own, derived from its identifier, so it is a family. Requests are sampled as locking reads. The allocator
+needed no new rule: in `OrderedSequenceTest` two sequences end up at their two sites.
+
+## One round per statement
+
+Fetching ahead by guesses, and returning the rest, leaves gaps whenever sessions overlap. So a statement spools its source rows, counts the calls that
+they will reach, including those under `CASE` and `COALESCE`, and fetches exactly those. It does not if a volatile routine runs between the calls, since a
+value must not precede a lock that was taken before its call.
+
+For the same reason a replay does not keep its values: it could lose a lock, and then commit 5 after the next holder's 6. It returns them, which succeeds unless a later one is in use.
+
+## What failed
+
+- A gateway first repeated a slow request as soon as the leader changed. The former leader still answered it, and 2 of 3 seeds without faults had gaps of 3 and 83 values.
+  It now waits for a reachable former leader for up to 2.5 s.
+- One message in flight per node would batch best, but a caller that just missed it waits two round trips. Callers share only an unsent message.
+
+## Cost
