@@ -78,9 +78,9 @@ public final class PlanCompiler {
         : compiler.compilePrefetching(root, modifierDemand, SequencePrefetch.Condition.ALWAYS);
   }
 
-  /** Compiles the input of an operator that reads all its rows at once. */
-  private OperatorFactory compileBlockingInput(PlanNode node) {
-    return compilePrefetching(node, SequenceDemand.NONE, SequencePrefetch.Condition.ALWAYS);
+  /** Compiles the input of an operator that evaluates {@code expressions} for all rows at once. */
+  private OperatorFactory compileBlockingInput(PlanNode node, List<Expression> expressions) {
+    return compilePrefetching(node, SequenceDemand.of(expressions), SequencePrefetch.Condition.ALWAYS);
   }
 
   private OperatorFactory compilePrefetching(
@@ -141,8 +141,8 @@ public final class PlanCompiler {
       case PlanNode.PathJoin node -> compilePathJoin(node);
       case PlanNode.LookupJoin node -> compileLookupJoin(node);
       case PlanNode.Aggregate node -> {
-        OperatorFactory input = compileBlockingInput(node.input());
         List<Expression> inputs = AggregationOperator.listInputs(node);
+        OperatorFactory input = compileBlockingInput(node.input(), inputs);
         yield context ->
             new AggregationOperator(
                 context,
@@ -314,7 +314,7 @@ public final class PlanCompiler {
   }
 
   private OperatorFactory compileSort(PlanNode.Sort node) {
-    OperatorFactory input = compileBlockingInput(node.input());
+    OperatorFactory input = compileBlockingInput(node.input(), List.of());
     Comparator<@Nullable Object[]> comparator = SortOperator.createComparator(node.keys());
     RowLimitEvaluator keptRows = new RowLimitEvaluator(node.keptRows());
     return context ->

@@ -1,5 +1,6 @@
 package dev.muro.schema.sequence;
 
+import dev.muro.net.Transport;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Cancellable;
 import dev.muro.common.Environment;
@@ -45,6 +46,9 @@ final class LeaseholderClient {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
+  /** A planned leader change delays an answer by less. Abandoning a request can leave a gap. */
+  private static final long FORMER_LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
+
   /** Ends the wait for a leaseholder whose group answers reads, within the 5 s for 57P03. */
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4200);
 
@@ -67,6 +71,7 @@ final class LeaseholderClient {
 
   private final Clock clock;
   private final EventLoop loop;
+  private final Transport transport;
   private final Rpc<Request, Response> rpc;
   private final GroupDirectory directory;
   private final KvClient sampledClient;
@@ -81,12 +86,14 @@ final class LeaseholderClient {
 
   LeaseholderClient(
       Environment environment,
+      Transport transport,
       Rpc<Request, Response> rpc,
       GroupDirectory directory,
       KvClient sampledClient,
       SequenceCounters counters) {
     this.clock = environment.clock();
     this.loop = environment.loop();
+    this.transport = transport;
     this.rpc = rpc;
     this.directory = directory;
     this.sampledClient = sampledClient;
@@ -210,12 +217,12 @@ final class LeaseholderClient {
               SqlState.CANNOT_CONNECT_NOW,
               "the leaseholder of sequence " + sequence.name() + " does not answer");
         }
-        if (!hasLeaderChanged()) {
+        if (!attempt.batch().response.isDone() || !hasLeaderChanged()) {
           // The read finds a new leader, or fails with 57P03 by the statement's deadline.
           var _ = counters.readCounter(sequence);
           awaitRetryDelay();
         }
-        if ((attempt.batch().response.isDone() || hasLeaderChanged())
+        if ((attempt.batch().response.isDone() || isFormerLeaderSilent())
             && attempt.findGrant() == null) {
           attempt = startAttempt(sequence, count);
         }
@@ -224,6 +231,12 @@ final class LeaseholderClient {
 
     private boolean hasLeaderChanged() {
       return !findLeader(sequence).equals(attempt.batch().leader);
+    }
+
+    private boolean isFormerLeaderSilent() {
+      return hasLeaderChanged()
+          && (!transport.isReachable(attempt.batch().leader)
+              || clock.getMonotonicNanos() - startNanos >= FORMER_LEADER_TIMEOUT_NANOS);
     }
 
     private void awaitRetryDelay() {

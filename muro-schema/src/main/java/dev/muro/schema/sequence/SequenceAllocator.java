@@ -118,7 +118,7 @@ public final class SequenceAllocator {
     this.loop = environment.loop();
     this.rpc =
         new Rpc<>(environment, transport, Service.SEQUENCES, Codec.of(Request.class), Codec.of(Response.class));
-    this.leaseholderClient = new LeaseholderClient(environment, rpc, directory, client, counters);
+    this.leaseholderClient = new LeaseholderClient(environment, transport, rpc, directory, client, counters);
     rpc.serve((_, request) -> handleRequest(request));
   }
 

@@ -55,13 +55,14 @@ class OrderedSequenceTest {
 
   @Test
   void copySendsOneRequestPerBatch() {
+    cluster.runStatement(0, "CREATE TABLE notes (id serial, page bigint, body text)");
     cluster.await(
         cluster.submitTask(
             CLIENT_SITE,
             node ->
                 SqlSession.beginLoad(
                     node,
-                    "CREATE TABLE notes (id serial, page bigint, body text)",
+                    "TRUNCATE notes",
                     "COPY notes (page, body) FROM STDIN",
                     10)));
 
