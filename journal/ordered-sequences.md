@@ -30,7 +30,8 @@ For the same reason a replay does not keep its values: it could lose a lock, and
 ## What failed
 
 - A gateway first repeated a slow request as soon as the leader changed. The former leader still answered it, and 2 of 3 seeds without faults had gaps of 3 and 83 values.
-  It now waits for a reachable former leader for up to 2.5 s.
+  It now waits while the former leader is reachable.
+- A former leader with queued requests took the lease back from its successor, repeatedly. Calls stalled for over 4 s, and 5 of 16 seeds had gaps. Only the leader now starts an acquisition.
 - One message in flight per node would batch best, but a caller that just missed it waits two round trips. Callers share only an unsent message.
 
 ## Cost

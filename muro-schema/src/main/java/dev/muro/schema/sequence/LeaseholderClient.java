@@ -46,9 +46,6 @@ final class LeaseholderClient {
 
   private static final long RETRY_DELAY_NANOS = TimeUnit.MILLISECONDS.toNanos(20);
 
-  /** A planned leader change delays an answer by less. Abandoning a request can leave a gap. */
-  private static final long FORMER_LEADER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(2500);
-
   /** Ends the wait for a leaseholder whose group answers reads, within the 5 s for 57P03. */
   private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(4200);
 
@@ -179,7 +176,7 @@ final class LeaseholderClient {
     /** Returns null while there is no answer, and after a failure that a retry can overcome. */
     @Nullable Grant findGrant() {
       try {
-        return batch.response.isDone() && Futures.await(batch.response) instanceof Granted granted
+        return batch.response.isDone() && Futures.await(batch.response) instanceof Granted granted && index < granted.grants().size()
             ? granted.grants().get(index)
             : null;
       } catch (MuroException error) {
@@ -222,7 +219,7 @@ final class LeaseholderClient {
           var _ = counters.readCounter(sequence);
           awaitRetryDelay();
         }
-        if ((attempt.batch().response.isDone() || isFormerLeaderSilent())
+        if ((attempt.batch().response.isDone() || isFormerLeaderUnreachable())
             && attempt.findGrant() == null) {
           attempt = startAttempt(sequence, count);
         }
@@ -233,10 +230,9 @@ final class LeaseholderClient {
       return !findLeader(sequence).equals(attempt.batch().leader);
     }
 
-    private boolean isFormerLeaderSilent() {
-      return hasLeaderChanged()
-          && (!transport.isReachable(attempt.batch().leader)
-              || clock.getMonotonicNanos() - startNanos >= FORMER_LEADER_TIMEOUT_NANOS);
+    /** A reachable former leader may still answer, and abandoning its grant would leave a gap. */
+    private boolean isFormerLeaderUnreachable() {
+      return hasLeaderChanged() && !transport.isReachable(attempt.batch().leader);
     }
 
     private void awaitRetryDelay() {

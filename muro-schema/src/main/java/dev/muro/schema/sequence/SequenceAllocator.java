@@ -1,5 +1,7 @@
 package dev.muro.schema.sequence;
 
+import dev.muro.common.Bytes;
+import java.util.function.BooleanSupplier;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
 import java.util.Set;
@@ -219,14 +221,15 @@ public final class SequenceAllocator {
   }
 
   private CompletableFuture<Response> serveValues(TakeValues request) {
-    GroupRoute route = directory.getLayout().locateKey(request.sequence().getCounterKey());
-    if (!route.leader().equals(environment.nodeId())) {
-      return CompletableFuture.completedFuture(new NotLeader(route));
+    Bytes key = request.sequence().getCounterKey();
+    BooleanSupplier isLeader = () -> directory.getLayout().locateKey(key).leader().equals(environment.nodeId());
+    if (!isLeader.getAsBoolean()) {
+      return CompletableFuture.completedFuture(new NotLeader(directory.getLayout().locateKey(key)));
     }
     return leaseholders
         .computeIfAbsent(
             request.sequence().counterId(),
-            _ -> new SequenceLeaseholder(counters, clock, executor, environment.random().nextLong()))
+            _ -> new SequenceLeaseholder(counters, clock, executor, isLeader, environment.random().nextLong()))
         .submitRequest(request);
   }
 

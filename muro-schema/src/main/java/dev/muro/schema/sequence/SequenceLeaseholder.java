@@ -1,5 +1,6 @@
 package dev.muro.schema.sequence;
 
+import java.util.function.BooleanSupplier;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -60,6 +61,7 @@ final class SequenceLeaseholder {
   private final SequenceCounters counters;
   private final Clock clock;
   private final Executor executor;
+  private final BooleanSupplier isLeader;
 
   /** Oldest first. All but the last are released. */
   private final Deque<LeasedRange> ranges = new ArrayDeque<>();
@@ -74,7 +76,8 @@ final class SequenceLeaseholder {
   private long leadCount = MIN_LEAD_COUNT;
   private long lastRaiseNanos;
 
-  SequenceLeaseholder(SequenceCounters counters, Clock clock, Executor executor, long seed) {
+  SequenceLeaseholder(SequenceCounters counters, Clock clock, Executor executor, BooleanSupplier isLeader, long seed) {
+    this.isLeader = isLeader;
     this.counters = counters;
     this.clock = clock;
     this.executor = executor;
@@ -136,8 +139,15 @@ final class SequenceLeaseholder {
     if (range != null) {
       request.returns().forEach(range::returnValues);
     }
-    return new Granted(
-        request.counts().stream().map(count -> issueValues(request.sequence(), count)).toList());
+    List<Grant> grants = new ArrayList<>();
+    try {
+      request.counts().forEach(count -> grants.add(issueValues(request.sequence(), count)));
+    } catch (MuroException failure) {
+      if (grants.isEmpty()) {
+        throw failure;
+      }
+    }
+    return new Granted(grants);
   }
 
   private Grant issueValues(SequenceDescriptor sequence, long count) {
@@ -165,6 +175,10 @@ final class SequenceLeaseholder {
 
   /** Returns a range with {@code count} reserved values, or null if the sequence is exhausted. */
   private @Nullable LeasedRange acquireLease(SequenceDescriptor sequence, long count) {
+    if (!isLeader.getAsBoolean()) {
+      // A former leader with queued requests would keep taking the lease from its successor.
+      throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "sequence " + sequence.name() + " has another leader");
+    }
     releaseNewestRange();
     leadCount = limitLeadCount(sequence, Math.max(leadCount, 2 * count));
     lastRaiseNanos = clock.getMonotonicNanos();

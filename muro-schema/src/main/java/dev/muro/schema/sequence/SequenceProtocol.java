@@ -29,7 +29,7 @@ final class SequenceProtocol {
   /** Answers {@link Invalidation}. */
   record UnusedBlocks(List<Block> blocks) implements Response {}
 
-  /** Answers {@link TakeValues}. */
+  /** Answers {@link TakeValues}. After a failure it lacks the last grants, whose callers retry. */
   record Granted(List<Grant> grants) implements Response {}
 
   /** Answers {@link TakeValues} at a node that does not lead the counter's group. */
