@@ -199,6 +199,25 @@ class LargeTransactionTest {
     assertThat(countLedgerRows(cluster)).isEqualTo(500);
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 100, 400, 999})
+  void duplicateKeyOfAStagedChunkIsReportedBeforeLaterAnswers(int duplicateRow) {
+    KvCluster cluster = createCluster(1);
+    cluster.await(beginInserts(cluster, HOME_NEIGHBOR, duplicateRow, duplicateRow + 1).commit());
+    cluster.getSimulation().getNetwork().setReordering(0.5, Duration.ofMillis(100));
+
+    for (int attempt = 0; attempt < 5; attempt++) {
+      assertThatThrownBy(() -> cluster.await(beginInserts(cluster, HOME_NEIGHBOR, 0, 1000).commit()))
+          .isInstanceOfSatisfying(
+              ConditionFailedException.class,
+              failure -> assertThat(failure.getKey()).isEqualTo(encodeLedgerKey(0, duplicateRow)));
+    }
+
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(countLedgerRows(cluster)).isOne();
+    assertNothingIsStaged(cluster);
+  }
+
   @Test
   void writesBeyondTheLimitAreRefusedBeforeTheCommit() {
     KvCluster cluster = createCluster(1);

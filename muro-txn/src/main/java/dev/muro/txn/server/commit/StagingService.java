@@ -73,8 +73,11 @@ public final class StagingService {
     }
     InsertCheck check = InsertCheck.checkInserts(group, log, (PackedWrites) request.writes());
     if (check.presentKey() != null) {
-      waiter.replyWithoutEntry(
-          new Response.ConditionFailed(check.presentKey()), log.getLastIndex(), 0, holder, call);
+      // The holder stays until the gateway releases it. A later chunk would otherwise get a new
+      // grant, which the gateway takes for lost locks if that answer arrives first.
+      Response refusal = new Response.ConditionFailed(check.presentKey());
+      long index = log.getLastIndex();
+      group.waitList().waitUntil(call, () -> log.isApplied(index), () -> call.sendReply(refusal));
     } else if (!log.appendStage(
         new Command.Stage(request.contender().id(), check.writes()),
         call,
