@@ -1,5 +1,7 @@
 package dev.muro.exec;
 
+import dev.muro.catalog.IndexDescriptor;
+import java.util.function.Consumer;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -155,13 +157,8 @@ public final class RowChanges {
 
   private void replaceGroup(
       TableWriter writer, List<@Nullable Object[]> rows, boolean mayHaveMoved) {
-    List<@Nullable Object[]> oldRows = new ArrayList<>(rows.size());
-    rows.forEach(row -> oldRows.add(Arrays.copyOf(row, getRowWidth())));
-    ReplacedRowTracker tracker = ReplacedRowTracker.findActive(context.evaluation());
-    if (tracker != null) {
-      oldRows.forEach(
-          row -> tracker.recordReplacement(table, ModifiedRows.selectPrimaryKey(table, row)));
-    }
+    List<@Nullable Object[]> oldRows = listOldRows(rows);
+    recordReplacements(oldRows);
     if (mayHaveMoved) {
       writer.relocateRows(table, oldRows);
     }
@@ -169,25 +166,70 @@ public final class RowChanges {
       writer.deleteRows(table, oldRows);
       return;
     }
-    List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
-    for (int index = 0; index < rows.size(); index++) {
-      newRows.add(assignValues(oldRows.get(index), rows.get(index), getRowWidth()));
-    }
+    List<@Nullable Object[]> newRows = listNewRows(oldRows, rows);
     // A later group may vacate the key.
     if (!replacedRows.isEmpty()
         && mayChangeUniqueKey(table, assignedColumns)
         && writer.takesKeyOfOtherRow(table, oldRows, newRows)) {
-      List<@Nullable Object[]> allRows;
-      try {
-        allRows = replacedRows.appendRemainingGroups(rows);
-      } catch (MuroException shortage) {
-        // This reports the duplicate key.
-        writer.updateRows(table, oldRows, newRows, loadedColumns);
-        throw shortage;
-      }
-      replaceGroup(writer, allRows, mayHaveMoved);
+      replaceRemainingGroups(writer, rows, mayHaveMoved);
     } else {
       writer.updateRows(table, oldRows, newRows, loadedColumns);
+    }
+  }
+
+  /** Updates {@code rows} and all later groups as one, or in two passes if memory is short. */
+  private void replaceRemainingGroups(TableWriter writer, List<@Nullable Object[]> rows, boolean mayHaveMoved) {
+    try {
+      replacedRows.reserveRemainingGroups();
+    } catch (MuroException shortage) {
+      List<IndexDescriptor> indexes = writer.chooseVacatedIndexes(table, assignedColumns);
+      if (indexes == null || mayHaveMoved) {
+        throw shortage;
+      }
+      updateInTwoPasses(writer, rows, indexes);
+      return;
+    }
+    replaceGroup(writer, replacedRows.appendRemainingGroups(rows), mayHaveMoved);
+  }
+
+  private void updateInTwoPasses(TableWriter writer, List<@Nullable Object[]> firstGroup, List<IndexDescriptor> indexes) {
+    RowSpool vacatedRows = replacedRows.createEmptyCopy();
+    Consumer<List<@Nullable Object[]>> vacateGroup =
+        rows -> {
+          context.host().checkCancellation();
+          writer.vacateIndexes(table, listOldRows(rows), indexes);
+        };
+    vacateGroup.accept(firstGroup);
+    firstGroup.forEach(vacatedRows::addRow);
+    replacedRows.moveGroups(vacatedRows, vacateGroup);
+    for (var rows = vacatedRows.takeGroup(); rows != null; rows = vacatedRows.takeGroup()) {
+      context.host().checkCancellation();
+      List<@Nullable Object[]> oldRows = listOldRows(rows);
+      recordReplacements(oldRows);
+      writer.updateRows(table, oldRows, listNewRows(oldRows, rows), loadedColumns, indexes);
+    }
+    vacatedRows.reset();
+  }
+
+  private List<@Nullable Object[]> listOldRows(List<@Nullable Object[]> replacements) {
+    List<@Nullable Object[]> oldRows = new ArrayList<>(replacements.size());
+    replacements.forEach(row -> oldRows.add(Arrays.copyOf(row, getRowWidth())));
+    return oldRows;
+  }
+
+  private List<@Nullable Object[]> listNewRows(List<@Nullable Object[]> oldRows, List<@Nullable Object[]> replacements) {
+    List<@Nullable Object[]> newRows = new ArrayList<>(oldRows.size());
+    for (int index = 0; index < oldRows.size(); index++) {
+      newRows.add(assignValues(oldRows.get(index), replacements.get(index), getRowWidth()));
+    }
+    return newRows;
+  }
+
+  private void recordReplacements(List<@Nullable Object[]> oldRows) {
+    ReplacedRowTracker tracker = ReplacedRowTracker.findActive(context.evaluation());
+    if (tracker != null) {
+      oldRows.forEach(
+          row -> tracker.recordReplacement(table, ModifiedRows.selectPrimaryKey(table, row)));
     }
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.planner;
 
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -71,6 +73,46 @@ class StatementSpillTest {
                 cluster.execute(
                     "WITH d AS (DELETE FROM parents RETURNING id) INSERT INTO parents SELECT id FROM d"))
         .hasMessageContaining("exceed their memory limit");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"turn", "id"})
+  void updateThatPermutesUniqueKeysSpills(String column) {
+    createWaitingList();
+
+    assertThat(cluster.execute("UPDATE waiting_list SET %1$s = 3001 - %1$s".formatted(column))).isEqualTo(3000);
+
+    assertThat(cluster.query("SELECT count(*), sum(length(body)) FROM waiting_list WHERE id + turn = 3001"))
+        .containsExactly("3000|30000000");
+    assertThat(cluster.query("SELECT count(*) FROM waiting_list WHERE kind = 1")).containsExactly("3000");
+    for (int turn : List.of(1, 1500, 3000)) {
+      assertThat(cluster.query("SELECT id FROM waiting_list WHERE turn = " + turn))
+          .containsExactly(String.valueOf(3001 - turn));
+    }
+  }
+
+  @Test
+  void spilledUpdateReportsARealDuplicateKey() {
+    createWaitingList();
+
+    assertThatThrownBy(() -> cluster.execute("UPDATE waiting_list SET turn = greatest(2, 3001 - turn)"))
+        .hasMessageContaining("waiting_list_turn_key");
+  }
+
+  @Test
+  void permutationOfTheKeysOfAParentReportsItsLackOfMemory() {
+    createWaitingList();
+    cluster.execute("CREATE TABLE calls (id int PRIMARY KEY, entry_id int NOT NULL REFERENCES waiting_list)");
+
+    assertThatThrownBy(() -> cluster.execute("UPDATE waiting_list SET id = 3001 - id"))
+        .hasMessageContaining("exceed their memory limit");
+  }
+
+  private void createWaitingList() {
+    cluster.store.maxScanRows = 50;
+    cluster.execute("CREATE TABLE waiting_list (id int PRIMARY KEY, kind int, body text, turn int UNIQUE)");
+    cluster.execute("CREATE INDEX ON waiting_list (kind)");
+    cluster.execute("INSERT INTO waiting_list SELECT *, g FROM (" + ROWS + ") r");
   }
 
   @Test

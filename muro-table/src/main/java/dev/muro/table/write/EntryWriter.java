@@ -21,18 +21,27 @@ record EntryWriter(
     TableReader reader,
     ViolationFactory violations,
     DeferredChecks deferredChecks) {
+  /** Replaces the entries of {@code oldRows}, which have none left in {@code vacatedIndexes}. */
   void replaceEntries(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<IndexDescriptor> vacatedIndexes) {
     if (oldRows.isEmpty()
         && newRows.size() == 1
         && deferredChecks != DeferredChecks.NONE
         && !table.isBeingRewritten()) {
       insertEntries(table, newRows.getFirst());
     } else {
-      replaceIndexEntries(table, oldRows, newRows);
+      replaceIndexEntries(table, oldRows, newRows, vacatedIndexes);
     }
     if (table.layout().isFragmented()) {
-      replaceParts(table, oldRows, newRows);
+      replaceParts(table, vacatedIndexes.contains(table.getClusteredIndex()) ? List.of() : oldRows, newRows);
+    }
+  }
+
+  /** Deletes the entries of {@code rows} in {@code indexes}, and their parts with the clustered one. */
+  void deleteEntries(TableDescriptor table, List<@Nullable Object[]> rows, List<IndexDescriptor> indexes) {
+    indexes.forEach(index -> encodeEntries(table, index, rows).keySet().forEach(transaction::delete));
+    if (table.layout().isFragmented() && indexes.contains(table.getClusteredIndex())) {
+      replaceParts(table, rows, List.of());
     }
   }
 
@@ -51,10 +60,10 @@ record EntryWriter(
   }
 
   private void replaceIndexEntries(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<IndexDescriptor> vacatedIndexes) {
     Map<Bytes, Bytes> newUniqueEntries = new LinkedHashMap<>();
     for (IndexDescriptor index : table.indexes()) {
-      Map<Bytes, Bytes> oldEntries = encodeEntries(table, index, oldRows);
+      Map<Bytes, Bytes> oldEntries = encodeEntries(table, index, vacatedIndexes.contains(index) ? List.of() : oldRows);
       for (Map.Entry<Bytes, Bytes> entry : encodeEntries(table, index, newRows).entrySet()) {
         Bytes oldValue = oldEntries.remove(entry.getKey());
         if (oldValue == null && index.unique()) {

@@ -1,5 +1,6 @@
 package dev.muro.table.write;
 
+import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -50,6 +51,7 @@ public final class TableWriter {
   private final ConstraintChecker checker;
   private final ReferenceResolver references;
   private final ViolationFactory violations;
+  private final EntryWriter entries;
   private final DeferredChecks deferredChecks;
   private final EvaluationContext evaluation;
   private PostponedChecks postponed = new PostponedChecks(_ -> false);
@@ -71,6 +73,7 @@ public final class TableWriter {
     this.violations = new ViolationFactory(catalog, evaluation.getTimeZone());
     this.checker = new ConstraintChecker(catalog, reader, evaluation, violations);
     this.references = new ReferenceResolver(catalog, transaction, reader, checker, deferredChecks);
+    this.entries = new EntryWriter(transaction, reader, violations, deferredChecks);
     this.deferredChecks = deferredChecks;
     this.evaluation = evaluation;
   }
@@ -182,10 +185,20 @@ public final class TableWriter {
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
       @Nullable BitSet loadedColumns) {
+    updateRows(table, oldRows, newRows, loadedColumns, List.of());
+  }
+
+  /** As above, after {@link #vacateIndexes} for {@code oldRows} and {@code vacatedIndexes}. */
+  public void updateRows(
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      @Nullable BitSet loadedColumns,
+      List<IndexDescriptor> vacatedIndexes) {
     checkUpdatedRows(table, newRows, loadedColumns);
     assignStorageKeys(
         table, IndexKeys.selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
-    replaceEntries(table, oldRows, newRows);
+    entries.replaceEntries(table, oldRows, newRows, vacatedIndexes);
     InvalidIndexScanner.checkWrite(reader, violations, table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {
       if (!key.equals(table.parentKey()) || reader.allowsOrphans()) {
@@ -205,6 +218,16 @@ public final class TableWriter {
     RowViolation.listUniqueKeys(table, newRows, checker).forEach(keys::addAll);
     RowViolation.listUniqueKeys(table, oldRows, checker).forEach(own -> own.forEach(keys::remove));
     return !reader.lockStoredKeys(keys).isEmpty();
+  }
+
+  /** Returns the argument for {@link #vacateIndexes}, or null if the UPDATE cannot use it. */
+  public @Nullable List<IndexDescriptor> chooseVacatedIndexes(TableDescriptor table, int[] assignedColumns) {
+    return VacatedIndexes.chooseIndexes(catalog, table, Arrays.stream(assignedColumns).boxed().toList());
+  }
+
+  /** Deletes the entries of {@code oldRows} in {@code indexes}. Their update must follow. */
+  public void vacateIndexes(TableDescriptor table, List<@Nullable Object[]> oldRows, List<IndexDescriptor> indexes) {
+    entries.deleteEntries(table, oldRows, indexes);
   }
 
   /** Deletes {@code rows}. */
@@ -445,8 +468,7 @@ public final class TableWriter {
   /** Replaces the entries in the form that readers use, and checks only its unique keys. */
   public void replaceEntries(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
-    new EntryWriter(transaction, reader, violations, deferredChecks)
-        .replaceEntries(table, oldRows, newRows);
+    entries.replaceEntries(table, oldRows, newRows, List.of());
   }
 
   /**

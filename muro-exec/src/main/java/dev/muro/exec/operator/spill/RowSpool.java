@@ -1,5 +1,6 @@
 package dev.muro.exec.operator.spill;
 
+import dev.muro.common.MuroException;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.exec.column.ColumnBatch;
@@ -51,11 +52,20 @@ public final class RowSpool {
     return last.isEmpty() ? null : last;
   }
 
+  /** Reserves the memory for {@link #appendRemainingGroups}, or fails without an effect. */
+  public void reserveRemainingGroups() {
+    long spilledBytes = spilledGroupCount * groupBytes;
+    try {
+      context.memory().allocate(3 * spilledBytes);
+    } catch (MuroException shortage) {
+      context.memory().free(3 * spilledBytes);
+      throw shortage;
+    }
+    rowBytes += spilledBytes;
+  }
+
   /** Takes all remaining groups, and returns their rows after those of {@code group}. */
   public List<@Nullable Object[]> appendRemainingGroups(List<@Nullable Object[]> group) {
-    long spilledBytes = spilledGroupCount * groupBytes;
-    context.memory().allocate(3 * spilledBytes);
-    rowBytes += spilledBytes;
     List<@Nullable Object[]> merged = new ArrayList<>(group);
     for (var next = takeGroup(); next != null; next = takeGroup()) {
       merged.addAll(next);
