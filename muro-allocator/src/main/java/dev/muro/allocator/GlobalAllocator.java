@@ -137,7 +137,8 @@ final class GlobalAllocator {
             dependencies.directory(),
             dependencies.admin(),
             dependencies.store(),
-            dependencies.rewriter());
+            dependencies.rewriter(),
+            dependencies.catalog());
     this.design = new DesignLoop(environment, dependencies);
     executor.start();
   }
@@ -189,7 +190,8 @@ final class GlobalAllocator {
         Workload workload = window.getWorkload(getNowSeconds());
         runRound(loadedSearch, cluster, workload);
         if (planner != null) {
-          design.runIfDue(planner, cluster, workload, this::startIfAllowed);
+          design.runIfDue(
+              planner, cluster, workload, decision -> startIfAllowed(decision, Set.of()));
         }
       }
     }
@@ -238,7 +240,9 @@ final class GlobalAllocator {
                   if (failure != null) {
                     LOG.error("the allocation search failed; the layout is unchanged", failure);
                   } else if (!stopped) {
-                    result.decisions().forEach(this::startIfAllowed);
+                    result
+                        .decisions()
+                        .forEach(decision -> startIfAllowed(decision, cluster.heldGroups()));
                     if (!result.decisions().isEmpty() && !cluster.deadNodes().isEmpty()) {
                       // The links are idle between the stages of a repair.
                       lastFailoverTick = tickCount + FAILOVER_TICKS;
@@ -338,12 +342,17 @@ final class GlobalAllocator {
     decision.listGroups().forEach(id -> holdEndSeconds.put(id, getNowSeconds() + HOLD_SECONDS));
   }
 
-  /** An operator may have intervened while the search ran. */
-  private void startIfAllowed(Decision decision) {
+  /**
+   * An operator may have intervened while the search ran, which has considered only {@code
+   * knownHolds}.
+   */
+  private void startIfAllowed(Decision decision, Set<GroupId> knownHolds) {
     if (decision.kind() == Decision.Kind.REPAIR
         || (policy != null
             && !policy.paused()
-            && decision.listGroups().stream().noneMatch(holdEndSeconds::containsKey))) {
+            && decision.listGroups().stream()
+                .filter(holdEndSeconds::containsKey)
+                .allMatch(knownHolds::contains))) {
       var _ = executor.startMove(decision);
     }
   }

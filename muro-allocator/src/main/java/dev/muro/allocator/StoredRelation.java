@@ -1,9 +1,9 @@
 package dev.muro.allocator;
 
-import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
@@ -14,7 +14,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One key space in the terms of SQL: a sequence, an index, or one column group of one slice of a table.
+ * One key space in the terms of SQL: a sequence, an index, or one column group of one slice of a
+ * table.
  *
  * @param sliceConditions what the rows of its slice, or of a partial index, satisfy
  */
@@ -55,7 +56,9 @@ public record StoredRelation(
       }
     }
     for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
-      relations.add(new StoredRelation(sequence.name(), sequence.getKeySpaceId(), List.of(), List.of(), List.of()));
+      relations.add(
+          new StoredRelation(
+              sequence.name(), sequence.getKeySpaceId(), List.of(), List.of(), List.of()));
     }
     return relations;
   }

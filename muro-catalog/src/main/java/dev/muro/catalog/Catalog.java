@@ -179,7 +179,9 @@ public record Catalog(
           .forEach(index -> families.add(new Family(index.name(), List.of(index.keySpaceId()))));
     }
     listObjects(SequenceDescriptor.class)
-        .forEach(sequence -> families.add(new Family(sequence.name(), List.of(sequence.getKeySpaceId()))));
+        .forEach(
+            sequence ->
+                families.add(new Family(sequence.name(), List.of(sequence.getKeySpaceId()))));
     return families;
   }
 

@@ -1,9 +1,9 @@
 package dev.muro.catalog;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.types.KeyCodec;
-import dev.muro.common.AddedField;
 import dev.muro.types.SqlType;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
@@ -62,7 +62,8 @@ public record SequenceDescriptor(
         maxValue,
         cycles,
         newOwner,
-        originalCounterId, cacheSize);
+        originalCounterId,
+        cacheSize);
   }
 
   /** Returns this sequence with an unused counter that begins at {@code value}. */
@@ -78,7 +79,8 @@ public record SequenceDescriptor(
         maxValue,
         cycles,
         owner,
-        getId(), cacheSize);
+        getId(),
+        cacheSize);
   }
 
   /** Returns an identifier that lasts from the creation of the sequence until it is dropped. */

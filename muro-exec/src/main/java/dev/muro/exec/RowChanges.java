@@ -1,8 +1,7 @@
 package dev.muro.exec;
 
-import dev.muro.catalog.IndexDescriptor;
-import java.util.function.Consumer;
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -18,6 +17,7 @@ import java.util.BitSet;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +178,8 @@ public final class RowChanges {
   }
 
   /** Updates {@code rows} and all later groups as one, or in two passes if memory is short. */
-  private void replaceRemainingGroups(TableWriter writer, List<@Nullable Object[]> rows, boolean mayHaveMoved) {
+  private void replaceRemainingGroups(
+      TableWriter writer, List<@Nullable Object[]> rows, boolean mayHaveMoved) {
     try {
       replacedRows.reserveRemainingGroups();
     } catch (MuroException shortage) {
@@ -192,7 +193,8 @@ public final class RowChanges {
     replaceGroup(writer, replacedRows.appendRemainingGroups(rows), mayHaveMoved);
   }
 
-  private void updateInTwoPasses(TableWriter writer, List<@Nullable Object[]> firstGroup, List<IndexDescriptor> indexes) {
+  private void updateInTwoPasses(
+      TableWriter writer, List<@Nullable Object[]> firstGroup, List<IndexDescriptor> indexes) {
     RowSpool vacatedRows = replacedRows.createEmptyCopy();
     Consumer<List<@Nullable Object[]>> vacateGroup =
         rows -> {
@@ -217,7 +219,8 @@ public final class RowChanges {
     return oldRows;
   }
 
-  private List<@Nullable Object[]> listNewRows(List<@Nullable Object[]> oldRows, List<@Nullable Object[]> replacements) {
+  private List<@Nullable Object[]> listNewRows(
+      List<@Nullable Object[]> oldRows, List<@Nullable Object[]> replacements) {
     List<@Nullable Object[]> newRows = new ArrayList<>(oldRows.size());
     for (int index = 0; index < oldRows.size(); index++) {
       newRows.add(assignValues(oldRows.get(index), replacements.get(index), getRowWidth()));

@@ -1,7 +1,5 @@
 package dev.muro.exec;
 
-import dev.muro.types.expr.Expression;
-import dev.muro.types.function.SequenceDemand;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -19,8 +17,10 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.write.TableWriter;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.SequenceDemand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -71,10 +71,12 @@ public final class RowModifier {
     this.assignedValues = new RowProjector(values);
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
-    List<Expression> expressions = Stream.concat(values.stream(), modification.returning().stream()).toList();
+    List<Expression> expressions =
+        Stream.concat(values.stream(), modification.returning().stream()).toList();
     this.hasSideEffects = expressions.stream().anyMatch(GatewayFunctions::hasSideEffects);
     this.sequenceDemand =
-        SequenceDemand.of(kind == Kind.UPDATE && !mayRepeatRows ? values : List.of()).addUncounted(expressions);
+        SequenceDemand.of(kind == Kind.UPDATE && !mayRepeatRows ? values : List.of())
+            .addUncounted(expressions);
     this.ignoresOldValues =
         kind == Kind.UPDATE
             && assignments.size()

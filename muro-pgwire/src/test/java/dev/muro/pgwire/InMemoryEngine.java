@@ -1,6 +1,5 @@
 package dev.muro.pgwire;
 
-import java.util.OptionalLong;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.MuroException;
@@ -35,6 +34,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;

@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.types.FetchMode;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
@@ -21,6 +20,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.FetchMode;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SearchPath;

@@ -75,7 +75,9 @@ public final class StatementPlan {
     this.deferredUpdate = deferredUpdate;
     this.catalog = environment.catalog();
     this.physical = physical;
-    this.root = PlanCompiler.compileStatement(physical.root(), modifier == null ? null : modifier.getSequenceDemand());
+    this.root =
+        PlanCompiler.compileStatement(
+            physical.root(), modifier == null ? null : modifier.getSequenceDemand());
     this.modifier = modifier;
     this.output = output;
     this.isDistributed = physical.isDistributed();

@@ -1,7 +1,5 @@
 package dev.muro.planner;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +9,8 @@ import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements whose rows exceed the query memory. */
 class StatementSpillTest {
@@ -80,11 +80,15 @@ class StatementSpillTest {
   void updateThatPermutesUniqueKeysSpills(String column) {
     createWaitingList();
 
-    assertThat(cluster.execute("UPDATE waiting_list SET %1$s = 3001 - %1$s".formatted(column))).isEqualTo(3000);
+    assertThat(cluster.execute("UPDATE waiting_list SET %1$s = 3001 - %1$s".formatted(column)))
+        .isEqualTo(3000);
 
-    assertThat(cluster.query("SELECT count(*), sum(length(body)) FROM waiting_list WHERE id + turn = 3001"))
+    assertThat(
+            cluster.query(
+                "SELECT count(*), sum(length(body)) FROM waiting_list WHERE id + turn = 3001"))
         .containsExactly("3000|30000000");
-    assertThat(cluster.query("SELECT count(*) FROM waiting_list WHERE kind = 1")).containsExactly("3000");
+    assertThat(cluster.query("SELECT count(*) FROM waiting_list WHERE kind = 1"))
+        .containsExactly("3000");
     for (int turn : List.of(1, 1500, 3000)) {
       assertThat(cluster.query("SELECT id FROM waiting_list WHERE turn = " + turn))
           .containsExactly(String.valueOf(3001 - turn));
@@ -95,14 +99,16 @@ class StatementSpillTest {
   void spilledUpdateReportsARealDuplicateKey() {
     createWaitingList();
 
-    assertThatThrownBy(() -> cluster.execute("UPDATE waiting_list SET turn = greatest(2, 3001 - turn)"))
+    assertThatThrownBy(
+            () -> cluster.execute("UPDATE waiting_list SET turn = greatest(2, 3001 - turn)"))
         .hasMessageContaining("waiting_list_turn_key");
   }
 
   @Test
   void permutationOfTheKeysOfAParentReportsItsLackOfMemory() {
     createWaitingList();
-    cluster.execute("CREATE TABLE calls (id int PRIMARY KEY, entry_id int NOT NULL REFERENCES waiting_list)");
+    cluster.execute(
+        "CREATE TABLE calls (id int PRIMARY KEY, entry_id int NOT NULL REFERENCES waiting_list)");
 
     assertThatThrownBy(() -> cluster.execute("UPDATE waiting_list SET id = 3001 - id"))
         .hasMessageContaining("exceed their memory limit");
@@ -110,7 +116,8 @@ class StatementSpillTest {
 
   private void createWaitingList() {
     cluster.store.maxScanRows = 50;
-    cluster.execute("CREATE TABLE waiting_list (id int PRIMARY KEY, kind int, body text, turn int UNIQUE)");
+    cluster.execute(
+        "CREATE TABLE waiting_list (id int PRIMARY KEY, kind int, body text, turn int UNIQUE)");
     cluster.execute("CREATE INDEX ON waiting_list (kind)");
     cluster.execute("INSERT INTO waiting_list SELECT *, g FROM (" + ROWS + ") r");
   }

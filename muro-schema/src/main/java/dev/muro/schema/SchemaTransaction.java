@@ -1,6 +1,5 @@
 package dev.muro.schema;
 
-import dev.muro.schema.sequence.StatementSequences;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -21,6 +20,7 @@ import dev.muro.schema.rewrite.AllowedSitePlacer;
 import dev.muro.schema.rewrite.PostponedRewrites;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.sequence.SequenceAllocator;
+import dev.muro.schema.sequence.StatementSequences;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
@@ -343,7 +343,11 @@ public final class SchemaTransaction {
     }
   }
 
-  private void runPass(long rewriteId, TableBackfill.Pass pass, StatementContext context, StatementSequences values) {
+  private void runPass(
+      long rewriteId,
+      TableBackfill.Pass pass,
+      StatementContext context,
+      StatementSequences values) {
     for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
       TableBackfill backfill = new TableBackfill(current.catalog(), table, pass);
       Span suffixes = backfill.findSourceKeySpace().isPresent() ? StorageKeys.ALL_SUFFIXES : null;

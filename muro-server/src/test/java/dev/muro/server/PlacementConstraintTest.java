@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.replica.GroupDescriptor;
 import java.io.StringReader;
 import java.sql.SQLException;
 import java.util.List;
@@ -82,6 +83,39 @@ class PlacementConstraintTest extends ClusterTestBase {
   void constraintThatContradictsAnAncestorsIsRefused() {
     assertSqlState("22023", "CALL muro.set_constraint('accounts', 3, 's0,s1,s2')");
     assertSqlState("22023", "CALL muro.set_constraint('accounts', 4)");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "place_rows('customers', '1', '2', 's1', 's0,s1,s2')",
+        "place_rows('accounts', NULL, NULL, 's0', 's0,s1,s2,s3')",
+        "move_group(%1$s, 's1', 's0,s1,s2,s3', 's0')",
+        "merge_groups(%2$s, %1$s)"
+      })
+  void forcedMoveToAForbiddenSiteIsRefused(String call) throws SQLException {
+    String groupId = executeSql("SELECT group_id FROM muro.fragments").getFirst();
+
+    assertSqlState(
+        "22023",
+        "CALL muro." + call.formatted(groupId, GroupDescriptor.INITIAL_USER_GROUP.value()));
+
+    assertThat(listReplicaSites()).containsExactly("s1,s2,s3");
+  }
+
+  @Test
+  void forcedMoveObeysTheConstraintOfADescendant() throws SQLException {
+    String move = "CALL muro.place_rows('customers', NULL, NULL, 's1', 's0,s1,s2')";
+    executeSql(
+        "CALL muro.drop_constraint('customers')",
+        "CALL muro.set_constraint('accounts', 3, 's1,s2,s3')");
+    assertSqlState("22023", move);
+    executeSql("CALL muro.set_constraint('accounts', 4)");
+    assertSqlState("22023", move);
+
+    executeSql("CALL muro.drop_constraint('accounts')", move);
+
+    assertThat(listReplicaSites()).containsExactly("s0,s1,s2");
   }
 
   private List<String> listReplicaSites() throws SQLException {

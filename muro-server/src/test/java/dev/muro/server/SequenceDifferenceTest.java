@@ -1,19 +1,18 @@
 package dev.muro.server;
 
-import java.io.StringReader;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.stream.IntStream;
-import org.postgresql.PGConnection;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.testing.ExpectedFailure;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
-import org.postgresql.copy.CopyManager;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyManager;
 
 /** Uses of sequences whose results must equal PostgreSQL's. */
 class SequenceDifferenceTest extends ClusterTestBase {
@@ -74,12 +73,16 @@ class SequenceDifferenceTest extends ClusterTestBase {
         Connection third = cluster.connect(2)) {
       for (int event = 0; event < 90; event++) {
         TestCluster.executeSql(
-            List.of(first, second, third).get(event % 3), "INSERT INTO outbox (event) VALUES (" + event + ")");
-        receivedIds.addAll(executeSql("SELECT id FROM outbox WHERE id > " + receivedIds.getLast() + " ORDER BY id"));
+            List.of(first, second, third).get(event % 3),
+            "INSERT INTO outbox (event) VALUES (" + event + ")");
+        receivedIds.addAll(
+            executeSql(
+                "SELECT id FROM outbox WHERE id > " + receivedIds.getLast() + " ORDER BY id"));
       }
     }
 
-    assertThat(receivedIds).isEqualTo(IntStream.rangeClosed(0, 90).mapToObj(String::valueOf).toList());
+    assertThat(receivedIds)
+        .isEqualTo(IntStream.rangeClosed(0, 90).mapToObj(String::valueOf).toList());
   }
 
   @Test
@@ -101,7 +104,10 @@ class SequenceDifferenceTest extends ClusterTestBase {
     CopyManager copies = connection.unwrap(PGConnection.class).getCopyAPI();
 
     assertThatThrownBy(
-            () -> copies.copyIn("COPY notes (body, page) FROM STDIN CSV", new StringReader("a,1\n,2\n\"c\nd\",3\ne,x\n")))
+            () ->
+                copies.copyIn(
+                    "COPY notes (body, page) FROM STDIN CSV",
+                    new StringReader("a,1\n,2\n\"c\nd\",3\ne,x\n")))
         .hasMessageContainingAll("not-null", "COPY notes, line 2");
     assertThat(executeSql("SELECT nextval('notes_id_seq')")).containsExactly("3");
   }

@@ -131,7 +131,8 @@ class TellerSqlTest extends ClusterTestBase {
 
   @Test
   void nodesGenerateDistinctKeysAndObeySetval() throws Exception {
-    executeSql("CREATE TABLE receipts (id bigint GENERATED ALWAYS AS IDENTITY (CACHE 2), node int)");
+    executeSql(
+        "CREATE TABLE receipts (id bigint GENERATED ALWAYS AS IDENTITY (CACHE 2), node int)");
     List<Callable<List<String>>> clients =
         IntStream.range(0, 8)
             .<Callable<List<String>>>mapToObj(

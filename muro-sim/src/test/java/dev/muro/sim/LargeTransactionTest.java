@@ -207,7 +207,8 @@ class LargeTransactionTest {
     cluster.getSimulation().getNetwork().setReordering(0.5, Duration.ofMillis(100));
 
     for (int attempt = 0; attempt < 5; attempt++) {
-      assertThatThrownBy(() -> cluster.await(beginInserts(cluster, HOME_NEIGHBOR, 0, 1000).commit()))
+      assertThatThrownBy(
+              () -> cluster.await(beginInserts(cluster, HOME_NEIGHBOR, 0, 1000).commit()))
           .isInstanceOfSatisfying(
               ConditionFailedException.class,
               failure -> assertThat(failure.getKey()).isEqualTo(encodeLedgerKey(0, duplicateRow)));

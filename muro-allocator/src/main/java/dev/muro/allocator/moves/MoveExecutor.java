@@ -3,6 +3,8 @@ package dev.muro.allocator.moves;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.search.Families;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
 import dev.muro.catalog.RewriteJob;
@@ -11,6 +13,7 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDirectory;
@@ -29,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,6 +71,7 @@ public final class MoveExecutor {
   private final Predicate<NodeId> isReachable;
   private final AllocatorStore store;
   private final LayoutRewriter rewriter;
+  private final Supplier<Catalog> catalog;
   private final Map<GroupId, Action> pendingActions = new LinkedHashMap<>();
 
   /** The moves that this executor has begun, until a load shows them as finished. */
@@ -93,7 +98,9 @@ public final class MoveExecutor {
       GroupDirectory directory,
       GroupAdmin admin,
       AllocatorStore store,
-      LayoutRewriter rewriter) {
+      LayoutRewriter rewriter,
+      Supplier<Catalog> catalog) {
+    this.catalog = catalog;
     this.rewriter = rewriter;
     this.isReachable = isReachable;
     this.environment = environment;
@@ -281,6 +288,7 @@ public final class MoveExecutor {
       return;
     }
     MoveStep step = MoveStep.findNext(action, group, layout, topology, isReachable);
+    Optional<SiteId> forbiddenSite = findForbiddenSite(action, group);
     int partCount = action instanceof Action.Split split ? split.parts().size() : 0;
     if (step instanceof MoveStep.Done) {
       finishMove(move, MoveRecord.State.DONE, "");
@@ -288,12 +296,38 @@ public final class MoveExecutor {
       finishMove(move, MoveRecord.State.CANCELLED, "");
     } else if (stepCount >= MAX_REASSIGN_STEP_COUNT + partCount) {
       finishMove(move, MoveRecord.State.FAILED, "not finished after " + stepCount + " steps");
+    } else if (forbiddenSite.isPresent()) {
+      // The retries let the cached catalog learn of a constraint that was just dropped.
+      handleStepFailure(
+          move,
+          stepCount,
+          failedStepCount,
+          "a constraint forbids site " + topology.getSiteName(forbiddenSite.get()));
     } else {
       continueOnLoop(
           performStep(step, group),
           copiedBytes -> runStep(move.addCopiedBytes(copiedBytes), stepCount + 1, failedStepCount),
           failure -> handleStepFailure(move, stepCount, failedStepCount, failure.toString()));
     }
+  }
+
+  /** Returns a forbidden site at which {@code action} adds a copy, the leader or a read lease. */
+  private Optional<SiteId> findForbiddenSite(Action action, GroupRoute group) {
+    if (!(action instanceof Action.Reassign(Assignment target))) {
+      return Optional.empty();
+    }
+    Assignment current = Assignment.of(group);
+    Families families = Families.of(catalog.get(), Map.of());
+    return target.voters().stream()
+        .filter(
+            node ->
+                !current.voters().contains(node)
+                    || (node.equals(target.leader()) && !node.equals(current.leader()))
+                    || (target.readLeaseHolders().contains(node)
+                        && !current.readLeaseHolders().contains(node)))
+        .map(topology::getSiteOf)
+        .filter(site -> !families.allowsSite(group.descriptor().spans(), site))
+        .findFirst();
   }
 
   /** Returns the bytes that {@code step} copied. */

@@ -45,6 +45,11 @@ public final class AllocationSearch {
       if (!damagedGroups.contains(group.state().id()) && round.isMovable(group.state())) {
         histories.getHistory(group.state()).setSplitForRepair(false);
         new PlacementPlanner(round, group).planGroup();
+      } else if (round.isIdle(group.state())
+          && !cluster.policy().paused()
+          && !damagedGroups.contains(group.state().id())) {
+        // The hold after a forced or cancelled move does not suspend constraints.
+        new PlacementPlanner(round, group).enforceConstraint();
       }
     }
     planStorage(round, workload);

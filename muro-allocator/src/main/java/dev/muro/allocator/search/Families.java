@@ -7,6 +7,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,6 +95,20 @@ public final class Families {
 
   PlacementConstraint getConstraint(int keySpaceId) {
     return constraints.getOrDefault(keySpaceId, PlacementConstraint.NONE);
+  }
+
+  /** Returns the constraints of all tables with keys in the normalized {@code spans}. */
+  public List<PlacementConstraint> listConstraints(List<Span> spans) {
+    return cutByKeySpace(spans).keySet().stream()
+        .map(this::getConstraint)
+        .filter(constraint -> !constraint.equals(PlacementConstraint.NONE))
+        .distinct()
+        .toList();
+  }
+
+  /** Returns whether {@code site} may hold a copy of the normalized {@code spans}. */
+  public boolean allowsSite(List<Span> spans, SiteId site) {
+    return listConstraints(spans).stream().allMatch(constraint -> constraint.allowsSite(site));
   }
 
   /** Cuts the normalized {@code spans} by key space, and omits keys that belong to no table. */

@@ -229,7 +229,7 @@ final class PlacementPlanner {
   /**
    * Returns whether the group violates a constraint. That is corrected without the payback test.
    */
-  private boolean enforceConstraint() {
+  boolean enforceConstraint() {
     Map<PlacementConstraint, List<Span>> parts = round.cutByConstraint(state);
     if (parts.size() > 1) {
       parts.remove(

@@ -116,6 +116,7 @@ final class RepairPlanner {
     List<SiteId> occupiedSites = voters.stream().map(round.topology::getSiteOf).toList();
     return round.topology.getSites().stream()
         .sorted(Comparator.comparing(occupiedSites::contains))
+        .filter(site -> round.cluster.families().allowsSite(group.spans(), site))
         .flatMap(site -> round.nodeChooser.findLeastLoaded(site, group, voters).stream())
         .findFirst();
   }
@@ -131,6 +132,7 @@ final class RepairPlanner {
             .stream()
             .filter(site -> !occupiedSites.contains(site));
     return Stream.concat(Stream.of(topology.getSiteOf(dead)), otherSites)
+        .filter(site -> round.cluster.families().allowsSite(group.spans(), site))
         .flatMap(site -> round.nodeChooser.findLeastLoaded(site, group, voters).stream())
         .findFirst();
   }

@@ -100,7 +100,10 @@ public final class WorkloadSampler implements WorkloadObserver {
       reads.spans().forEach(span -> keys.add(span.start()));
       // A read lease also serves a writer's reads of other tables, but no sequence.
       boolean needsLeader =
-          keys.stream().map(StorageKeys::getKeySpaceId).anyMatch(id -> writtenKeySpaces.contains(id) || id >= SequenceDescriptor.FIRST_KEY_SPACE);
+          keys.stream()
+              .map(StorageKeys::getKeySpaceId)
+              .anyMatch(
+                  id -> writtenKeySpaces.contains(id) || id >= SequenceDescriptor.FIRST_KEY_SPACE);
       KeyAccess.Kind readKind =
           needsLeader ? KeyAccess.Kind.LOCKING_READ : KeyAccess.Kind.SNAPSHOT_READ;
       addAccesses(accesses, keys, readKind, round, reads.resultBytes());

@@ -39,7 +39,8 @@ public final class ScenarioTables {
   }
 
   /** Creates the table and the function of the {@code procedure} form. */
-  public static void createTransferFunction(FailoverConnection connection, long sequenceCacheSize) throws SQLException {
+  public static void createTransferFunction(FailoverConnection connection, long sequenceCacheSize)
+      throws SQLException {
     connection.execute(
         """
         CREATE TABLE IF NOT EXISTS transfer_fees (
@@ -47,7 +48,8 @@ public final class ScenarioTables {
           account_id bigint NOT NULL REFERENCES accounts, transfer_id bigint NOT NULL,
           fee numeric(12,2) NOT NULL)
         """);
-    connection.execute("ALTER TABLE transfer_fees ALTER COLUMN fee_id SET CACHE " + sequenceCacheSize);
+    connection.execute(
+        "ALTER TABLE transfer_fees ALTER COLUMN fee_id SET CACHE " + sequenceCacheSize);
     connection.execute(
         """
         CREATE OR REPLACE FUNCTION post_transfer(payer bigint, transfer bigint, payee bigint,

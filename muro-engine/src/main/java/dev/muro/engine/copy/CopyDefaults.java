@@ -12,6 +12,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+
 /** Computes the columns that the input of COPY omits. */
 final class CopyDefaults {
   private final List<BoundStatement.Assignment> assignments;
@@ -34,7 +35,9 @@ final class CopyDefaults {
     }
   }
 
-  /** Returns whether rows should be completed in batches, which share one round to the sequences. */
+  /**
+   * Returns whether rows should be completed in batches, which share one round to the sequences.
+   */
   boolean usesSequences() {
     return sequenceNames.length > 0;
   }

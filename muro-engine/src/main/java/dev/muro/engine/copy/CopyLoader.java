@@ -1,8 +1,5 @@
 package dev.muro.engine.copy;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
-import java.util.OptionalLong;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
@@ -16,10 +13,11 @@ import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
-import dev.muro.types.expr.Evaluator;
-import dev.muro.types.expr.ExpressionCompiler;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -117,7 +115,9 @@ public final class CopyLoader implements CopySink {
   @Override
   public void checkPendingRows() {
     if (!pendingLineNumbers.isEmpty()) {
-      Runnable returnAction = defaults.prefetchValues(batch.subList(batch.size() - pendingLineNumbers.size(), batch.size()));
+      Runnable returnAction =
+          defaults.prefetchValues(
+              batch.subList(batch.size() - pendingLineNumbers.size(), batch.size()));
       try {
         completeRows();
       } finally {

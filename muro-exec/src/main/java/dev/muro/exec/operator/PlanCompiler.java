@@ -1,7 +1,5 @@
 package dev.muro.exec.operator;
 
-import dev.muro.types.function.SequenceDemand;
-import java.util.HashMap;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
 import dev.muro.exec.operator.aggregate.AggregationOperator;
@@ -22,10 +20,12 @@ import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.SequenceDemand;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -71,21 +71,25 @@ public final class PlanCompiler {
    *
    * @param modifierDemand the calls that its modifier makes for each row, or null for a query
    */
-  public static OperatorFactory compileStatement(PlanNode root, @Nullable SequenceDemand modifierDemand) {
+  public static OperatorFactory compileStatement(
+      PlanNode root, @Nullable SequenceDemand modifierDemand) {
     PlanCompiler compiler = new PlanCompiler(0, Map.of());
     return modifierDemand == null
-        ? compiler.compilePrefetching(root, SequenceDemand.NONE, SequencePrefetch.Condition.IF_FULLY_FETCHED)
+        ? compiler.compilePrefetching(
+            root, SequenceDemand.NONE, SequencePrefetch.Condition.IF_FULLY_FETCHED)
         : compiler.compilePrefetching(root, modifierDemand, SequencePrefetch.Condition.ALWAYS);
   }
 
   /** Compiles the input of an operator that evaluates {@code expressions} for all rows at once. */
   private OperatorFactory compileBlockingInput(PlanNode node, List<Expression> expressions) {
-    return compilePrefetching(node, SequenceDemand.of(expressions), SequencePrefetch.Condition.ALWAYS);
+    return compilePrefetching(
+        node, SequenceDemand.of(expressions), SequencePrefetch.Condition.ALWAYS);
   }
 
   private OperatorFactory compilePrefetching(
       PlanNode node, SequenceDemand consumerDemand, SequencePrefetch.Condition condition) {
-    SequencePrefetch prefetch = SequencePrefetch.findBelow(node, nextNodeId, consumerDemand, condition);
+    SequencePrefetch prefetch =
+        SequencePrefetch.findBelow(node, nextNodeId, consumerDemand, condition);
     if (prefetch != null) {
       prefetches.put(prefetch.nodeId(), prefetch);
     }
@@ -96,7 +100,8 @@ public final class PlanCompiler {
     int nodeId = nextNodeId++;
     OperatorFactory compiled = compileNode(replacements.getOrDefault(nodeId, node), nodeId);
     SequencePrefetch prefetch = prefetches.get(nodeId);
-    OperatorFactory factory = prefetch == null ? compiled : prefetch.addTo(compiled, rowAtATimeCount > 0);
+    OperatorFactory factory =
+        prefetch == null ? compiled : prefetch.addTo(compiled, rowAtATimeCount > 0);
     return context -> {
       Operator operator = factory.createOperator(context);
       PlanCounters counters = context.counters();

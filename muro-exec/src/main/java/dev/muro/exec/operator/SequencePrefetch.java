@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Fetches the sequence values for all rows of a plan node in one round, before its first row.
  *
@@ -34,31 +35,28 @@ record SequencePrefetch(int nodeId, PlanNode node, SequenceDemand demand, Condit
   static @Nullable SequencePrefetch findBelow(
       PlanNode root, int rootId, SequenceDemand consumerDemand, Condition condition) {
     return switch (root) {
-          case PlanNode.Project project ->
-              findBelow(
-                  project.input(),
-                  rootId + 1,
-                  consumerDemand.prependProjection(project.expressions()),
-                  condition);
-          case PlanNode.With with ->
-              findBelow(
-                  with.body(),
-                  rootId + 1 + with.definition().countNodes(),
+      case PlanNode.Project project ->
+          findBelow(
+              project.input(),
+              rootId + 1,
+              consumerDemand.prependProjection(project.expressions()),
+              condition);
+      case PlanNode.With with ->
+          findBelow(
+              with.body(), rootId + 1 + with.definition().countNodes(), consumerDemand, condition);
+      case PlanNode.ValueRows values ->
+          hasSeveralCalls(values, consumerDemand)
+              ? new SequencePrefetch(
+                  rootId,
+                  root,
                   consumerDemand,
-                  condition);
-          case PlanNode.ValueRows values ->
-              hasSeveralCalls(values, consumerDemand)
-                  ? new SequencePrefetch(
-                      rootId,
-                      root,
-                      consumerDemand,
-                      values.rows().size() == 1 ? Condition.ALWAYS : condition)
-                  : null;
-          default ->
-              consumerDemand.canPrefetch()
-                  ? new SequencePrefetch(rootId, root, consumerDemand, condition)
-                  : null;
-        };
+                  values.rows().size() == 1 ? Condition.ALWAYS : condition)
+              : null;
+      default ->
+          consumerDemand.canPrefetch()
+              ? new SequencePrefetch(rootId, root, consumerDemand, condition)
+              : null;
+    };
   }
 
   private static boolean hasSeveralCalls(PlanNode.ValueRows values, SequenceDemand consumerDemand) {

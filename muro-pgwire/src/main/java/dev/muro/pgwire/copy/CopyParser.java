@@ -1,6 +1,5 @@
 package dev.muro.pgwire.copy;
 
-import java.util.OptionalLong;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.CopySink;
@@ -47,8 +46,12 @@ public final class CopyParser {
    * Parses the remaining bytes of {@code chunk}, a heap buffer, and passes its rows to the sink.
    */
   public void acceptChunk(ByteBuffer chunk) {
-    parseInput(() -> splitter.acceptChunk(
-        chunk.array(), chunk.arrayOffset() + chunk.position(), chunk.arrayOffset() + chunk.limit()));
+    parseInput(
+        () ->
+            splitter.acceptChunk(
+                chunk.array(),
+                chunk.arrayOffset() + chunk.position(),
+                chunk.arrayOffset() + chunk.limit()));
   }
 
   /** Ends the input, finishes the sink and returns the number of rows. */
@@ -64,7 +67,10 @@ public final class CopyParser {
     SqlState state = error.getSqlState();
     if (isInSink) {
       return state == SqlState.NOT_NULL_VIOLATION || state == SqlState.CHECK_VIOLATION
-          ? "COPY " + tableName + ", line " + sink.findFailedLineNumber().orElse(splitter.getLineNumber())
+          ? "COPY "
+              + tableName
+              + ", line "
+              + sink.findFailedLineNumber().orElse(splitter.getLineNumber())
           : "COPY " + tableName;
     }
     String line = "COPY " + tableName + ", line " + splitter.getLineNumber();

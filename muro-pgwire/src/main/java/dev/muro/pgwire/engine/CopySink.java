@@ -1,7 +1,7 @@
 package dev.muro.pgwire.engine;
 
-import java.util.OptionalLong;
 import java.util.List;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** Receives the parsed rows of COPY FROM STDIN. */

@@ -1,6 +1,5 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.types.FetchMode;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.copy.CopyFormatter;
@@ -20,6 +19,7 @@ import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.FetchMode;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
@@ -238,9 +238,7 @@ final class PortalExecutor {
       portal.setMayWrite(prepared.writesWhenFetched());
       startBoundQueries(portal, statementTime);
     }
-    StatementContext context =
-        createStatementContext(
-            portal, prepared, statementTime, maySuspend);
+    StatementContext context = createStatementContext(portal, prepared, statementTime, maySuspend);
     if (syntax instanceof Statement.CopyFrom copy) {
       CopySink sink = transaction.beginCopy(prepared, context);
       long rowCount = receiveCopy(copy, sink, context.getEvaluationContext());
@@ -261,7 +259,10 @@ final class PortalExecutor {
     @Nullable Object[] parameters =
         ParameterCodec.convertValues(portal, prepared.getParameterTypes());
     EvaluationContext evaluation =
-        portal.getStatement().applyLiteralContext(createContext(parameters, statementTime)).attach(functions);
+        portal
+            .getStatement()
+            .applyLiteralContext(createContext(parameters, statementTime))
+            .attach(functions);
     return new Context(
         maySuspend ? evaluation.attach(FetchMode.ON_DEMAND) : evaluation,
         maySuspend && !transactions.isSingleStatement());

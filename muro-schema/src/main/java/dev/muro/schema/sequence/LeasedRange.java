@@ -2,10 +2,10 @@ package dev.muro.schema.sequence;
 
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Invariants;
-import org.jspecify.annotations.Nullable;
 import dev.muro.schema.sequence.SequenceProtocol.Grant;
 import dev.muro.schema.sequence.SequenceProtocol.Position;
 import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
+import org.jspecify.annotations.Nullable;
 
 /** The values that one lease on a counter may issue, up to the stored ceiling. Thread-safe. */
 final class LeasedRange {

@@ -1,8 +1,8 @@
 package dev.muro.schema.sequence;
 
-import dev.muro.net.Transport;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Cancellable;
+import dev.muro.common.Clock;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.Futures;
@@ -12,8 +12,16 @@ import dev.muro.common.SqlState;
 import dev.muro.net.Rpc;
 import dev.muro.net.RpcTimeoutException;
 import dev.muro.net.TrafficClass;
+import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
+import dev.muro.schema.sequence.SequenceProtocol.Grant;
+import dev.muro.schema.sequence.SequenceProtocol.Granted;
+import dev.muro.schema.sequence.SequenceProtocol.NotLeader;
+import dev.muro.schema.sequence.SequenceProtocol.Request;
+import dev.muro.schema.sequence.SequenceProtocol.Response;
+import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
+import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.WorkloadSample;
 import java.util.ArrayList;
@@ -25,14 +33,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import dev.muro.schema.sequence.SequenceProtocol.Grant;
-import dev.muro.schema.sequence.SequenceProtocol.Granted;
-import dev.muro.schema.sequence.SequenceProtocol.NotLeader;
-import dev.muro.schema.sequence.SequenceProtocol.Request;
-import dev.muro.schema.sequence.SequenceProtocol.Response;
-import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
-import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
-import dev.muro.common.Clock;
 
 /**
  * Requests the values of ordered sequences from their leaseholders. Thread-safe.
@@ -176,7 +176,9 @@ final class LeaseholderClient {
     /** Returns null while there is no answer, and after a failure that a retry can overcome. */
     @Nullable Grant findGrant() {
       try {
-        return batch.response.isDone() && Futures.await(batch.response) instanceof Granted granted && index < granted.grants().size()
+        return batch.response.isDone()
+                && Futures.await(batch.response) instanceof Granted granted
+                && index < granted.grants().size()
             ? granted.grants().get(index)
             : null;
       } catch (MuroException error) {

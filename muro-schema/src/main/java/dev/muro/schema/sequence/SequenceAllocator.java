@@ -1,15 +1,9 @@
 package dev.muro.schema.sequence;
 
-import dev.muro.common.Bytes;
-import java.util.function.BooleanSupplier;
-import dev.muro.replica.GroupDirectory;
-import dev.muro.replica.GroupRoute;
-import java.util.Set;
-import java.util.stream.Collectors;
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.LongNames;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.AddedField;
+import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Clock;
 import dev.muro.common.Codec;
@@ -23,6 +17,7 @@ import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import dev.muro.replica.GroupDirectory;
 import dev.muro.schema.sequence.SequenceCounters.Block;
 import dev.muro.schema.sequence.SequenceProtocol.Invalidation;
 import dev.muro.schema.sequence.SequenceProtocol.NotLeader;
@@ -34,16 +29,18 @@ import dev.muro.schema.sequence.SequenceProtocol.Response;
 import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
 import dev.muro.schema.sequence.SequenceProtocol.UnusedBlocks;
 import dev.muro.txn.api.KvClient;
-import dev.muro.types.AttemptAccess;
 import dev.muro.types.SequenceAccess;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -83,7 +80,9 @@ public final class SequenceAllocator {
     }
   }
 
-  /** The right of {@code holder} to issue ordered values. Any other write of the counter ends it. */
+  /**
+   * The right of {@code holder} to issue ordered values. Any other write of the counter ends it.
+   */
   record Lease(NodeId holder, long id) {}
 
   /**
@@ -110,8 +109,13 @@ public final class SequenceAllocator {
 
   /** Creates an allocator whose reservations block threads of {@code executor}. */
   public SequenceAllocator(
-      Environment environment, Transport transport, KvClient client, GroupDirectory directory, Executor executor) {
-    this.counters = new SequenceCounters(client.withoutSampling(), environment.nodeId(), this::requestRelease);
+      Environment environment,
+      Transport transport,
+      KvClient client,
+      GroupDirectory directory,
+      Executor executor) {
+    this.counters =
+        new SequenceCounters(client.withoutSampling(), environment.nodeId(), this::requestRelease);
     this.environment = environment;
     this.transport = transport;
     this.directory = directory;
@@ -119,8 +123,14 @@ public final class SequenceAllocator {
     this.executor = executor;
     this.loop = environment.loop();
     this.rpc =
-        new Rpc<>(environment, transport, Service.SEQUENCES, Codec.of(Request.class), Codec.of(Response.class));
-    this.leaseholderClient = new LeaseholderClient(environment, transport, rpc, directory, client, counters);
+        new Rpc<>(
+            environment,
+            transport,
+            Service.SEQUENCES,
+            Codec.of(Request.class),
+            Codec.of(Response.class));
+    this.leaseholderClient =
+        new LeaseholderClient(environment, transport, rpc, directory, client, counters);
     rpc.serve((_, request) -> handleRequest(request));
   }
 
@@ -165,7 +175,7 @@ public final class SequenceAllocator {
       if (current
           .findSequence(altered.name())
           .filter(old -> old.counterId() == altered.counterId())
-.filter(old -> !old.hasSameValuesAs(altered) || old.cacheSize() != altered.cacheSize())
+          .filter(old -> !old.hasSameValuesAs(altered) || old.cacheSize() != altered.cacheSize())
           .isPresent()) {
         SequenceDescriptor replaced = current.getSequence(altered.name());
         continueFromLastValue(
@@ -222,14 +232,17 @@ public final class SequenceAllocator {
 
   private CompletableFuture<Response> serveValues(TakeValues request) {
     Bytes key = request.sequence().getCounterKey();
-    BooleanSupplier isLeader = () -> directory.getLayout().locateKey(key).leader().equals(environment.nodeId());
+    BooleanSupplier isLeader =
+        () -> directory.getLayout().locateKey(key).leader().equals(environment.nodeId());
     if (!isLeader.getAsBoolean()) {
       return CompletableFuture.completedFuture(new NotLeader(directory.getLayout().locateKey(key)));
     }
     return leaseholders
         .computeIfAbsent(
             request.sequence().counterId(),
-            _ -> new SequenceLeaseholder(counters, clock, executor, isLeader, environment.random().nextLong()))
+            _ ->
+                new SequenceLeaseholder(
+                    counters, clock, executor, isLeader, environment.random().nextLong()))
         .submitRequest(request);
   }
 
@@ -238,7 +251,11 @@ public final class SequenceAllocator {
       return null;
     }
     return Futures.await(
-            rpc.call(lease.holder(), new ReleaseLease(counterId, lease.id()), TrafficClass.FOREGROUND, RELEASE_TIMEOUT_NANOS)
+            rpc.call(
+                    lease.holder(),
+                    new ReleaseLease(counterId, lease.id()),
+                    TrafficClass.FOREGROUND,
+                    RELEASE_TIMEOUT_NANOS)
                 .exceptionally(_ -> new Released(null))
                 .thenApply(Released.class::cast))
         .position();

@@ -92,7 +92,8 @@ final class SequenceBlockCache {
 
   /** After a forced recovery of the system group, other nodes can reserve the same blocks. */
   boolean isUsableFor(SequenceDescriptor definition, Catalog catalog) {
-    return sequence.hasSameValuesAs(definition) && sequence.cacheSize() == definition.cacheSize()
+    return sequence.hasSameValuesAs(definition)
+        && sequence.cacheSize() == definition.cacheSize()
         && Fork.computeEpoch(catalog.version()) <= recoveryEpoch;
   }
 

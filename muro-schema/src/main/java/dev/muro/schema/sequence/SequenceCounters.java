@@ -1,7 +1,5 @@
 package dev.muro.schema.sequence;
 
-import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
@@ -27,7 +25,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The stored counters of sequences. Thread-safe; every method blocks. */
 record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
@@ -57,10 +57,15 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     return changeUnleasedCounter(
         sequence,
         (counter, writer) -> {
-          long firstValue = computeNextValue(new Position(sequence, counter.value(), counter.isCalled()));
+          long firstValue =
+              computeNextValue(new Position(sequence, counter.value(), counter.isCalled()));
           long size = 1 + Math.clamp(countSteps(sequence, firstValue), 0, maxSize - 1);
           Block block =
-              new Block(firstValue, size, sequence.increment(), counter.epoch(),
+              new Block(
+                  firstValue,
+                  size,
+                  sequence.increment(),
+                  counter.epoch(),
                   counter.value() + sequence.increment() == firstValue);
           Position end = new Position(sequence, block.getValue(size - 1), true);
           writer.accept(
@@ -86,7 +91,8 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
         changeUnleasedCounter(
             sequence,
             (counter, writer) -> {
-              LeasedRange range = rangeFactory.apply(new Position(sequence, counter.value(), counter.isCalled()));
+              LeasedRange range =
+                  rangeFactory.apply(new Position(sequence, counter.value(), counter.isCalled()));
               writer.accept(setCeiling(counter, range, range.computeReservedCount(valueCount)));
               return range;
             });
@@ -94,7 +100,9 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     return acquired;
   }
 
-  /** Reserves {@code reservedCount} values for {@code range}, or releases it if its lease has ended. */
+  /**
+   * Reserves {@code reservedCount} values for {@code range}, or releases it if its lease has ended.
+   */
   void raiseCeiling(LeasedRange range, long reservedCount) {
     boolean isRaised =
         changeReservation(
@@ -116,7 +124,8 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   /** Starts a new epoch at {@code value}. Fails with 40003 if the outcome is unknown. */
   Counter setValue(SequenceDescriptor sequence, long value, boolean isCalled) {
     return changeCounter(
-        sequence, (counter, writer) -> startEpoch(counter, new Position(sequence, value, isCalled), writer));
+        sequence,
+        (counter, writer) -> startEpoch(counter, new Position(sequence, value, isCalled), writer));
   }
 
   /** Starts a new epoch after {@code value} or the counter's own value, whichever is further. */
@@ -128,7 +137,10 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
                 counter,
                 Long.compare(counter.value(), value) == Long.signum(sequence.increment())
                     ? new Position(sequence, counter.value(), counter.isCalled())
-                    : new Position(sequence, Math.clamp(value, sequence.minValue(), sequence.maxValue()), true),
+                    : new Position(
+                        sequence,
+                        Math.clamp(value, sequence.minValue(), sequence.maxValue()),
+                        true),
                 writer));
   }
 
@@ -152,31 +164,32 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
    */
   Counter releaseBlocks(
       SequenceDescriptor sequence, List<Block> unusedBlocks, boolean isCommitted) {
-      return changeUnleasedCounter(
-          sequence,
-          (counter, writer) -> {
-            Map<Long, Block> blocksByLastValue = new HashMap<>();
-            unusedBlocks.stream()
-                .filter(block -> block.epoch() == counter.epoch())
-                .forEach(block -> blocksByLastValue.put(block.getValue(block.size() - 1), block));
-            long value = counter.value();
-            boolean isCalled = counter.isCalled();
-            for (Block block; isCalled && (block = blocksByLastValue.remove(value)) != null; ) {
-              isCalled = block.hasPredecessor();
-              value = block.getValue(isCalled ? -1 : 0);
-            }
-            Counter changed =
-                new Counter(
-                    value,
-                    isCalled,
-                    counter.epoch(),
-                    counter.holders(),
-                    replaceFallback(
-                        isCommitted ? List.of() : counter.fallbacks(),
-                        new Fallback(sequence, value, !isCalled)), null);
-            writer.accept(changed);
-            return changed;
-          });
+    return changeUnleasedCounter(
+        sequence,
+        (counter, writer) -> {
+          Map<Long, Block> blocksByLastValue = new HashMap<>();
+          unusedBlocks.stream()
+              .filter(block -> block.epoch() == counter.epoch())
+              .forEach(block -> blocksByLastValue.put(block.getValue(block.size() - 1), block));
+          long value = counter.value();
+          boolean isCalled = counter.isCalled();
+          for (Block block; isCalled && (block = blocksByLastValue.remove(value)) != null; ) {
+            isCalled = block.hasPredecessor();
+            value = block.getValue(isCalled ? -1 : 0);
+          }
+          Counter changed =
+              new Counter(
+                  value,
+                  isCalled,
+                  counter.epoch(),
+                  counter.holders(),
+                  replaceFallback(
+                      isCommitted ? List.of() : counter.fallbacks(),
+                      new Fallback(sequence, value, !isCalled)),
+                  null);
+          writer.accept(changed);
+          return changed;
+        });
   }
 
   /** Returns the counter with every change that was acknowledged before this call. */
@@ -207,7 +220,8 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
       return new Counter(sequence.firstValue(), false, 0, List.of(), List.of(), null);
     }
     Counter legacy = COUNTER_CODEC.decode(legacyValue);
-    return new Counter(legacy.value(), legacy.isCalled(), legacy.epoch(), List.of(), legacy.fallbacks(), null);
+    return new Counter(
+        legacy.value(), legacy.isCalled(), legacy.epoch(), List.of(), legacy.fallbacks(), null);
   }
 
   private Counter setCeiling(Counter counter, LeasedRange range, long reservedCount) {
@@ -219,7 +233,12 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
 
   private static Counter moveCounter(Counter counter, Position position, @Nullable Lease lease) {
     return new Counter(
-        position.value(), position.isCalled(), counter.epoch(), counter.holders(), updateFallback(counter, position), lease);
+        position.value(),
+        position.isCalled(),
+        counter.epoch(),
+        counter.holders(),
+        updateFallback(counter, position),
+        lease);
   }
 
   /** Returns the fallbacks of {@code counter}, with that of the position's definition updated. */
@@ -227,7 +246,8 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     return findFallback(counter, position.definition()).isEmpty()
         ? counter.fallbacks()
         : replaceFallback(
-            counter.fallbacks(), new Fallback(position.definition(), position.value(), !position.isCalled()));
+            counter.fallbacks(),
+            new Fallback(position.definition(), position.value(), !position.isCalled()));
   }
 
   /**
@@ -244,7 +264,8 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
                     !own.isUnused() || (own.value() == counter.value() && counter.isCalled()),
                     counter.epoch(),
                     counter.holders(),
-                    counter.fallbacks(), counter.lease()))
+                    counter.fallbacks(),
+                    counter.lease()))
         .orElse(counter);
   }
 
@@ -274,9 +295,13 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
         sequence,
         (counter, writer) -> {
           Position position =
-              counter.lease() == null ? null : releaser.releaseLease(sequence.counterId(), counter.lease());
+              counter.lease() == null
+                  ? null
+                  : releaser.releaseLease(sequence.counterId(), counter.lease());
           return change.apply(
-              applyFallback(position == null ? counter : moveCounter(counter, position, null), sequence), writer);
+              applyFallback(
+                  position == null ? counter : moveCounter(counter, position, null), sequence),
+              writer);
         });
   }
 

@@ -1,10 +1,15 @@
 package dev.muro.schema.sequence;
 
-import java.util.function.BooleanSupplier;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.common.Clock;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.schema.sequence.SequenceProtocol.Grant;
+import dev.muro.schema.sequence.SequenceProtocol.Granted;
+import dev.muro.schema.sequence.SequenceProtocol.Position;
+import dev.muro.schema.sequence.SequenceProtocol.Response;
+import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -13,14 +18,9 @@ import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
-import dev.muro.schema.sequence.SequenceProtocol.Grant;
-import dev.muro.schema.sequence.SequenceProtocol.Granted;
-import dev.muro.schema.sequence.SequenceProtocol.Position;
-import dev.muro.schema.sequence.SequenceProtocol.Response;
-import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
-import dev.muro.common.Clock;
 
 /**
  * Issues the values of one ordered sequence from memory, at the leader of its counter's group.
@@ -76,7 +76,12 @@ final class SequenceLeaseholder {
   private long leadCount = MIN_LEAD_COUNT;
   private long lastRaiseNanos;
 
-  SequenceLeaseholder(SequenceCounters counters, Clock clock, Executor executor, BooleanSupplier isLeader, long seed) {
+  SequenceLeaseholder(
+      SequenceCounters counters,
+      Clock clock,
+      Executor executor,
+      BooleanSupplier isLeader,
+      long seed) {
     this.isLeader = isLeader;
     this.counters = counters;
     this.clock = clock;
@@ -177,7 +182,8 @@ final class SequenceLeaseholder {
   private @Nullable LeasedRange acquireLease(SequenceDescriptor sequence, long count) {
     if (!isLeader.getAsBoolean()) {
       // A former leader with queued requests would keep taking the lease from its successor.
-      throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "sequence " + sequence.name() + " has another leader");
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW, "sequence " + sequence.name() + " has another leader");
     }
     releaseNewestRange();
     leadCount = limitLeadCount(sequence, Math.max(leadCount, 2 * count));

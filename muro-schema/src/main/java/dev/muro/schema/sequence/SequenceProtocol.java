@@ -2,9 +2,9 @@ package dev.muro.schema.sequence;
 
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.schema.sequence.SequenceCounters.Block;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.schema.sequence.SequenceCounters.Block;
 
 /** The messages of the sequence service. */
 final class SequenceProtocol {

@@ -3,6 +3,8 @@ package dev.muro.schema.sequence;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.schema.sequence.SequenceProtocol.Grant;
+import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.SequenceAccess;
 import java.util.ArrayList;
@@ -11,8 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import dev.muro.schema.sequence.SequenceProtocol.Grant;
-import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
 
 /** One statement's access to sequences, with the ordered values that it has prefetched. */
 public final class StatementSequences implements SequenceAccess {

@@ -1,8 +1,5 @@
 package dev.muro.server.admin;
 
-import dev.muro.allocator.StoredRelation;
-import dev.muro.catalog.SequenceDescriptor;
-import dev.muro.catalog.StorageKeys;
 import static dev.muro.server.admin.SystemProcedures.createInvalidArgument;
 import static dev.muro.types.SqlType.INT8;
 import static dev.muro.types.SqlType.TEXT;
@@ -10,7 +7,9 @@ import static dev.muro.types.SqlType.TEXT;
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.KeyColumn;
+import dev.muro.allocator.StoredRelation;
 import dev.muro.allocator.moves.MoveRecord;
+import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
@@ -18,6 +17,8 @@ import dev.muro.allocator.search.Families;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.CancellationScope;
@@ -29,6 +30,7 @@ import dev.muro.common.NodeInfo;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
+import dev.muro.cost.Placement;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
@@ -41,6 +43,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -120,7 +123,9 @@ final class MoveProcedures {
   private List<GroupId> placeRows(Arguments arguments) {
     List<Span> spans = resolveRange(arguments);
     // An invalid placement must be refused before anything is split.
-    var _ = resolveAssignment(directory.getLayout().locateKey(spans.getFirst().start()), arguments);
+    checkConstraints(
+        spans,
+        resolveAssignment(directory.getLayout().locateKey(spans.getFirst().start()), arguments));
     List<GroupId> groups = isolateSpans(spans, arguments);
     for (GroupId id : groups) {
       GroupRoute group = getGroup(id);
@@ -161,6 +166,7 @@ final class MoveProcedures {
       throw createInvalidArgument(
           "target_id and source_id must be two user groups, but are " + ids);
     }
+    checkConstraints(source.descriptor().spans(), Assignment.of(target));
     if (!Assignment.of(source).hasSameVoters(Assignment.of(target))) {
       reassignGroup(
           source,
@@ -204,11 +210,33 @@ final class MoveProcedures {
   }
 
   private void reassignGroup(GroupRoute group, Assignment target, Arguments arguments) {
+    checkConstraints(group.descriptor().spans(), target);
     runMove(
         group.getGroupId(),
         Decision.Kind.ofReassignment(Assignment.of(group), target),
         new Action.Reassign(target),
         arguments);
+  }
+
+  /**
+   * Fails with 22023 unless {@code target} satisfies the constraints of all rows in {@code spans}.
+   */
+  private void checkConstraints(List<Span> spans, Assignment target) {
+    Placement placement = target.toPlacement(topology);
+    for (PlacementConstraint constraint :
+        Families.of(catalog.get(), Map.of()).listConstraints(spans)) {
+      if (!constraint.isSatisfiedBy(placement)) {
+        throw createInvalidArgument(
+            "copies=%s violate a constraint with min_copies=%d and allowed_sites=%s; see muro.placement_constraints"
+                .formatted(
+                    placement.copies().stream().map(topology::getSiteName).toList(),
+                    constraint.minCopyCount(),
+                    topology.getSites().stream()
+                        .filter(constraint::allowsSite)
+                        .map(topology::getSiteName)
+                        .toList()));
+      }
+    }
   }
 
   private void runMove(GroupId groupId, Decision.Kind kind, Action action, Arguments arguments) {
@@ -241,7 +269,9 @@ final class MoveProcedures {
     return group;
   }
 
-  /** Returns the keys of the named table's, index's or sequence's family from from_key up to to_key. */
+  /**
+   * Returns the keys of the named table's, index's or sequence's family from from_key up to to_key.
+   */
   private List<Span> resolveRange(Arguments arguments) {
     Catalog current = catalog.get();
     String name = arguments.getValue("table_name", String.class);

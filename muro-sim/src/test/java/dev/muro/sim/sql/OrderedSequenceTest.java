@@ -1,5 +1,7 @@
 package dev.muro.sim.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.muro.net.Service;
 import java.time.Duration;
 import java.util.Map;
@@ -9,7 +11,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** The round trips and the placement of ordered sequences, in virtual time. */
 class OrderedSequenceTest {
@@ -28,7 +29,8 @@ class OrderedSequenceTest {
         .getNetwork()
         .setMessageFilter(
             (source, _, service, _) -> {
-              if (service == Service.SEQUENCES && cluster.listSiteNodes(CLIENT_SITE).contains(source)) {
+              if (service == Service.SEQUENCES
+                  && cluster.listSiteNodes(CLIENT_SITE).contains(source)) {
                 requestCount++;
               }
               return false;
@@ -61,10 +63,7 @@ class OrderedSequenceTest {
             CLIENT_SITE,
             node ->
                 SqlSession.beginLoad(
-                    node,
-                    "TRUNCATE notes",
-                    "COPY notes (page, body) FROM STDIN",
-                    10)));
+                    node, "TRUNCATE notes", "COPY notes (page, body) FROM STDIN", 10)));
 
     assertThat(requestCount).isOne();
   }
@@ -118,7 +117,9 @@ class OrderedSequenceTest {
                 () -> {
                   callCounts.merge(name, 1L, Long::sum);
                   return cluster.submitTask(
-                      site, node -> SqlSession.runTransaction(node, false, "SELECT nextval('" + name + "')"));
+                      site,
+                      node ->
+                          SqlSession.runTransaction(node, false, "SELECT nextval('" + name + "')"));
                 }));
     cluster.getSimulation().runFor(Duration.ofSeconds(40));
     cluster.stopClients();

@@ -1,18 +1,19 @@
 package dev.muro.sim.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.replica.Layout;
 import java.time.Duration;
 import java.util.List;
+import java.util.PrimitiveIterator;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import java.util.PrimitiveIterator;
 
 /** Checks the real-time order of a sequence's values at all sites, during moves and faults. */
 class SequenceSimulationTest {
@@ -71,7 +72,9 @@ class SequenceSimulationTest {
           boolean merges = moveNumbers.nextInt() % 3 == 2;
           return cluster.submitTask(
               cluster.pickSite(),
-              node -> SqlSession.runTransaction(node, false, merges ? formatMerge(node) : formatPlacement()));
+              node ->
+                  SqlSession.runTransaction(
+                      node, false, merges ? formatMerge(node) : formatPlacement()));
         });
   }
 
@@ -124,6 +127,9 @@ class SequenceSimulationTest {
     return "CALL muro.merge_groups(%d, %d)"
         .formatted(
             layout.locateKey(Span.USER.start()).getGroupId().value(),
-            layout.locateKey(node.getCatalog().getSequence("numbers").getCounterKey()).getGroupId().value());
+            layout
+                .locateKey(node.getCatalog().getSequence("numbers").getCounterKey())
+                .getGroupId()
+                .value());
   }
 }

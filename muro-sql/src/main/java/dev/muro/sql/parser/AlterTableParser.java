@@ -77,7 +77,8 @@ record AlterTableParser(
       return new TableAction.DropIdentity(column);
     }
     if (tokens.isAt("restart") || tokens.isAt("set", "cache")) {
-      return new TableAction.AlterIdentity(column, new SequenceParser(tokens).parseIdentityAlteration());
+      return new TableAction.AlterIdentity(
+          column, new SequenceParser(tokens).parseIdentityAlteration());
     }
     if (tokens.accept("drop", "default")) {
       return new TableAction.SetDefault(column, null);

@@ -23,7 +23,10 @@ record EntryWriter(
     DeferredChecks deferredChecks) {
   /** Replaces the entries of {@code oldRows}, which have none left in {@code vacatedIndexes}. */
   void replaceEntries(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<IndexDescriptor> vacatedIndexes) {
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      List<IndexDescriptor> vacatedIndexes) {
     if (oldRows.isEmpty()
         && newRows.size() == 1
         && deferredChecks != DeferredChecks.NONE
@@ -33,13 +36,18 @@ record EntryWriter(
       replaceIndexEntries(table, oldRows, newRows, vacatedIndexes);
     }
     if (table.layout().isFragmented()) {
-      replaceParts(table, vacatedIndexes.contains(table.getClusteredIndex()) ? List.of() : oldRows, newRows);
+      replaceParts(
+          table, vacatedIndexes.contains(table.getClusteredIndex()) ? List.of() : oldRows, newRows);
     }
   }
 
-  /** Deletes the entries of {@code rows} in {@code indexes}, and their parts with the clustered one. */
-  void deleteEntries(TableDescriptor table, List<@Nullable Object[]> rows, List<IndexDescriptor> indexes) {
-    indexes.forEach(index -> encodeEntries(table, index, rows).keySet().forEach(transaction::delete));
+  /**
+   * Deletes the entries of {@code rows} in {@code indexes}, and their parts with the clustered one.
+   */
+  void deleteEntries(
+      TableDescriptor table, List<@Nullable Object[]> rows, List<IndexDescriptor> indexes) {
+    indexes.forEach(
+        index -> encodeEntries(table, index, rows).keySet().forEach(transaction::delete));
     if (table.layout().isFragmented() && indexes.contains(table.getClusteredIndex())) {
       replaceParts(table, rows, List.of());
     }
@@ -60,10 +68,14 @@ record EntryWriter(
   }
 
   private void replaceIndexEntries(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, List<IndexDescriptor> vacatedIndexes) {
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      List<IndexDescriptor> vacatedIndexes) {
     Map<Bytes, Bytes> newUniqueEntries = new LinkedHashMap<>();
     for (IndexDescriptor index : table.indexes()) {
-      Map<Bytes, Bytes> oldEntries = encodeEntries(table, index, vacatedIndexes.contains(index) ? List.of() : oldRows);
+      Map<Bytes, Bytes> oldEntries =
+          encodeEntries(table, index, vacatedIndexes.contains(index) ? List.of() : oldRows);
       for (Map.Entry<Bytes, Bytes> entry : encodeEntries(table, index, newRows).entrySet()) {
         Bytes oldValue = oldEntries.remove(entry.getKey());
         if (oldValue == null && index.unique()) {

@@ -1,6 +1,5 @@
 package dev.muro.table.write;
 
-import java.util.Arrays;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -25,6 +24,7 @@ import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
@@ -221,12 +221,15 @@ public final class TableWriter {
   }
 
   /** Returns the argument for {@link #vacateIndexes}, or null if the UPDATE cannot use it. */
-  public @Nullable List<IndexDescriptor> chooseVacatedIndexes(TableDescriptor table, int[] assignedColumns) {
-    return VacatedIndexes.chooseIndexes(catalog, table, Arrays.stream(assignedColumns).boxed().toList());
+  public @Nullable List<IndexDescriptor> chooseVacatedIndexes(
+      TableDescriptor table, int[] assignedColumns) {
+    return VacatedIndexes.chooseIndexes(
+        catalog, table, Arrays.stream(assignedColumns).boxed().toList());
   }
 
   /** Deletes the entries of {@code oldRows} in {@code indexes}. Their update must follow. */
-  public void vacateIndexes(TableDescriptor table, List<@Nullable Object[]> oldRows, List<IndexDescriptor> indexes) {
+  public void vacateIndexes(
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<IndexDescriptor> indexes) {
     entries.deleteEntries(table, oldRows, indexes);
   }
 

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+
 /**
  * Chooses the indexes from which an UPDATE deletes the entries of all its rows before it writes
  * any, so that rows which are written in different calls can exchange unique keys.
@@ -16,8 +17,10 @@ final class VacatedIndexes {
   private VacatedIndexes() {}
 
   /** Returns null if a shadow or a child's path needs the old entries during the update. */
-  static @Nullable List<IndexDescriptor> chooseIndexes(Catalog catalog, TableDescriptor table, List<Integer> assignedColumns) {
-    Predicate<List<Integer>> isAssigned = columns -> !Collections.disjoint(columns, assignedColumns);
+  static @Nullable List<IndexDescriptor> chooseIndexes(
+      Catalog catalog, TableDescriptor table, List<Integer> assignedColumns) {
+    Predicate<List<Integer>> isAssigned =
+        columns -> !Collections.disjoint(columns, assignedColumns);
     if (table.isBeingRewritten()
         || !table.indexes().stream().allMatch(IndexDescriptor::isValid)
         || catalog.listChildren(table).stream()
@@ -26,8 +29,11 @@ final class VacatedIndexes {
       return null;
     }
     // The entries of an index that is not unique end with the key of their row.
-    return isAssigned.test(table.getClusteredIndex().columns()) || isAssigned.test(table.primaryKey())
+    return isAssigned.test(table.getClusteredIndex().columns())
+            || isAssigned.test(table.primaryKey())
         ? table.indexes()
-        : table.indexes().stream().filter(index -> index.unique() && isAssigned.test(index.listReadColumns())).toList();
+        : table.indexes().stream()
+            .filter(index -> index.unique() && isAssigned.test(index.listReadColumns()))
+            .toList();
   }
 }

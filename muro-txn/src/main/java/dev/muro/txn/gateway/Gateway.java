@@ -4,7 +4,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;

@@ -1,6 +1,5 @@
 package dev.muro.types.function;
 
-import java.util.Map;
 import static dev.muro.types.TypeKind.ANY;
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT8;
@@ -28,6 +27,7 @@ import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -231,7 +231,9 @@ public final class GatewayFunctions {
         node -> node instanceof Expression.Call call && SIDE_EFFECT_NAMES.contains(call.getName()));
   }
 
-  /** Returns whether {@code expression} may have an effect that a later {@code nextval} must follow. */
+  /**
+   * Returns whether {@code expression} may have an effect that a later {@code nextval} must follow.
+   */
   static boolean preventsPrefetch(Expression expression) {
     return Expressions.containsNode(
         expression,

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The calls of {@code nextval} that some expressions make for a row, as far as they can be counted
  * before the expressions run. A statement then fetches the values of all its rows in one round.
@@ -32,7 +33,8 @@ public record SequenceDemand(List<Expression> names, boolean allowsPrefetch) {
 
   /** Returns the demand for an input row of {@code projection}, whose output has this demand. */
   public SequenceDemand prependProjection(List<Expression> projection) {
-    List<Expression> effects = projection.stream().filter(GatewayFunctions::hasSideEffects).toList();
+    List<Expression> effects =
+        projection.stream().filter(GatewayFunctions::hasSideEffects).toList();
     return new SequenceDemand(
         Stream.concat(
                 effects.stream().flatMap(SequenceDemand::streamNames),
@@ -82,7 +84,9 @@ public record SequenceDemand(List<Expression> names, boolean allowsPrefetch) {
                       streamNames(operands.get(index))
                           .map(name -> skipIfAnyIsPresent(operands.subList(0, index), name)));
       case Expression.And _, Expression.Or _, Expression.InList _ ->
-          Expressions.getChildren(expression).stream().limit(1).flatMap(SequenceDemand::streamNames);
+          Expressions.getChildren(expression).stream()
+              .limit(1)
+              .flatMap(SequenceDemand::streamNames);
       default -> Expressions.getChildren(expression).stream().flatMap(SequenceDemand::streamNames);
     };
   }

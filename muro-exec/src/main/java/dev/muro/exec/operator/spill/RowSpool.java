@@ -1,8 +1,8 @@
 package dev.muro.exec.operator.spill;
 
-import dev.muro.common.MuroException;
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.MuroException;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.operator.ColumnOperator;
 import dev.muro.exec.operator.TaskContext;

@@ -87,7 +87,8 @@ final class SequenceBinder {
             maxValue,
             Objects.requireNonNullElse(options.cycles(), old.cycles()),
             chooseOwner(catalog, old, options.ownedBy()),
-            old.originalCounterId(), cacheSize);
+            old.originalCounterId(),
+            cacheSize);
     return options.numbers().containsKey(Option.RESTART)
         ? altered.restartAt(restartValue)
         : altered;

@@ -1,0 +1,62 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.allocator.AllocatorControl;
+import dev.muro.allocator.moves.MoveRecord;
+import dev.muro.allocator.search.Action;
+import dev.muro.allocator.search.Assignment;
+import dev.muro.allocator.search.Decision;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A constraint also binds the moves that were decided or forced before it was set. */
+class ConstrainedMoveTest {
+  private final SqlCluster cluster = new SqlCluster(1);
+
+  @BeforeEach
+  void placeTable() {
+    cluster.runStatement(0, "CREATE TABLE customers (id int PRIMARY KEY)");
+    cluster.runStatement(0, "CALL muro.place_rows('customers', NULL, NULL, 'r01', 'r01,r02,r03')");
+  }
+
+  @Test
+  void constraintOverridesTheHoldOfAForcedMove() {
+    cluster.runStatement(0, "CALL muro.set_constraint('customers', 3, 'r02,r03,r04')");
+    cluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+    assertThat(queryFragment("replica_sites")).isEqualTo("r02,r03,r04");
+  }
+
+  @Test
+  void earlierDecisionCopiesNothingToAForbiddenSite() {
+    List<NodeId> voters =
+        IntStream.of(1, 2, 4).mapToObj(site -> cluster.listSiteNodes(site).getFirst()).toList();
+    Decision decision =
+        new Decision(
+            new GroupId((Long) queryFragment("group_id")),
+            Decision.Kind.REPLICAS,
+            new Action.Reassign(new Assignment(voters.getFirst(), voters, List.of())),
+            "decided before the constraint",
+            0);
+    cluster.runStatement(0, "CALL muro.set_constraint('customers', 3, 'r01,r02,r03')");
+    AllocatorControl control = cluster.getFirstNode().getData().allocatorControl();
+
+    MoveRecord move = cluster.await(control.startMove(decision).thenCompose(control::awaitMove));
+
+    assertThat(move.failure()).contains("forbids site r04");
+    assertThat(queryFragment("replica_sites")).isEqualTo("r01,r02,r03");
+  }
+
+  private Object queryFragment(String column) {
+    return cluster
+        .runStatement(0, "SELECT " + column + " FROM muro.fragments")
+        .rows()
+        .getFirst()[0];
+  }
+}
