@@ -9,6 +9,8 @@ import picocli.CommandLine.Mixin;
     subcommands = {
       ClusterConfigureCommand.class,
       ClusterStartCommand.class,
+      ClusterInitCommand.class,
+      ClusterUpgradeCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
       ClusterFaultCommand.class

@@ -16,7 +16,8 @@ import picocli.CommandLine.Option;
     name = "configure",
     description = {
       "Write every host's configuration and certificates from a topology file, into D/HOST.",
-      "Copy each to the same path on its host, and run 'muro cluster start --dir D/HOST' there."
+      "Copy each to the same path on its host, and run 'muro cluster start --dir D/HOST' there.",
+      "Then run 'muro cluster init --dir D' once."
     })
 final class ClusterConfigureCommand implements Callable<Integer> {
   @Mixin HelpOption help = new HelpOption();

@@ -9,6 +9,7 @@ import dev.muro.cli.cluster.PortLayout;
 import dev.muro.cli.topology.Topology;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -73,12 +74,19 @@ final class ClusterStartCommand implements Callable<Integer> {
       CorePinning.assignCores(directory, pinnedCoreCount);
     }
     LocalCluster cluster = LocalCluster.open(directory);
-    if (timeoutSeconds == null) {
-      cluster.start(true);
-    } else {
-      cluster.start(true, Duration.ofSeconds(timeoutSeconds));
-    }
+    Optional<String> problem =
+        timeoutSeconds == null
+            ? cluster.start(true)
+            : cluster.start(true, Duration.ofSeconds(timeoutSeconds));
     ClusterDescription description = cluster.getDescription();
+    if (problem.isPresent()) {
+      String message = "the nodes keep running, but " + problem.get();
+      if (description.listLocalNodes().size() == description.listNodes().size()) {
+        throw new IOException(message);
+      }
+      System.out.println(message);
+      return ExitCode.OK;
+    }
     if (description.listLocalNodes().isEmpty()) {
       System.out.println("The site's link emulator is running here.");
       return ExitCode.OK;

@@ -66,7 +66,7 @@ final class DemoCommand implements Callable<Integer> {
     int exitCode = ExitCode.SOFTWARE;
     try {
       System.out.println("Starting " + SITE_COUNT + " sites in " + directory.root());
-      cluster.start(false);
+      cluster.startAttached();
       exitCode =
           Benchmark.run(directory.getDescriptionFile(), createOptions(), System.out)
               .computeExitCode();

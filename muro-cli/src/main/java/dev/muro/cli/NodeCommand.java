@@ -31,10 +31,10 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     MemoryPages.populateHeap();
-    JoinMarker joinMarker = new JoinMarker(configFile);
+
     NodeConfig config = NodeConfig.read(configFile);
-    MuroNode node =
-        MuroNode.start(config, ProcessRestarter.prepareRestart(), joinMarker.checkPresence(config));
+    MuroNode node = MuroNode.open(config, ProcessRestarter.prepareRestart());
+    node.start();
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info(
@@ -49,8 +49,7 @@ final class NodeCommand implements Callable<Integer> {
                   AsyncLogStream.drainStandardError();
                 },
                 "node-shutdown"));
-    node.waitUntilJoined();
-    joinMarker.createFile(config);
+
     Thread.currentThread().join();
     return ExitCode.OK;
   }

@@ -10,7 +10,6 @@ import dev.muro.cli.cluster.ProcessState;
 import dev.muro.cli.topology.LinkProfile;
 import dev.muro.cli.topology.Topology;
 import dev.muro.cli.topology.TopologyFile;
-import dev.muro.server.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -45,7 +44,7 @@ class ClusterCommandTest {
     assertThat(Files.getPosixFilePermissions(directory.resolve("cluster.json")))
         .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     assertThat(description.links()).hasSize(3);
-    assertThat(NodeConfig.read(directory.resolve("nodes/hq-1/config.json")).bootstrap()).isFalse();
+    assertThat(directory.resolve("uninitialized")).doesNotExist();
 
     expectSuccess("fault", "partition", "r02");
     assertThat(cluster.listCutLinks()).hasSize(4);

@@ -73,33 +73,25 @@ class LostDataCommandTest {
   }
 
   @Test
-  void nodesThatHaveJoinedAClusterBootstrapNoOther() throws Exception {
+  void emptyNodesCreateNoClusterUntilAnOperatorInitializesOne() throws Exception {
     assertThat(
             runClusterCommand("start --sites=3 --base-port=" + ClusterCommandTest.findBasePort()))
         .isZero();
-    waitUntil(() -> NODES.stream().map(this::getMarkerFile).allMatch(Files::exists));
+    assertThat(runClusterCommand("init")).isEqualTo(1);
+    assertThat(errors.toString()).contains("already initialized");
     assertThat(runClusterCommand("fault wipe hq r01 r02")).isZero();
-    // A second copy of the configuration sets the flag again, and one host is new.
     for (String node : NODES) {
-      editConfig(node, "\"bootstrap\" *: *false", "\"bootstrap\": true");
+      editConfig(node, "[{]", "{\"bootstrap\": true,");
     }
-    Files.delete(getMarkerFile("r02-1"));
 
-    CompletableFuture<Integer> restart =
-        CompletableFuture.supplyAsync(() -> runClusterCommand("fault restart hq r01 r02"));
+    assertThat(runClusterCommand("start")).isEqualTo(1);
+
+    assertThat(errors.toString()).contains("run 'muro cluster init'");
     for (String node : NODES) {
-      waitUntil(() -> fetchPage(node, "/health").equals("ok\n"));
+      waitUntil(() -> fetchPage(node, "/ready").contains("has found no running cluster"));
+      assertThat(fetchPage(node, "/health")).isEqualTo("ok\n");
     }
-    // A bootstrap creates its replicas within a second.
-    Thread.sleep(5000);
-
-    waitUntil(() -> fetchPage("hq-1", "/metrics").contains("muro_replicas 0.0"));
-    assertThat(runClusterCommand("stop")).isZero();
-    restart.join();
-  }
-
-  private Path getMarkerFile(String node) {
-    return getConfigFile(node).resolveSibling("config.json.joined");
+    assertThat(runClusterCommand("init")).isZero();
   }
 
   private Path getConfigFile(String node) {
@@ -122,9 +114,11 @@ class LostDataCommandTest {
                   .header(
                       "Authorization",
                       "Bearer "
-                          + new DataDirectory(
-                                  Path.of(NodeConfig.read(getConfigFile(node)).dataDirectory()))
-                              .readAdminToken())
+                          + (path.equals("/recovery")
+                              ? new DataDirectory(
+                                      Path.of(NodeConfig.read(getConfigFile(node)).dataDirectory()))
+                                  .readAdminToken()
+                              : ""))
                   .build(),
               HttpResponse.BodyHandlers.ofString())
           .body();

@@ -1,11 +1,12 @@
 package dev.muro.cli;
 
-import static dev.muro.cli.LostDataCommandTest.waitUntil;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.muro.bench.outage.FaultKind;
+import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.LocalCluster;
 import dev.muro.cli.cluster.LocalOutageInjector;
@@ -14,9 +15,9 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.sql.DriverManager;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -45,6 +46,7 @@ class SeparateHostsTest {
     String records = "--records=" + directory.resolve("first");
     try {
       assertThat(runAtAllSites(_ -> "cluster start")).containsOnly(0);
+      assertThat(initializeCluster()).isZero();
       assertThat(runCommand("cluster fault kill r01", "--dir=" + getHostDirectory(0))).isEqualTo(2);
       assertThat(runAtAllSites(site -> BENCH + " --site=" + site, records)).containsOnly(0);
       assertThat(runCommand(BENCH + " --site=hq", records, "--dir=" + getHostDirectory(0)))
@@ -75,26 +77,20 @@ class SeparateHostsTest {
   }
 
   @Test
-  void newConfigurationBootstrapsOnlyOnceThePreviousDataIsDeleted() throws Exception {
+  void newConfigurationServesNothingWithoutThePreviousData() throws Exception {
     assertThat(configureHosts(HOSTS)).isZero();
     try {
       assertThat(runAtAllSites(_ -> "cluster start")).containsOnly(0);
-      waitUntil(() -> Files.exists(getHostDirectory(0).resolve("nodes/hq-1/config.json.joined")));
-      runAtAllSites(_ -> "cluster stop");
-      Path unmounted = Files.move(directory.resolve("hosts"), directory.resolve("unmounted"));
-      assertThat(configureHosts(HOSTS)).isZero();
 
-      CompletableFuture<Integer> start =
-          CompletableFuture.supplyAsync(
-              () -> runCommand("cluster start", "--dir=" + getHostDirectory(0)));
-      Path log = getHostDirectory(0).resolve("nodes/hq-1/node.log");
-      waitUntil(() -> Files.exists(log) && Files.readString(log).contains("accepts clients"));
-      runAtAllSites(_ -> "cluster stop");
-      start.join();
-      assertThat(log).content().contains("bootstrap is ignored");
-
-      ClusterDirectory.deleteRecursively(unmounted);
-      assertThat(runAtAllSites(_ -> "cluster start")).containsOnly(0);
+      ClusterDescription description = ClusterDirectory.of(getHostDirectory(0)).readDescription();
+      String url =
+          "jdbc:postgresql://127.0.0.1:" + description.listNodes().getFirst().sqlPort() + "/muro";
+      assertThatThrownBy(
+              () ->
+                  DriverManager.getConnection(url, description.user(), description.password())
+                      .close())
+          .hasFieldOrPropertyWithValue("SQLState", "57P03")
+          .hasMessageContaining("muro cluster init");
     } finally {
       runAtAllSites(_ -> "cluster stop");
     }
@@ -164,6 +160,10 @@ class SeparateHostsTest {
         "cluster configure --emulate-links --base-port=" + ClusterCommandTest.findBasePort(),
         "--topology=" + topologyFile,
         "--dir=" + directory.resolve("hosts"));
+  }
+
+  private int initializeCluster() {
+    return runCommand("cluster init", "--cluster=" + directory.resolve("hosts/cluster.json"));
   }
 
   private Path getHostDirectory(int siteIndex) {

@@ -28,6 +28,10 @@ public record Member(
     return new NodeInfo(id, name, site, siteName);
   }
 
+  public boolean isFounder() {
+    return publicKey.isEmpty();
+  }
+
   /** Returns whether a process at {@code actualAddress} may act as this member. */
   public boolean allowsAddress(NodeAddress actualAddress) {
     return address == null || address.equals(actualAddress);

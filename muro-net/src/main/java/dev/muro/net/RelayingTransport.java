@@ -56,7 +56,7 @@ public final class RelayingTransport implements Transport {
 
   private final Environment environment;
   private final Transport direct;
-  private final Set<NodeId> neighbors;
+  private final PeerGrid grid;
   private final Map<Service, Handler> handlers = new ConcurrentHashMap<>();
 
   /** Written only on the node loop. */
@@ -74,7 +74,7 @@ public final class RelayingTransport implements Transport {
 
   /** Takes {@link Service#RELAY} of {@code direct}, and probes until the node loop stops. */
   public RelayingTransport(Environment environment, ClusterTopology topology, Transport direct) {
-    this.neighbors = new PeerGrid(topology, environment.nodeId()).getNeighbors();
+    this.grid = new PeerGrid(topology, environment.nodeId());
     this.environment = environment;
     this.direct = direct;
     direct.register(Service.RELAY, this::handleEnvelope);
@@ -132,16 +132,15 @@ public final class RelayingTransport implements Transport {
 
   private void probeRoutes() {
     environment.loop().schedule(PROBE_INTERVAL_NANOS, this::probeRoutes);
-    Set<NodeId> unreachable = direct.getUnreachablePeers();
+    Set<NodeId> unreachable = new LinkedHashSet<>(direct.getUnreachablePeers());
+    unreachable.removeIf(peer -> !grid.getTopology().isAdmitted(peer));
     outageRoundCounts.keySet().retainAll(unreachable);
     routes.keySet().retainAll(unreachable);
-    returnRoutes
-        .values()
-        .removeIf(route -> isExpired(route) || unreachable.contains(route.relay()));
+    returnRoutes.values().removeIf(route -> isExpired(route) || !direct.isReachable(route.relay()));
     if (unreachable.isEmpty()) {
       return;
     }
-    List<NodeId> relays = neighbors.stream().filter(node -> !unreachable.contains(node)).toList();
+    List<NodeId> relays = grid.getNeighbors().stream().filter(direct::isReachable).toList();
     routes.values().removeIf(this::isExpired);
     int sharedIntervalRounds =
         Math.ceilDiv(unreachable.size() - routes.size(), SHARED_PROBES_PER_ROUND);
@@ -175,6 +174,9 @@ public final class RelayingTransport implements Transport {
 
   private void handleEnvelope(NodeId sender, TrafficClass trafficClass, Bytes encoded) {
     Envelope envelope = CODEC.decode(encoded);
+    if (!grid.getTopology().isAdmitted(envelope.source())) {
+      return;
+    }
     if (!envelope.destination().equals(environment.nodeId())) {
       // Otherwise all nodes would keep dialing a node that is down.
       if (direct.isReachable(envelope.destination()) || !(envelope.content() instanceof Probe)) {

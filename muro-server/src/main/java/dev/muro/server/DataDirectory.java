@@ -25,6 +25,7 @@ public record DataDirectory(Path root) {
 
   private static final Duration SPACE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final String CORRUPTION_MARKER = "corrupt";
+  private static final String REMOVAL_MARKER = "removed";
 
   Path getStoreDirectory() {
     return root.resolve("store");
@@ -146,7 +147,7 @@ public record DataDirectory(Path root) {
         syncDirectory(root);
       }
     }
-    LOG.warn("moved the corrupt data to {}; the node copies its replicas from its peers", target);
+    LOG.warn("moved the data to {}; the node copies its replicas from its peers", target);
   }
 
   private Path findUnusedQuarantine() {
@@ -157,12 +158,23 @@ public record DataDirectory(Path root) {
         .orElseThrow();
   }
 
-  /** Returns whether this node has discarded data, and so must not bootstrap a second history. */
-  boolean hasQuarantine() throws IOException {
-    return FileChecks.exists(getQuarantineDirectory());
+  /** Returns the file whose inode and birth time tell this directory from a copy of it. */
+  public Path getAnchorFile() {
+    return root.resolve("anchor");
   }
 
-  static void syncDirectory(Path directory) throws IOException {
+  /** Returns whether the node has learned that it was removed from its cluster. */
+  public boolean isRemoved() throws IOException {
+    return FileChecks.exists(root.resolve(REMOVAL_MARKER));
+  }
+
+  /** Makes every later start fail. */
+  void markRemoved() throws IOException {
+    Files.writeString(root.resolve(REMOVAL_MARKER), "");
+    syncDirectory(root);
+  }
+
+  public static void syncDirectory(Path directory) throws IOException {
     try (FileChannel channel = FileChannel.open(directory, StandardOpenOption.READ)) {
       channel.force(true);
     }

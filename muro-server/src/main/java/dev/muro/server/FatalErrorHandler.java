@@ -2,12 +2,13 @@ package dev.muro.server;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskFullException;
+import dev.muro.server.membership.NodeTermination;
 import java.io.IOException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Ends a process whose memory no longer agrees with its files, or whose files are corrupt. */
-final class FatalErrorHandler {
+final class FatalErrorHandler implements NodeTermination {
   private static final Logger LOG = LoggerFactory.getLogger(FatalErrorHandler.class);
   private static final int FATAL_ERROR_EXIT_CODE = 70;
 
@@ -44,9 +45,29 @@ final class FatalErrorHandler {
     } else {
       return false;
     }
+    restartNode();
+    return true;
+  }
+
+  /** Restarts the process, which then moves the data aside and starts empty. */
+  @Override
+  public synchronized void quarantineData(String reason) throws IOException {
+    LOG.error("the node restarts to replace its data: {}", reason);
+    directory.markCorrupt(reason);
+    restartNode();
+  }
+
+  /** Restarts the process, which then exits with an error, like every later one. */
+  @Override
+  public synchronized void retireNode() throws IOException {
+    LOG.error("the node stops, because it was removed from its cluster");
+    directory.markRemoved();
+    restartNode();
+  }
+
+  void restartNode() {
     AsyncLogStream.drainStandardError();
     restartProcess.run();
-    return true;
   }
 
   static void haltProcess() {

@@ -6,7 +6,9 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
+import dev.muro.common.NodeInfo;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.engine.SqlEngine;
@@ -18,18 +20,14 @@ import dev.muro.exec.operator.spill.SpillExecutor;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
-import dev.muro.net.netty.DirectoryConfirmation;
 import dev.muro.net.netty.FileDisk;
 import dev.muro.net.netty.NettyEventLoop;
 import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.netty.PeerAddress;
 import dev.muro.net.netty.PeerListener;
 import dev.muro.net.netty.SystemClock;
-import dev.muro.net.netty.TlsFiles;
 import dev.muro.net.operator.OperatorService;
-import dev.muro.pgwire.ClientTls;
 import dev.muro.pgwire.PgServer;
-import dev.muro.pgwire.PgServerConfig;
 import dev.muro.planner.QueryEngine;
 import dev.muro.raft.HostIdentity;
 import dev.muro.replica.GroupAdmin;
@@ -39,6 +37,9 @@ import dev.muro.schema.store.CatalogCache;
 import dev.muro.server.http.HttpEndpoints;
 import dev.muro.server.http.PrometheusMetrics;
 import dev.muro.server.http.RecoveryEndpoint;
+import dev.muro.server.membership.MembershipService;
+import dev.muro.server.membership.NodeIdentity;
+import dev.muro.server.membership.RunningNode;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
@@ -46,8 +47,10 @@ import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -76,7 +79,7 @@ public final class MuroNode implements AutoCloseable {
   private static final double ROW_CACHE_HEAP_RATIO = 0.4;
 
   private final NodeConfig config;
-  private final ClusterTopology topology;
+
   private final DataDirectory directory;
   private final FatalErrorHandler fatalErrors;
   private final OperatorService operators;
@@ -85,55 +88,73 @@ public final class MuroNode implements AutoCloseable {
   /** What {@link #close} closes, the most recently opened first. */
   private final Deque<AutoCloseable> resources = new ArrayDeque<>();
 
-  private final CompletableFuture<Void> joined = new CompletableFuture<>();
+  /** What runs before the node has a cluster. */
+  private record BaseServices(
+      RocksStore store,
+      FileDisk logDisk,
+      NettyEventLoop loop,
+      PeerListener listener,
+      NodeIdentity identity,
+      MembershipService membership) {}
+
+  private @Nullable BaseServices baseServices;
 
   private @Nullable GroupAdmin admin;
   private @Nullable Executor nodeLoop;
-  private @Nullable IdentityStore identityStore;
+
   private @Nullable CatalogCache catalogCache;
   private boolean stopsCleanly = true;
+  private volatile boolean closed;
 
   private MuroNode(NodeConfig config, Runnable restartProcess) {
     this.config = config;
-    this.topology = config.createTopology();
+
     this.operators = new OperatorService(config.password(), this::executeUnlessClosed);
     this.directory = new DataDirectory(Path.of(config.dataDirectory()));
     this.fatalErrors = new FatalErrorHandler(directory, config.nodes().size() > 1, restartProcess);
   }
 
-  /** Starts a node that halts the process when it needs a restart. */
-  public static MuroNode start(NodeConfig config) throws IOException {
-    return start(config, FatalErrorHandler::haltProcess);
-  }
-
   /**
-   * Starts a node. It accepts clients on return, without waiting for any other node.
+   * Opens the data directory and the peer port, on which the node then answers operators. Call
+   * {@link #start} next.
    *
-   * @param restartProcess runs on any thread after corruption or a failed flush, which the next
-   *     start repairs
+   * @param restartProcess runs on any thread if the node must restart, as after corruption
    */
-  public static MuroNode start(NodeConfig config, Runnable restartProcess) throws IOException {
-    return start(config, restartProcess, /* hasJoinedBefore= */ false);
-  }
-
-  /** As above. With {@code hasJoinedBefore}, the node takes part in no bootstrap. */
-  public static MuroNode start(NodeConfig config, Runnable restartProcess, boolean hasJoinedBefore)
-      throws IOException {
+  public static MuroNode open(NodeConfig config, Runnable restartProcess) throws IOException {
     MuroNode node = new MuroNode(config, restartProcess);
     try {
-      node.startServices(hasJoinedBefore);
+      node.baseServices = node.openBaseServices();
     } catch (IOException | RuntimeException e) {
-      node.close();
-      node.fatalErrors.restartIfRepairable(e);
+      node.handleStartFailure(e);
       throw e;
     }
-    LOG.info("node {} accepts clients on {}:{}", config.name(), config.host(), config.sqlPort());
     return node;
   }
 
-  /** Blocks until this node has learned that its cluster has started. */
-  public void waitUntilJoined() {
-    joined.join();
+  /**
+   * Waits until the data directory belongs to a cluster, and starts all services. The node accepts
+   * clients on return, unless it was closed. With such a directory, it waits for no other node.
+   */
+  public void start() throws IOException {
+    BaseServices base = Objects.requireNonNull(baseServices);
+    try (StartGate gate = new StartGate(config, base.identity(), background)) {
+      gate.waitUntilReady(() -> closed);
+      synchronized (this) {
+        if (closed) {
+          return;
+        }
+        startServices(base, gate);
+      }
+    } catch (IOException | RuntimeException e) {
+      handleStartFailure(e);
+      throw e;
+    }
+    LOG.info("node {} accepts clients on {}:{}", config.name(), config.host(), config.sqlPort());
+  }
+
+  private void handleStartFailure(Exception failure) {
+    close();
+    fatalErrors.restartIfRepairable(failure);
   }
 
   /** For tests that arrange a layout. */
@@ -146,16 +167,21 @@ public final class MuroNode implements AutoCloseable {
     return Objects.requireNonNull(nodeLoop);
   }
 
-  DirectoryConfirmation.State getDirectoryState() {
-    return Objects.requireNonNull(identityStore).getState();
+  NodeIdentity getIdentity() {
+    return Objects.requireNonNull(baseServices).identity();
   }
 
   Catalog getCatalog() {
     return Objects.requireNonNull(catalogCache).getCatalog();
   }
 
-  private void startServices(boolean hasJoinedBefore) throws IOException {
-    NodeId nodeId = config.resolveNodeId();
+  private BaseServices openBaseServices() throws IOException {
+    if (directory.isRemoved()) {
+      throw new IOException(
+          "node "
+              + config.name()
+              + " was removed from its cluster, and can return only as a new member");
+    }
     directory.restrictToOwner();
     directory.waitForSpace();
     directory.quarantineIfCorrupt();
@@ -168,19 +194,31 @@ public final class MuroNode implements AutoCloseable {
                 (long) (Runtime.getRuntime().maxMemory() * ROW_CACHE_HEAP_RATIO),
                 fatalErrors::restartIfRepairable));
     FileDisk logDisk = new FileDisk(directory.getLogDirectory());
-    TlsFiles tls =
-        new TlsFiles(
-            Path.of(config.tls().authorityCertificate()),
-            Path.of(config.tls().certificate()),
-            Path.of(config.tls().privateKey()));
-    List<String> authorityKeys = tls.readAuthorityKeys();
-    IdentityStore identity =
-        new IdentityStore(
-            store,
-            StoredIdentity.verifyOrCreate(config, store, logDisk, authorityKeys),
-            authorityKeys,
-            this::executeUnlessClosed);
-    identityStore = identity;
+    NodeIdentity identity = NodeIdentity.open(config, store, logDisk, directory.getAnchorFile());
+    NettyEventLoop loop =
+        register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
+    MembershipService membership =
+        register(
+            new MembershipService(
+                config, identity, operators, fatalErrors, this::executeUnlessClosed));
+    PeerListener listener =
+        register(
+            new PeerListener(
+                loop,
+                new InetSocketAddress(config.host(), config.peerPort()),
+                config.tls().toFiles(),
+                operators));
+    resources.push(background::shutdownNow);
+    membership.startDiscovery();
+    return new BaseServices(store, logDisk, loop, listener, identity, membership);
+  }
+
+  private void startServices(BaseServices base, StartGate gate) throws IOException {
+    RocksStore store = base.store();
+    NettyEventLoop loop = base.loop();
+    NodeId nodeId = base.identity().getNodeId();
+    ClusterTopology topology =
+        new ClusterTopology(Objects.requireNonNull(base.identity().findMembership()));
     ColumnStore columns =
         new ColumnStore(
             store, directory.getColumnDirectory(), BlockLimits.createDefault(directory.root()));
@@ -191,22 +229,17 @@ public final class MuroNode implements AutoCloseable {
                 Thread.ofPlatform().name("catalog-writer").daemon().factory()));
     CatalogCache catalog =
         new CatalogCache(new FileDisk(directory.getCatalogDirectory()), catalogWriter);
-    NettyEventLoop loop =
-        register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
     NettyTransport sockets =
         register(
             new NettyTransport(
-                new PeerListener(
-                    loop, new InetSocketAddress(config.host(), config.peerPort()), tls, operators),
-                new PeerGrid(topology, nodeId),
-                identity.createClusterIdentity(),
-                identity.createConfirmation(fatalErrors::restartIfRepairable)));
+                base.listener(), new PeerGrid(topology, nodeId), config.resolveOwnAddress()));
     PrometheusMetrics metrics = register(new PrometheusMetrics());
     ResourceControls controls =
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
     Environment environment =
-        new Environment(nodeId, new SystemClock(), loop, logDisk, new SplittableRandom(), controls);
+        new Environment(
+            nodeId, new SystemClock(), loop, base.logDisk(), new SplittableRandom(), controls);
     new LoopMonitor(environment).scheduleProbe();
     Transport transport = new RelayingTransport(environment, topology, sockets);
     DataServices data =
@@ -231,23 +264,14 @@ public final class MuroNode implements AutoCloseable {
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
     nodeLoop = loop;
-    SqlEngine engine = createEngine(environment, transport, data, columns);
-    boolean mayBootstrap = !hasJoinedBefore && !directory.hasQuarantine();
-    if (hasJoinedBefore) {
-      data.replicas().forbidBootstrap();
-    }
+    gate.closePorts();
+    SqlEngine engine = createEngine(environment, topology, transport, data, columns);
     HostIdentity host = new HostState(config).readIdentity(this::executeUnlessClosed);
     loop.execute(() -> data.replicas().setHostIdentity(host));
-    sockets.start(listPeers(nodeId));
-    loop.detach(joined.thenRun(sockets::recordClusterStart));
-    loop.detach(
-        data.replicas()
-            .getCatchUp()
-            .thenRun(() -> identity.confirmDirectory(sockets::confirmDirectory)));
-    loop.detach(data.replicas().getLayoutFetch().thenAccept(joined::complete));
-    if (config.bootstrap() && mayBootstrap) {
-      loop.detach(data.replicas().bootstrap());
-    }
+    base.membership()
+        .attachServices(
+            new RunningNode(environment, topology, transport, data.replicas(), data.client()));
+    sockets.start(listPeers(topology));
     resources.push(
         () -> {
           if (stopsCleanly) {
@@ -256,15 +280,10 @@ public final class MuroNode implements AutoCloseable {
                 .join();
           }
         });
-    PgServerConfig serverConfig =
-        PgServerConfig.of(
-            new InetSocketAddress(config.host(), config.sqlPort()),
-            config.database(),
-            config.user(),
-            config.password(),
-            ClientTls.requireOffLoopback(tls.createSqlPortEngineFactory()));
+
     engine.loadStatementClasses();
-    PgServer server = register(PgServer.start(serverConfig, engine, environment.controls()));
+    PgServer server =
+        register(PgServer.start(config.createSqlPortConfig(), engine, environment.controls()));
     InetSocketAddress httpAddress = new InetSocketAddress(config.host(), config.httpPort());
     register(
         new HttpEndpoints(
@@ -277,7 +296,11 @@ public final class MuroNode implements AutoCloseable {
   }
 
   private SqlEngine createEngine(
-      Environment environment, Transport transport, DataServices data, ColumnStore columns) {
+      Environment environment,
+      ClusterTopology topology,
+      Transport transport,
+      DataServices data,
+      ColumnStore columns) {
     SqlServices services =
         SqlServices.start(
             environment,
@@ -329,15 +352,16 @@ public final class MuroNode implements AutoCloseable {
             });
   }
 
-  private List<PeerAddress> listPeers(NodeId self) {
-    return topology.getNodeIds().stream()
-        .filter(node -> !node.equals(self))
-        .map(
-            node -> {
-              NodeConfig.Member member = config.nodes().get(node.value());
-              return new PeerAddress(node, member.host(), member.port());
-            })
-        .toList();
+  private List<PeerAddress> listPeers(ClusterTopology topology) {
+    Map<String, NodeAddress> addresses = config.mapAddresses();
+    List<PeerAddress> peers = new ArrayList<>();
+    for (NodeInfo node : topology.getNodes()) {
+      NodeAddress address = addresses.get(node.name());
+      if (address != null) {
+        peers.add(new PeerAddress(node.id(), address.host(), address.port()));
+      }
+    }
+    return peers;
   }
 
   private <T extends AutoCloseable> T register(T resource) {
@@ -353,6 +377,7 @@ public final class MuroNode implements AutoCloseable {
 
   @Override
   public synchronized void close() {
+    closed = true;
     while (!resources.isEmpty()) {
       try {
         resources.pop().close();

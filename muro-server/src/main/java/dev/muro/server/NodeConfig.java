@@ -1,16 +1,25 @@
 package dev.muro.server;
 
+import static java.util.Objects.requireNonNull;
+
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
-import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.SiteId;
+import dev.muro.net.netty.TlsFiles;
+import dev.muro.pgwire.ClientTls;
+import dev.muro.pgwire.PgServerConfig;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.IntStream;
 
 /**
@@ -19,11 +28,11 @@ import java.util.stream.IntStream;
  *
  * @param name this node's name, which must be in {@code nodes}
  * @param host the address on which the three ports listen
- * @param nodes every node of the cluster, in the same order on each node: the position is the
- *     node's identifier
- * @param bootstrap whether to create the initial replica groups; true only at a cluster's first
- *     start, so that a node with a lost disk never starts a second history
+ * @param nodes the addresses at which this node dials its peers. Its own entry is the address that
+ *     it has in the member record. The founders list the same nodes in the same order, and the
+ *     positions become their identifiers
  */
+@JsonIgnoreProperties("bootstrap") // The files of releases up to 0.4.0 have this key.
 public record NodeConfig(
     String name,
     String dataDirectory,
@@ -35,8 +44,7 @@ public record NodeConfig(
     Tls tls,
     String database,
     String user,
-    String password,
-    boolean bootstrap) {
+    String password) {
   private static final ObjectMapper MAPPER =
       new ObjectMapper()
           .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
@@ -47,7 +55,11 @@ public record NodeConfig(
   public record Member(String name, String site, String host, int port) {}
 
   /** The paths of the PEM files for mutual TLS between nodes. */
-  public record Tls(String authorityCertificate, String certificate, String privateKey) {}
+  public record Tls(String authorityCertificate, String certificate, String privateKey) {
+    public TlsFiles toFiles() {
+      return new TlsFiles(Path.of(authorityCertificate), Path.of(certificate), Path.of(privateKey));
+    }
+  }
 
   public NodeConfig {
     nodes = List.copyOf(nodes);
@@ -74,38 +86,38 @@ public record NodeConfig(
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
   }
 
-  public NodeConfig withoutBootstrap() {
-    return new NodeConfig(
-        name,
-        dataDirectory,
-        host,
-        sqlPort,
-        httpPort,
-        peerPort,
-        nodes,
-        tls,
-        database,
-        user,
-        password,
-        false);
+  /** Returns the address in this node's own entry of {@code nodes}. */
+  public NodeAddress resolveOwnAddress() {
+    return requireNonNull(mapAddresses().get(name));
+  }
+
+  /** Returns the addresses of {@code nodes} by name. */
+  public Map<String, NodeAddress> mapAddresses() {
+    Map<String, NodeAddress> addresses = new LinkedHashMap<>();
+    nodes.forEach(node -> addresses.put(node.name(), new NodeAddress(node.host(), node.port())));
+    return addresses;
   }
 
   /** Numbers the nodes, and the sites in order of first appearance, from zero. */
-  ClusterTopology createTopology() {
+  public List<NodeInfo> listFounders() {
     List<String> sites = nodes.stream().map(Member::site).distinct().toList();
-    return new ClusterTopology(
-        IntStream.range(0, nodes.size())
-            .mapToObj(
-                index -> {
-                  Member member = nodes.get(index);
-                  SiteId site = new SiteId(sites.indexOf(member.site()));
-                  return new NodeInfo(new NodeId(index), member.name(), site, member.site());
-                })
-            .toList());
+    return IntStream.range(0, nodes.size())
+        .mapToObj(
+            index -> {
+              Member member = nodes.get(index);
+              SiteId site = new SiteId(sites.indexOf(member.site()));
+              return new NodeInfo(new NodeId(index), member.name(), site, member.site());
+            })
+        .toList();
   }
 
-  NodeId resolveNodeId() {
-    return new NodeId(nodes.stream().map(Member::name).toList().indexOf(name));
+  PgServerConfig createSqlPortConfig() throws IOException {
+    return PgServerConfig.of(
+        new InetSocketAddress(host, sqlPort),
+        database,
+        user,
+        password,
+        ClientTls.requireOffLoopback(tls.toFiles().createSqlPortEngineFactory()));
   }
 
   /** Omits the password. */

@@ -25,7 +25,7 @@ class DamagedSchemaTest {
   @BeforeEach
   void openReleasedData(@TempDir Path directory) throws Exception {
     ReleasedData.extractArchive("damaged-schema", directory);
-    cluster = new TestCluster(directory, 1, /* bootstrap= */ false);
+    cluster = TestCluster.upgradeRelease(directory, 1);
     connection = cluster.connect(0);
   }
 

@@ -22,7 +22,7 @@ class OutdatedIndexTest {
   @Test
   void answersAreRightBeforeDuringAndAfterTheRebuild(@TempDir Path directory) throws Exception {
     ReleasedData.extractArchive("outdated-index", directory);
-    try (TestCluster cluster = new TestCluster(directory, 1, /* bootstrap= */ false)) {
+    try (TestCluster cluster = TestCluster.upgradeRelease(directory, 1)) {
       try (Connection first = cluster.connect(0)) {
         connection = first;
         long deadlineNanos = System.nanoTime() + REBUILD_TIMEOUT.toNanos();

@@ -3,7 +3,9 @@ package dev.muro.server;
 import dev.muro.common.NodeId;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.net.operator.OperatorSession;
 import dev.muro.server.differential.SqlClient;
+import dev.muro.server.membership.ClusterCreation;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -15,7 +17,9 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Real nodes in this process, one per site, on loopback ports. */
@@ -29,43 +33,79 @@ final class TestCluster implements AutoCloseable {
   private final MuroNode[] nodes;
 
   TestCluster(Path directory, int nodeCount) throws Exception {
-    this(directory, nodeCount, /* bootstrap= */ true);
+    this(directory, findFreePorts(3 * nodeCount));
+    openNodes();
+    new ClusterCreation(openSession()).initializeCluster();
+    startOpenNodes();
   }
 
-  TestCluster(Path directory, int nodeCount, boolean bootstrap) throws Exception {
-    this(
-        directory,
-        IntStream.range(0, nodeCount).mapToObj(index -> "s" + index).toList(),
-        bootstrap);
+  TestCluster(Path directory, int[] ports) throws IOException {
+    this(directory, generateSiteNames(ports.length / 3), ports);
   }
 
-  TestCluster(Path directory, List<String> siteNames, boolean bootstrap) throws Exception {
+  /** Creates new credentials, and starts no node. {@code ports} has three for each node. */
+  TestCluster(Path directory, List<String> siteNames, int[] ports) throws IOException {
     int nodeCount = siteNames.size();
     this.siteNames = siteNames;
     this.directory = directory;
-    this.ports = findFreePorts(3 * nodeCount);
+    this.ports = ports;
     this.nodes = new MuroNode[nodeCount];
     ClusterCertificates.generate(
         directory.resolve("tls"), IntStream.range(0, nodeCount).mapToObj(NodeId::new).toList());
-    for (int index = 0; index < nodeCount; index++) {
-      nodes[index] = MuroNode.start(createConfig(index, bootstrap));
+  }
+
+  private static List<String> generateSiteNames(int siteCount) {
+    return IntStream.range(0, siteCount).mapToObj(index -> "s" + index).toList();
+  }
+
+  static TestCluster upgradeRelease(Path directory, int nodeCount) throws Exception {
+    return upgradeRelease(directory, generateSiteNames(nodeCount));
+  }
+
+  /** Starts nodes on the data that an earlier release has left in {@code directory}. */
+  static TestCluster upgradeRelease(Path directory, List<String> siteNames) throws Exception {
+    TestCluster cluster =
+        new TestCluster(directory, siteNames, findFreePorts(3 * siteNames.size()));
+    cluster.openNodes();
+    new ClusterCreation(cluster.openSession()).upgradeCluster(List.of());
+    cluster.startOpenNodes();
+    return cluster;
+  }
+
+  void openNodes() throws IOException {
+    for (int index = 0; index < nodes.length; index++) {
+      openNode(index, FatalErrorHandler::haltProcess);
+    }
+  }
+
+  /** Lets a node answer operators, without starting its services. */
+  MuroNode openNode(int index, Runnable restartProcess) throws IOException {
+    nodes[index] = MuroNode.open(createConfig(index), restartProcess);
+    return nodes[index];
+  }
+
+  void startOpenNodes() throws Exception {
+    for (MuroNode node : nodes) {
+      node.start();
     }
     awaitService(0);
+  }
+
+  OperatorSession openSession() {
+    return new OperatorSession(createConfig(0).mapAddresses(), "secret");
   }
 
   /** Stops all nodes, then starts them from their disks. */
   void restart() throws Exception {
     close();
-    for (int index = 0; index < nodes.length; index++) {
-      nodes[index] = MuroNode.start(createConfig(index, false));
-    }
-    awaitService(0);
+    openNodes();
+    startOpenNodes();
   }
 
   /** Restarts one node, without waiting for any group. */
   void restartNode(int nodeIndex) throws IOException {
     nodes[nodeIndex].close();
-    nodes[nodeIndex] = MuroNode.start(createConfig(nodeIndex, false));
+    startNode(nodeIndex, FatalErrorHandler::haltProcess);
   }
 
   MuroNode getNode(int nodeIndex) {
@@ -77,7 +117,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   void startNode(int index, Runnable restartProcess) throws IOException {
-    nodes[index] = MuroNode.start(createConfig(index, false), restartProcess);
+    openNode(index, restartProcess).start();
   }
 
   DataDirectory getDataDirectory(int index) {
@@ -142,7 +182,7 @@ final class TestCluster implements AutoCloseable {
     }
   }
 
-  private NodeConfig createConfig(int index, boolean bootstrap) {
+  NodeConfig createConfig(int index) {
     List<NodeConfig.Member> members =
         IntStream.range(0, nodes.length)
             .mapToObj(
@@ -165,15 +205,14 @@ final class TestCluster implements AutoCloseable {
             tls.privateKey().toString()),
         "muro",
         "muro",
-        "secret",
-        bootstrap);
+        "secret");
   }
 
   /**
    * Searches below the ephemeral range, from which the nodes' own connections take ports.
    * Concurrent builds on one machine set MURO_TEST_BASE_PORT to stay apart.
    */
-  private static int[] findFreePorts(int count) {
+  static int[] findFreePorts(int count) {
     String basePort = System.getenv("MURO_TEST_BASE_PORT");
     int firstPort =
         basePort == null
@@ -192,8 +231,6 @@ final class TestCluster implements AutoCloseable {
 
   @Override
   public void close() {
-    for (MuroNode node : nodes) {
-      node.close();
-    }
+    Arrays.stream(nodes).filter(Objects::nonNull).forEach(MuroNode::close);
   }
 }

@@ -23,7 +23,7 @@ class UpgradeTest {
   @Test
   void releasedDataKeepsItsRowsSchemaAndLayout(@TempDir Path directory) throws Exception {
     ReleasedData.extractArchive("0.2.0", directory);
-    try (TestCluster cluster = new TestCluster(directory, 3, /* bootstrap= */ false)) {
+    try (TestCluster cluster = TestCluster.upgradeRelease(directory, 3)) {
       try (Connection connection = cluster.connect(0)) {
         assertRecordedAnswers("0.2.0", connection);
 
@@ -59,7 +59,7 @@ class UpgradeTest {
   void releasedDataKeepsItsSequencesEnumsRoutinesAndIndexes(@TempDir Path directory)
       throws Exception {
     ReleasedData.extractArchive("0.3.0", directory);
-    try (TestCluster cluster = new TestCluster(directory, 3, /* bootstrap= */ false)) {
+    try (TestCluster cluster = TestCluster.upgradeRelease(directory, 3)) {
       try (Connection connection = cluster.connect(0)) {
         assertRecordedAnswers("0.3.0", connection);
 
@@ -83,8 +83,7 @@ class UpgradeTest {
   void releasedDataWithAnIdentityKeepsItsRowsAndGeneratedKeys(@TempDir Path directory)
       throws Exception {
     ReleasedData.extractArchive("0.4.0", directory);
-    try (TestCluster cluster =
-        new TestCluster(directory, List.of("hq", "r01", "r02"), /* bootstrap= */ false)) {
+    try (TestCluster cluster = TestCluster.upgradeRelease(directory, List.of("hq", "r01", "r02"))) {
       try (Connection connection = cluster.connect(0)) {
         assertRecordedAnswers("0.4.0", connection);
 

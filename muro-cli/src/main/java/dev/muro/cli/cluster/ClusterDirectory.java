@@ -71,6 +71,11 @@ public record ClusterDirectory(Path root) {
     return root.resolve("certificates");
   }
 
+  /** Exists from the creation of a local cluster until its first start initializes it. */
+  Path getUninitializedFile() {
+    return root.resolve("uninitialized");
+  }
+
   Path getLibraryDirectory() {
     return root.resolve("lib");
   }

@@ -64,6 +64,7 @@ public final class ClusterInitializer {
     try (FileChannel _ = createLockedDirectory(directory)) {
       HostLayout hosts = HostLayout.createLocal(topology);
       generateCertificates(directory, hosts);
+      Files.createFile(directory.getUninitializedFile());
       new ClusterInitializer(
               directory, topology, ports, hosts, Ports.LOOPBACK_HOST, generateSecret())
           .writeFiles();
@@ -164,7 +165,15 @@ public final class ClusterInitializer {
   private NodeConfig createNodeConfig(Member member) {
     TlsFiles tls =
         TlsFiles.resolve(directory.getCertificateDirectory(), new NodeId(member.index()));
-    List<NodeConfig.Member> peers = members.stream().map(peer -> createPeer(member, peer)).toList();
+    List<NodeConfig.Member> peers =
+        members.stream()
+            .map(
+                peer ->
+                    peer.equals(member)
+                        ? new NodeConfig.Member(
+                            peer.name(), peer.site(), peer.host(), ports.getPeerPort(peer.index()))
+                        : createPeer(member, peer))
+            .toList();
     return new NodeConfig(
         member.name(),
         directory.getDataDirectory(member.name()).toString(),
@@ -179,8 +188,7 @@ public final class ClusterInitializer {
             tls.privateKey().toString()),
         DATABASE,
         USER,
-        password,
-        true);
+        password);
   }
 
   /** Nodes of one site connect directly; other traffic passes through the emulator, if any. */

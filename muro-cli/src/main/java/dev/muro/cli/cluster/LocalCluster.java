@@ -7,6 +7,7 @@ import dev.muro.server.NodeConfig;
 import dev.muro.wan.LinkStatus;
 import dev.muro.wan.WanControlClient;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Starts, stops and injects faults into the processes of an initialized cluster directory. */
 public final class LocalCluster {
@@ -62,19 +64,22 @@ public final class LocalCluster {
 
   /**
    * Stops what is running, starts the emulator and all nodes from the current build, and returns
-   * when every node answers SQL. After a failure nothing is left running, except that nodes which
-   * wait for other hosts outlast the timeout.
+   * when every node answers SQL. If a process exits, nothing is left running. After a timeout the
+   * nodes keep running, since they may wait for other hosts or for an operator's command.
    *
    * @param detached whether the processes are shielded from the terminal's signals
+   * @return why the nodes run without answering SQL, as before {@code cluster init}; otherwise
+   *     empty
    */
-  public void start(boolean detached) throws IOException, InterruptedException {
+  public Optional<String> start(boolean detached) throws IOException, InterruptedException {
     int nodeCount = description.listLocalNodes().size();
-    start(detached, START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodeCount)));
+    return start(detached, START_TIMEOUT.plus(START_TIMEOUT_PER_NODE.multipliedBy(nodeCount)));
   }
 
   /** The same, with a {@code timeout} of the caller's choice. */
-  public void start(boolean detached, Duration timeout) throws IOException, InterruptedException {
-    boolean awaitsOtherHosts = false;
+  public Optional<String> start(boolean detached, Duration timeout)
+      throws IOException, InterruptedException {
+
     try (FileChannel _ = directory.acquireLock()) {
       stop();
       directory.copyClassPath();
@@ -83,25 +88,46 @@ public final class LocalCluster {
         Deadline deadline = Deadline.after(timeout);
         new LocalEmulator(directory).start(detached, Deadline.after(START_TIMEOUT));
         Map<Node, Process> processes = startNodes(nodes, detached);
-        for (Node node : nodes) {
-          if (!waitForSql(node, processes, deadline)) {
-            String failure = SqlProbe.findFailure(description, node).orElse("timeout");
-            awaitsOtherHosts = nodes.size() < description.listNodes().size();
-            throw getProcess(node)
-                .createFailure(
-                    (awaitsOtherHosts ? "keeps running, but " : "")
-                        + "does not answer SQL: "
-                        + failure);
-          }
-        }
-        disableBootstrap(nodes);
+        return waitForService(processes, deadline);
       } catch (IOException | InterruptedException e) {
-        if (!awaitsOtherHosts) {
+        if (!detached || !(e instanceof InterruptedIOException)) {
           ManagedProcess.killAll(listProcesses());
         }
         throw e;
       }
     }
+  }
+
+  /** Like {@link #start}, but fails and stops all processes unless every node answers SQL. */
+  public void startAttached() throws IOException, InterruptedException {
+    Optional<String> problem = start(/* detached= */ false);
+    if (problem.isPresent()) {
+      ManagedProcess.killAll(listProcesses());
+      throw new IOException(problem.get());
+    }
+  }
+
+  private Optional<String> waitForService(Map<Node, Process> processes, Deadline deadline)
+      throws IOException, InterruptedException {
+    LocalStartup startup = new LocalStartup(directory, description);
+    for (Node node : processes.keySet()) {
+      if (!waitForNode(node, processes, deadline, () -> startup.tryDescribeNode(node.name()))) {
+        throw createTimeout(node, "does not answer on its peer port");
+      }
+    }
+    Optional<String> problem = startup.completeStart();
+    for (Node node : processes.keySet()) {
+      if (problem.isEmpty() && !waitForSql(node, processes, deadline)) {
+        String failure = SqlProbe.findFailure(description, node).orElse("timeout");
+        throw createTimeout(node, "does not answer SQL: " + failure);
+      }
+    }
+    return problem;
+  }
+
+  private InterruptedIOException createTimeout(Node node, String problem) throws IOException {
+    return new InterruptedIOException(
+        getProcess(node).createFailure("keeps running, but " + problem).getMessage());
   }
 
   /** Sends SIGTERM to every process, and SIGKILL to those that outlast the timeout. */
@@ -157,16 +183,21 @@ public final class LocalCluster {
 
   /** Kills {@code nodes} and empties their data directories. */
   public void wipeNodes(List<Node> nodes) throws IOException, InterruptedException {
+    wipeNodes(nodes, _ -> false);
+  }
+
+  void wipeNodes(List<Node> nodes, Predicate<Path> isKept)
+      throws IOException, InterruptedException {
     try (FileChannel _ = directory.acquireLock()) {
       killNodes(nodes);
       requireUnusedData(nodes);
-      disableBootstrap(nodes);
+
       for (Node node : nodes) {
         // The directory itself stays, since it may be a mount point or a symbolic link.
         try (DirectoryStream<Path> entries =
             Files.newDirectoryStream(
                 Files.createDirectories(readDataDirectory(node.name())),
-                entry -> !entry.endsWith("lost+found"))) {
+                entry -> !entry.endsWith("lost+found") && !isKept.test(entry))) {
           for (Path entry : entries) {
             ClusterDirectory.deleteRecursively(entry);
           }
@@ -232,7 +263,7 @@ public final class LocalCluster {
 
   /** Returns the state of the node's process and, if it runs, the result of a SQL probe. */
   public NodeStatus probeNode(Node node) {
-    ProcessState state = getProcess(node).getState();
+    ProcessState state = isRemoved(node) ? ProcessState.REMOVED : getProcess(node).getState();
     return new NodeStatus(
         node,
         state,
@@ -287,7 +318,8 @@ public final class LocalCluster {
   private Map<Node, Process> startNodes(List<Node> nodes, boolean detached)
       throws IOException, InterruptedException {
     for (Node node : nodes) {
-      Ports.requireFree(NodeConfigFiles.readPorts(getProcess(node).getConfigFile()));
+      NodeConfig config = NodeConfig.read(getProcess(node).getConfigFile());
+      Ports.requireFree(List.of(config.sqlPort(), config.httpPort(), config.peerPort()));
     }
     Map<Node, Process> processes = new LinkedHashMap<>();
     for (Node node : nodes) {
@@ -305,22 +337,35 @@ public final class LocalCluster {
     return processes;
   }
 
-  /** Returns whether {@code node} answers before the deadline; fails if any process exits. */
   private boolean waitForSql(Node node, Map<Node, Process> processes, Deadline deadline)
+      throws IOException, InterruptedException {
+    return waitForNode(
+        node, processes, deadline, () -> SqlProbe.findFailure(description, node).isEmpty());
+  }
+
+  /**
+   * Returns whether {@code condition} is met, or {@code node} learns that it was removed, before
+   * the deadline. Fails if the process of any member exits.
+   */
+  private boolean waitForNode(
+      Node node, Map<Node, Process> processes, Deadline deadline, Deadline.Condition condition)
       throws IOException, InterruptedException {
     return deadline.waitUntil(
         () -> {
           for (Map.Entry<Node, Process> entry : processes.entrySet()) {
-            getProcess(entry.getKey()).requireAlive(entry.getValue());
+            if (!entry.getValue().isAlive() && !isRemoved(entry.getKey())) {
+              getProcess(entry.getKey()).requireAlive(entry.getValue());
+            }
           }
-          return SqlProbe.findFailure(description, node).isEmpty();
+          return isRemoved(node) || condition.isMet();
         });
   }
 
-  /** A node that comes back with an empty disk must join the cluster, not create a second one. */
-  private void disableBootstrap(List<Node> nodes) throws IOException {
-    for (Node node : nodes) {
-      NodeConfigFiles.disableBootstrap(getProcess(node).getConfigFile());
+  private boolean isRemoved(Node node) {
+    try {
+      return new DataDirectory(readDataDirectory(node.name())).isRemoved();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

@@ -2,9 +2,11 @@ package dev.muro.cli.cluster;
 
 import dev.muro.check.fault.FaultInjector;
 import dev.muro.cli.cluster.ClusterDescription.Node;
+import dev.muro.server.DataDirectory;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -60,9 +62,15 @@ public final class LocalFaultInjector implements FaultInjector, AutoCloseable {
 
   @Override
   public void restoreDisks(List<String> nodes) throws IOException, InterruptedException {
-    wipeNodes(nodes);
+    killNodes(nodes);
     for (String node : nodes) {
-      ClusterDirectory.copyRecursively(getSavedDisk(node), cluster.readDataDirectory(node));
+      // With its own anchor file, the directory is a rolled-back disk and not a copy.
+      DataDirectory data = new DataDirectory(cluster.readDataDirectory(node));
+      cluster.wipeNodes(resolveNodes(List.of(node)), data.getAnchorFile()::equals);
+      if (Files.exists(data.getAnchorFile())) {
+        Files.deleteIfExists(new DataDirectory(getSavedDisk(node)).getAnchorFile());
+      }
+      ClusterDirectory.copyRecursively(getSavedDisk(node), data.root());
     }
   }
 

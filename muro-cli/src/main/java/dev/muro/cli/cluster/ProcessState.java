@@ -4,5 +4,6 @@ package dev.muro.cli.cluster;
 public enum ProcessState {
   RUNNING,
   PAUSED,
-  STOPPED
+  STOPPED,
+  REMOVED
 }

@@ -1,17 +1,31 @@
 package dev.muro.cli.cluster;
 
+import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Properties;
 
 /** Tests whether a node answers SQL, as an ordinary client. */
-final class SqlProbe {
+public final class SqlProbe {
   private static final String TIMEOUT_SECONDS = "10";
 
+  private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(2);
+
   private SqlProbe() {}
+
+  /** Returns once {@code node} answers, or fails after two minutes. */
+  public static void waitForAnswer(ClusterDescription cluster, ClusterDescription.Node node)
+      throws IOException, InterruptedException {
+    if (!Deadline.after(FIRST_ANSWER_TIMEOUT)
+        .waitUntil(() -> findFailure(cluster, node).isEmpty())) {
+      throw new IOException(
+          node.name() + " does not answer SQL: " + findFailure(cluster, node).orElse("timeout"));
+    }
+  }
 
   /** Returns the reason why {@code node} does not answer, or nothing if it does. */
   static Optional<String> findFailure(ClusterDescription cluster, ClusterDescription.Node node) {

@@ -47,7 +47,7 @@ public final class ComparedSystem implements AutoCloseable {
 
     LocalCluster cluster = LocalCluster.open(directory);
     muro = cluster;
-    cluster.start(false);
+    cluster.startAttached();
   }
 
   public void startPostgres(

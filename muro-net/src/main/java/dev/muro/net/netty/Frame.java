@@ -29,8 +29,11 @@ record Frame(byte type, Bytes payload) {
   /** Lists the nodes of the sender's site that it reaches. */
   static final byte SITE_REPORT = -6;
 
-  /** The {@link ClusterIdentity} that the sender has adopted since its hello. */
-  static final byte CLUSTER_ID = -7;
+  /** The sender's whole member record, after a hello that has another one. */
+  static final byte MEMBERSHIP = -7;
+
+  /** The entries of the member record that have changed since the sender's previous frame. */
+  static final byte MEMBERSHIP_CHANGES = -8;
 
   int getWireBytes() {
     return HEADER_BYTES + payload.length();

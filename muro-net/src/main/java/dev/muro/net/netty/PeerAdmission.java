@@ -1,62 +1,58 @@
 package dev.muro.net.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
+import dev.muro.common.Member;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.netty.PeerConnection.Hello;
 import dev.muro.net.netty.ProcessRegistry.Observation;
-import java.nio.charset.StandardCharsets;
 import java.util.Collection;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides whether a process that has a node's certificate may act as that node: it must have the
- * same list of nodes, the data of the same cluster, and no second process. Confined to the node
- * loop.
+ * Decides whether a process that has a member's key may act as that member: it must have the data
+ * of the same cluster, the member's address, and no second process. Confined to the node loop.
  */
 final class PeerAdmission {
-  /** The payload of {@link Frame#CLUSTER_ID}. */
-  record ClusterIdUpdate(
-      long clusterId, DirectoryConfirmation.Report directoryState, StartHistory.Report history) {}
 
   private final NettyEventLoop loop;
   private final PeerGrid grid;
-  private final ClusterIdentity identity;
-  private final DirectoryConfirmation confirmation;
+  private final NodeAddress localAddress;
   private final Collection<PeerConnection> connections;
   private final ProcessRegistry processes =
       new ProcessRegistry(BootClock::readNanos, () -> System.currentTimeMillis() * 1_000_000);
-  private final long topologyDigest;
-  private ClusterIdUpdate announced;
+  private long membershipDigest;
 
   /** {@code connections} is a view of the open connections. */
   PeerAdmission(
       NettyEventLoop loop,
       PeerGrid grid,
-      ClusterIdentity identity,
-      DirectoryConfirmation confirmation,
+      NodeAddress localAddress,
       Collection<PeerConnection> connections) {
     this.loop = loop;
     this.grid = grid;
-    this.identity = identity;
-    this.confirmation = confirmation;
-    announced = describeLocalData();
+    this.localAddress = localAddress;
     this.connections = connections;
-    String nodeList =
-        grid.getTopology().getNodeIds().stream()
-            .map(grid.getTopology()::getNode)
-            .map(node -> node.siteName() + "/" + node.name())
-            .collect(Collectors.joining("\n"));
-    topologyDigest =
-        UUID.nameUUIDFromBytes(nodeList.getBytes(StandardCharsets.UTF_8)).getLeastSignificantBits();
+    membershipDigest = computeDigest(grid.getTopology().getMembership());
+  }
+
+  private static long computeDigest(Membership membership) {
+    return UUID.nameUUIDFromBytes(Codec.of(Membership.class).encode(membership).unwrap())
+        .getLeastSignificantBits();
+  }
+
+  long getMembershipDigest() {
+    return membershipDigest;
   }
 
   ProcessRegistry getProcesses() {
@@ -64,16 +60,18 @@ final class PeerAdmission {
   }
 
   Bytes encodeHello(NodeId destination, TrafficClass trafficClass) {
+    Membership membership = grid.getTopology().getMembership();
     return Codec.of(Hello.class)
         .encode(
             new Hello(
                 PeerConnection.PROTOCOL_VERSION,
+                PeerConnection.MIN_PROTOCOL_VERSION,
                 grid.getSelf(),
                 trafficClass,
-                topologyDigest,
-                identity.getClusterId(),
-                confirmation.getReport(),
-                identity.getHistory().getReport(),
+                membership.clusterId(),
+                localAddress,
+                membershipDigest,
+                membership.members().size(),
                 processes.getLocalProcessId(),
                 processes.getUptimeNanos(),
                 processes.listFencedProcesses(destination)));
@@ -87,12 +85,7 @@ final class PeerAdmission {
    */
   @Nullable String admitPeer(Hello hello, long openedNanos) {
     NodeId peer = hello.source();
-    ClusterIdUpdate data =
-        new ClusterIdUpdate(hello.clusterId(), hello.directoryState(), hello.history());
-    if (hello.topologyDigest() != topologyDigest) {
-      return "node " + getName(peer) + " is configured with another list of nodes";
-    }
-    String conflict = findClusterConflict(peer, data);
+    String conflict = findMemberConflict(hello);
     if (conflict != null) {
       return conflict;
     }
@@ -115,81 +108,36 @@ final class PeerAdmission {
     }
     processes.recordAlive(peer, hello.processId(), openedNanos);
     closeFencedConnections(Set.of(peer));
-    return admitClusterId(peer, data);
+    return null;
   }
 
-  /** Returns why {@code peer} is refused now that it has {@code data}, or null. */
-  @Nullable String admitClusterId(NodeId peer, ClusterIdUpdate data) {
-    String conflict = findClusterConflict(peer, data);
-    if (conflict == null) {
-      identity.recordPeer(grid, peer, data.clusterId());
-      identity.getHistory().recordPeer(grid, peer, data.history());
-      tryAppendStart(peer);
-    }
-    announceClusterId();
-    return conflict;
-  }
-
-  void recordClusterStart() {
-    identity.recordClusterStart(grid);
-    identity.getHistory().recordClusterStart();
-    tryAppendStart(grid.getSelf());
-    announceClusterId();
-  }
-
-  /**
-   * The report of a peer counts only while it is connected, or is being admitted as {@code
-   * newPeer}.
-   */
-  private void tryAppendStart(NodeId newPeer) {
-    if (!identity.getHistory().mayAppendStart(grid)) {
-      return;
-    }
-    Set<NodeId> connectedPeers = new HashSet<>(Set.of(newPeer));
-    connections.stream()
-        .map(PeerConnection::getPeerHello)
-        .filter(Objects::nonNull)
-        .forEach(hello -> connectedPeers.add(hello.source()));
-    if (connectedPeers.containsAll(grid.getNeighbors())) {
-      identity.getHistory().appendStart();
-    }
-  }
-
-  void confirmDirectory() {
-    confirmation.confirmDirectory(grid);
-    announceClusterId();
-  }
-
-  private ClusterIdUpdate describeLocalData() {
-    return new ClusterIdUpdate(
-        identity.getClusterId(), confirmation.getReport(), identity.getHistory().getReport());
-  }
-
-  /** Does nothing without a change since the last call. */
-  private void announceClusterId() {
-    if (!describeLocalData().equals(announced)) {
-      announced = describeLocalData();
-      Frame update = new Frame(Frame.CLUSTER_ID, Codec.of(ClusterIdUpdate.class).encode(announced));
-      connections.forEach(connection -> connection.sendIfAttached(update));
-    }
-  }
-
-  private @Nullable String findClusterConflict(NodeId peer, ClusterIdUpdate data) {
-    if (identity.conflictsWith(data.clusterId())) {
+  /** Returns how {@code hello} contradicts the member record, or null. */
+  private @Nullable String findMemberConflict(Hello hello) {
+    Membership membership = grid.getTopology().getMembership();
+    Member member = requireNonNull(grid.getTopology().findMember(hello.source()));
+    if (hello.clusterId() != membership.clusterId()) {
       return "the data directories of %s and %s belong to different clusters (%016x and %016x)"
           .formatted(
-              getName(grid.getSelf()), getName(peer), identity.getClusterId(), data.clusterId());
+              getName(grid.getSelf()), member.name(), membership.clusterId(), hello.clusterId());
     }
-    if (!confirmation.admitPeer(peer, data.directoryState(), grid)) {
-      boolean peerUnconfirmed =
-          data.directoryState().state() == DirectoryConfirmation.State.UNCONFIRMED;
-      return "the data directory of %s last served under other credentials or an earlier release"
-          .formatted(getName(peerUnconfirmed ? peer : grid.getSelf()));
+    if (member.state().isRevoked()) {
+      return "node " + member.name() + " was removed from the cluster";
     }
-    return identity.getHistory().conflictsWith(data.history())
-        ? "the data directories of %s and %s belong to different clusters, of which one was restored from the other's backup"
-            .formatted(getName(grid.getSelf()), getName(peer))
-        : null;
+    return member.allowsAddress(hello.address())
+        ? null
+        : "node %s runs at %s, but its address is %s"
+            .formatted(member.name(), hello.address(), member.address());
+  }
+
+  /** Closes the connections that the changed member record refuses. */
+  void handleMembershipChange() {
+    membershipDigest = computeDigest(grid.getTopology().getMembership());
+    for (PeerConnection connection : List.copyOf(connections)) {
+      Hello hello = connection.getPeerHello();
+      if (hello != null && findMemberConflict(hello) != null) {
+        connection.abort();
+      }
+    }
   }
 
   /** Records the processes that a peer has reported at or after {@code requestNanos}. */

@@ -1,8 +1,12 @@
 package dev.muro.net.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.Codec;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -27,10 +31,11 @@ import org.slf4j.LoggerFactory;
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
 
-  /**
-   * Nodes of different versions do not connect. {@code FormatTest} pins each version's messages.
-   */
+  /** The newest version of this release. {@code FormatTest} pins each version's messages. */
   static final int PROTOCOL_VERSION = 8;
+
+  /** The oldest {@link Membership#activeVersion} that this release can run with. */
+  static final int MIN_PROTOCOL_VERSION = 8;
 
   /** Also limits the handshake. An idle connection stays open until it fails a ping. */
   private static final int CLOSE_AFTER_SILENT_TICKS = 20;
@@ -41,18 +46,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final List<Service> SERVICES = List.of(Service.values());
 
   /**
-   * Later versions must keep {@code protocolVersion} first.
+   * The same in all later versions, since it precedes the choice of one.
    *
+   * @param memberCount of the sender's member record, including removed members
    * @param fencedProcessIds the processes of the receiver's node that the sender refuses
    */
   record Hello(
       int protocolVersion,
+      int minProtocolVersion,
       NodeId source,
       TrafficClass trafficClass,
-      long topologyDigest,
       long clusterId,
-      DirectoryConfirmation.Report directoryState,
-      StartHistory.Report history,
+      NodeAddress address,
+      long membershipDigest,
+      int memberCount,
       long processId,
       long uptimeNanos,
       List<Long> fencedProcessIds) {}
@@ -185,13 +192,20 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
   }
 
   private void handleFrame(Frame frame) throws IOException {
-    if (servesCalls) {
+    if (servesCalls && requireNonNull(peerHello).memberCount() != countMembers()) {
+      // These connections carry no member record, so the dialer must repeat its hello.
+      abort();
+    } else if (servesCalls) {
       // A dialer that does not read its responses gets empty ones.
       transport.answerCall(
           channel.isWritable() ? frame.payload() : Bytes.EMPTY,
           response -> writeFrame(Frame.CALL, response));
     } else if (link == null || peerHello == null) {
       acceptHello(frame);
+    } else if (frame.type() != Frame.MEMBERSHIP && peerHello.memberCount() > countMembers()) {
+      LOG.debug("Dropping a frame of {}, which may name members that are still unknown", link.peer);
+    } else if (frame.type() == Frame.MEMBERSHIP || frame.type() == Frame.MEMBERSHIP_CHANGES) {
+      transport.mergeMembership(Codec.of(Membership.class).decode(frame.payload()));
     } else if (frame.type() == Frame.PING) {
       transport.sendSiteReport(link);
       answerPing(link, Codec.of(Ping.class).decode(frame.payload()));
@@ -202,13 +216,7 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
           .getProcesses()
           .recordAlive(link.peer, peerHello.processId(), pong.ping().sentBootNanos());
       admission.recordObservations(pong.observations(), pong.ping().sentBootNanos());
-    } else if (frame.type() == Frame.CLUSTER_ID) {
-      String refusal =
-          admission.admitClusterId(
-              link.peer, Codec.of(PeerAdmission.ClusterIdUpdate.class).decode(frame.payload()));
-      if (refusal != null) {
-        refusePeer(refusal);
-      }
+
     } else if (frame.type() == Frame.SUSPICION) {
       transport.handleSuspicion(Codec.of(NodeId.class).decode(frame.payload()));
     } else if (frame.type() == Frame.SITE_REPORT) {
@@ -220,6 +228,10 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     } else {
       throw new IOException("unknown frame type " + frame.type());
     }
+  }
+
+  private int countMembers() {
+    return transport.getMembership().members().size();
   }
 
   static Bytes encodePing() {
@@ -248,10 +260,13 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (frame.type() != Frame.HELLO && frame.type() != Frame.CALL) {
       throw new SSLException("expected a hello, got frame type " + frame.type());
     }
-    long version = new BytesReader(frame.payload()).readSignedVarLong();
-    if (version != PROTOCOL_VERSION) {
+    BytesReader versions = new BytesReader(frame.payload());
+    long maxVersion = versions.readSignedVarLong();
+    int activeVersion = transport.getMembership().activeVersion();
+    if (maxVersion < activeVersion || versions.readSignedVarLong() > activeVersion) {
       throw new SSLException(
-          "the peer has protocol version " + version + ", expected " + PROTOCOL_VERSION);
+          "the peer has protocol version %d, and cannot use the cluster's version %d"
+              .formatted(maxVersion, activeVersion));
     }
     Hello hello = Codec.of(Hello.class).decode(frame.payload());
     transport.getListener().getTrust().verifyIdentity(tls.engine(), hello.source());
@@ -271,6 +286,11 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (acceptsLink) {
       link = helloLink;
       link.attachConnection(this);
+    }
+    if (!servesCalls && hello.membershipDigest() != admission.getMembershipDigest()) {
+      helloLink.sendFrame(
+          new Frame(
+              Frame.MEMBERSHIP, Codec.of(Membership.class).encode(transport.getMembership())));
     }
   }
 

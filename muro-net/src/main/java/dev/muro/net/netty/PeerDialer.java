@@ -2,7 +2,6 @@ package dev.muro.net.netty;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.muro.common.NodeId;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandler;
@@ -10,7 +9,6 @@ import io.netty.channel.ChannelOption;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.util.HashSet;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -23,7 +21,7 @@ final class PeerDialer {
   private static final int CONNECT_TIMEOUT_MILLIS = 2_000;
 
   private final NettyEventLoop loop;
-  private final Map<NodeId, PeerAddress> addresses;
+  private final AddressBook addresses;
   private final Predicate<PeerLink> needsConnection;
   private final Function<PeerLink, ChannelHandler> initializers;
   private final HostResolver resolver = new HostResolver(InetAddress::getByName);
@@ -33,7 +31,7 @@ final class PeerDialer {
 
   PeerDialer(
       NettyEventLoop loop,
-      Map<NodeId, PeerAddress> addresses,
+      AddressBook addresses,
       Predicate<PeerLink> needsConnection,
       Function<PeerLink, ChannelHandler> initializers) {
     this.loop = loop;
@@ -47,7 +45,7 @@ final class PeerDialer {
     if (!needsConnection.test(link) || !dialedLinks.add(link)) {
       return;
     }
-    PeerAddress peer = requireNonNull(addresses.get(link.peer));
+    PeerAddress peer = requireNonNull(addresses.findAddress(link.peer));
     loop.onComplete(
         resolver.resolveHost(peer.host()),
         (address, failure) ->

@@ -1,5 +1,8 @@
 package dev.muro.net.netty;
 
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Codec;
+import dev.muro.common.Membership;
 import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
 import io.netty.buffer.ByteBuf;
@@ -50,6 +53,7 @@ final class PeerLink {
       NettyEventLoop loop,
       SendBudget budget,
       Reachability reachability,
+      ClusterTopology topology,
       Consumer<PeerLink> dialer) {}
 
   final NodeId peer;
@@ -59,7 +63,12 @@ final class PeerLink {
   private final long[] rttSamplesNanos = new long[RTT_SAMPLE_COUNT];
   private long pongCount;
   private long tickCount;
-  private final int pingIntervalTicks;
+  private volatile int pingIntervalTicks;
+
+  /**
+   * The topology up to which all changes were queued. A new connection's hello covers lost ones.
+   */
+  private ClusterTopology announcedTopology;
 
   /** The ticks since the first frame that was sent after the last one received. */
   private int unansweredTickCount = NOTHING_UNANSWERED;
@@ -91,10 +100,15 @@ final class PeerLink {
     this.peer = peer;
     this.trafficClass = trafficClass;
     this.context = context;
+    announcedTopology = context.topology().getSnapshot();
     queue =
         new SendQueue(
             trafficClass == TrafficClass.CONTROL ? CONTROL_QUEUE_BYTES : DATA_QUEUE_BYTES,
             context.budget());
+  }
+
+  void setPingIntervalTicks(int pingIntervalTicks) {
+    this.pingIntervalTicks = pingIntervalTicks;
   }
 
   boolean isOnDemand() {
@@ -121,7 +135,7 @@ final class PeerLink {
     if (frame.type() >= 0 || frame.type() == Frame.PING) {
       unansweredTickCount = Math.max(0, unansweredTickCount);
     }
-    if (queue.offerFrame(frame)) {
+    if (offerMembershipChanges() && queue.offerFrame(frame)) {
       scheduleFlush();
       if (connection == null) {
         context.dialer().accept(this);
@@ -130,6 +144,24 @@ final class PeerLink {
       overflowLogged = true;
       LOG.warn("The {} queue to {} is full; dropping messages", trafficClass, peer);
     }
+  }
+
+  /**
+   * Queues the unsent changes of the member record, so that the peer knows every member that a
+   * later frame can name. Returns false if the queue is full.
+   */
+  private boolean offerMembershipChanges() {
+    ClusterTopology current = context.topology().getSnapshot();
+    if (!current.equals(announcedTopology)) {
+      Membership changes =
+          current.getMembership().selectChangesSince(announcedTopology.getMembership());
+      if (!queue.offerFrame(
+          new Frame(Frame.MEMBERSHIP_CHANGES, Codec.of(Membership.class).encode(changes)))) {
+        return false;
+      }
+      announcedTopology = current;
+    }
+    return true;
   }
 
   /**

@@ -46,7 +46,7 @@ final class PeerTrust implements X509TrustManager {
     String subject = certificate.getSubjectX500Principal().getName();
     boolean isExpected =
         owner == null
-            ? expected.publicKey().isEmpty() && subject.equals(TlsFiles.formatSubject(expectedPeer))
+            ? expected.isFounder() && subject.equals(TlsFiles.formatSubject(expectedPeer))
             : owner.id().equals(expectedPeer);
     if (!isExpected) {
       throw new SSLException(

@@ -1,5 +1,7 @@
 package dev.muro.net.netty;
 
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Member;
 import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import java.util.ArrayList;
@@ -33,6 +35,7 @@ final class Reachability {
   /** The peers, other than neighbors, that a reachable neighbor reports as reachable. */
   private final Set<NodeId> reportedPeers = new HashSet<>();
 
+  private final Set<NodeId> knownPeers = new HashSet<>();
   private final Set<NodeId> unreachablePeers = new TreeSet<>();
   private volatile Set<NodeId> publishedPeers = Set.of();
 
@@ -40,9 +43,26 @@ final class Reachability {
   Reachability(PeerGrid grid, Consumer<NodeId> changeListener) {
     this.grid = grid;
     this.changeListener = changeListener;
-    unreachablePeers.addAll(grid.getTopology().getNodeIds());
-    unreachablePeers.remove(grid.getSelf());
+    addNewMembers();
     publishPeers();
+  }
+
+  /** Marks new and revoked members as unreachable. */
+  void handleMembershipChange() {
+    addNewMembers();
+    ClusterTopology topology = grid.getTopology();
+    observations.keySet().removeIf(peer -> !topology.isAdmitted(peer));
+    knownPeers.stream().filter(peer -> !topology.isAdmitted(peer)).forEach(unreachablePeers::add);
+    reportedPeers.removeIf(peer -> !topology.isAdmitted(peer));
+    topology.getSites().forEach(site -> updateSite(topology.getNodesOf(site).getFirst()));
+  }
+
+  private void addNewMembers() {
+    for (Member member : grid.getTopology().getMembership().members()) {
+      if (!member.id().equals(grid.getSelf()) && knownPeers.add(member.id())) {
+        unreachablePeers.add(member.id());
+      }
+    }
   }
 
   Set<NodeId> getUnreachablePeers() {
@@ -84,7 +104,10 @@ final class Reachability {
     }
     List<NodeId> changedPeers = new ArrayList<>();
     for (NodeId node : siteNodes) {
-      boolean isReported = reportedNodes.contains(node) && !grid.getNeighbors().contains(node);
+      boolean isReported =
+          reportedNodes.contains(node)
+              && grid.getTopology().isAdmitted(node)
+              && !grid.getNeighbors().contains(node);
       if (setMembership(reportedPeers, node, isReported)) {
         observations.remove(node);
       }

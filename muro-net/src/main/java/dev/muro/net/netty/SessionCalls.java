@@ -5,7 +5,6 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
 import dev.muro.net.DirectCalls;
 import dev.muro.net.TrafficClass;
-import java.util.Collection;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -17,11 +16,12 @@ final class SessionCalls implements DirectCalls {
 
   private final PeerAdmission admission;
   private final PeerListener listener;
-  private final Map<NodeId, PeerAddress> addresses = new ConcurrentHashMap<>();
+  private final AddressBook addresses;
   private final Map<Route, CallConnection> connections = new ConcurrentHashMap<>();
   private volatile UnaryOperator<Bytes> handler = _ -> Bytes.EMPTY;
 
-  SessionCalls(PeerAdmission admission, PeerListener listener) {
+  SessionCalls(PeerAdmission admission, PeerListener listener, AddressBook addresses) {
+    this.addresses = addresses;
     this.admission = admission;
     this.listener = listener;
   }
@@ -54,16 +54,12 @@ final class SessionCalls implements DirectCalls {
     return response.length() > MAX_MESSAGE_BYTES ? Bytes.EMPTY : response;
   }
 
-  void addPeers(Collection<PeerAddress> peers) {
-    peers.forEach(peer -> addresses.put(peer.node(), peer));
-  }
-
   /** Dials new connections, ends silent ones and drops ended ones. Confined to the node loop. */
   void tick() {
     connections.values().removeIf(CallConnection::hasEnded);
     connections.forEach(
         (route, connection) -> {
-          PeerAddress address = addresses.get(route.peer());
+          PeerAddress address = addresses.findAddress(route.peer());
           if (connection.tick() == 1 && address != null) {
             Bytes hello = admission.encodeHello(route.peer(), TrafficClass.FOREGROUND);
             Thread.ofPlatform()

@@ -21,7 +21,6 @@ import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
@@ -39,19 +38,6 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
         directory.resolve("ca.crt"),
         directory.resolve("node-" + node.value() + ".crt"),
         directory.resolve("node-" + node.value() + ".key"));
-  }
-
-  /** Returns the public keys of the trusted authorities, in Base64. */
-  public List<String> readAuthorityKeys() throws IOException {
-    try {
-      return Stream.of(readCertificates(caCertificate))
-          .map(
-              authority ->
-                  Base64.getEncoder().encodeToString(authority.getPublicKey().getEncoded()))
-          .toList();
-    } catch (GeneralSecurityException e) {
-      throw createInvalidCredentialsException(e);
-    }
   }
 
   private IOException createInvalidCredentialsException(Exception cause) {

@@ -6,6 +6,8 @@ import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.SocketPoller;
 import dev.muro.common.WorkClass;
@@ -61,7 +63,8 @@ class NettyTransportTest {
                   new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
                   files,
                   new OperatorService("secret", Runnable::run)),
-              new PeerGrid(ClusterTopology.createUniform(2, 1), id));
+              new PeerGrid(new ClusterTopology(createMembership(2, 1)), id),
+              new NodeAddress(id.toString(), 1));
       transport.register(Service.RAFT, (_, _, message) -> received.add(message));
       nodes.add(this);
     }
@@ -105,6 +108,13 @@ class NettyTransportTest {
 
   private TlsFiles getFiles(NodeId node) {
     return TlsFiles.resolve(directory, node);
+  }
+
+  static Membership createMembership(int siteCount, int nodesPerSite) {
+    return Membership.createInitial(
+        1,
+        PeerConnection.PROTOCOL_VERSION,
+        ClusterTopology.createUniform(siteCount, nodesPerSite).getNodes());
   }
 
   static void waitUntil(BooleanSupplier condition) throws InterruptedException {
@@ -259,12 +269,13 @@ class NettyTransportTest {
               .encode(
                   new PeerConnection.Hello(
                       Integer.MAX_VALUE,
+                      PeerConnection.PROTOCOL_VERSION + 1,
                       DIALER,
                       TrafficClass.CONTROL,
+                      1,
+                      new NodeAddress("n1", 1),
                       0,
-                      0,
-                      new DirectoryConfirmation.Report(DirectoryConfirmation.State.NEW, 0, false),
-                      new StartHistory.Report(List.of(), false),
+                      2,
                       0,
                       0,
                       List.of()));

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
@@ -130,7 +131,8 @@ class OnDemandConnectionTest {
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), port),
                 TlsFiles.resolve(directory, id),
                 new OperatorService("secret", Runnable::run)),
-            new PeerGrid(TOPOLOGY, id, 4));
+            new PeerGrid(new ClusterTopology(NettyTransportTest.createMembership(2, 4)), id, 4),
+            new NodeAddress(id.toString(), 1));
     TestNode node = new TestNode(loop, transport, new LinkedBlockingQueue<>());
     transport.register(Service.RAFT, (_, _, message) -> node.received().add(message));
     nodes.put(id, node);

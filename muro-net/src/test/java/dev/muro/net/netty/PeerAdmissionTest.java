@@ -5,6 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.Codec;
+import dev.muro.common.MemberState;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Service;
@@ -35,7 +39,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(60)
 final class PeerAdmissionTest {
   private static final ClusterTopology TOPOLOGY = ClusterTopology.createUniform(3, 1);
-  private static final long CLUSTER_ID = 100;
+  private static final Membership MEMBERSHIP = NettyTransportTest.createMembership(3, 1);
+  private static final NodeId FIRST = new NodeId(1);
 
   private final List<TestProcess> processes = new ArrayList<>();
 
@@ -46,26 +51,32 @@ final class PeerAdmissionTest {
 
   private final class TestProcess {
     final CompletableFuture<Throwable> fatalError = new CompletableFuture<>();
-    final CompletableFuture<Long> adoptedClusterId = new CompletableFuture<>();
+
     final NettyEventLoop loop = new NettyEventLoop("test", fatalError::complete);
     final Set<Bytes> received = ConcurrentHashMap.newKeySet();
     final Bytes message = Bytes.ofUtf8(UUID.randomUUID().toString());
     final NodeId id;
+    final ClusterTopology topology;
     final NettyTransport transport;
 
-    TestProcess(int node, long clusterId, ClusterTopology topology) throws IOException {
+    TestProcess(int node, Membership membership, TlsFiles files) throws IOException {
+      topology = new ClusterTopology(membership);
       id = new NodeId(node);
       transport =
           new NettyTransport(
               new PeerListener(
                   loop,
                   new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
-                  TlsFiles.resolve(directory, id),
+                  files,
                   new OperatorService("secret", Runnable::run)),
               new PeerGrid(topology, id),
-              new ClusterIdentity(clusterId, adoptedClusterId::complete),
-              new DirectoryConfirmation(DirectoryConfirmation.State.NEW, 0, () -> {}, () -> {}));
+              getAddress(id));
       transport.register(Service.RAFT, (_, _, bytes) -> received.add(bytes));
+      transport.register(
+          Service.TXN,
+          (_, _, bytes) ->
+              received.add(
+                  Bytes.ofUtf8(topology.getNode(Codec.of(NodeId.class).decode(bytes)).name())));
       processes.add(this);
     }
 
@@ -89,6 +100,10 @@ final class PeerAdmissionTest {
       return peer.received.contains(message);
     }
 
+    void updateMembership(Membership membership) {
+      CompletableFuture.runAsync(() -> topology.update(membership), loop).join();
+    }
+
     void stop() {
       processes.remove(this);
       transport.close();
@@ -108,59 +123,110 @@ final class PeerAdmissionTest {
     unreachable.close();
   }
 
-  @ParameterizedTest
-  @ValueSource(longs = {ClusterIdentity.NONE, ClusterIdentity.NONE_AFTER_UPGRADE})
-  void nodesWithoutAClusterIdAgreeOnOne(long storedId) throws Exception {
-    TestProcess third = createProcess(3, storedId).start();
-    TestProcess second = createProcess(2, storedId).start(third);
-    TestProcess first = createProcess(1, ClusterIdentity.NONE).start(second, third);
-    waitUntil(() -> second.tryDeliverTo(first) && third.tryDeliverTo(first));
-    assertThat(first.adoptedClusterId).as("before the cluster has data").isNotDone();
+  /** A clone, or either half of a cluster that two operators have recovered, is a successor. */
+  @Test
+  void nodesOfAnotherClusterAndOfASuccessorAreRefused() throws Exception {
+    TestProcess third = createProcess(3, MEMBERSHIP).start();
+    TestProcess second = createProcess(2, MEMBERSHIP.createSuccessor(2, List.of())).start(third);
+    TestProcess first = createProcess(1, MEMBERSHIP.createSuccessor(3, List.of())).start(second);
 
-    first.transport.recordClusterStart();
-
-    assertThat(List.of(second.adoptedClusterId.get(), third.adoptedClusterId.get()))
-        .containsOnly(first.adoptedClusterId.get());
+    assertNoDelivery(second, third);
+    assertNoDelivery(first, second);
   }
 
   @Test
-  void wipedMajorityAdoptsTheClusterIdOfTheRemainingNode() throws Exception {
-    TestProcess third = createProcess(3, CLUSTER_ID);
-    TestProcess second = createProcess(2, ClusterIdentity.NONE).start(third);
-    TestProcess first = createProcess(1, ClusterIdentity.NONE).start(second);
-    first.transport.recordClusterStart();
-    waitUntil(() -> second.tryDeliverTo(first));
+  void memberAtAnotherAddressIsRefused() throws Exception {
+    Membership registered =
+        MEMBERSHIP.withMember(
+            MEMBERSHIP.getMember(FIRST).withAddress(new NodeAddress("original", 1)));
+    TestProcess second = createProcess(2, registered).start();
 
-    third.start();
-
-    assertThat(first.adoptedClusterId.get()).isEqualTo(CLUSTER_ID);
-  }
-
-  @ParameterizedTest
-  @ValueSource(longs = {CLUSTER_ID + 1, ClusterIdentity.NONE_AFTER_UPGRADE})
-  void dataOfAnotherClusterIsRefused(long foreignId) throws Exception {
-    TestProcess second = createProcess(2, CLUSTER_ID).start();
-    assertNoDelivery(createProcess(1, foreignId).start(second), second);
+    assertNoDelivery(createProcess(1, MEMBERSHIP).start(second), second);
   }
 
   @Test
-  void anotherListOfNodesIsRefused() throws Exception {
-    TestProcess second = createProcess(2, CLUSTER_ID).start();
-    assertNoDelivery(
-        new TestProcess(1, ClusterIdentity.NONE, ClusterTopology.createUniform(1, 3)).start(second),
-        second);
+  void revocationSpreadsAndClosesTheMembersConnections() throws Exception {
+    TestProcess third = createProcess(3, MEMBERSHIP).start();
+    TestProcess second = createProcess(2, MEMBERSHIP).start(third);
+    TestProcess first = createProcess(1, MEMBERSHIP).start(second);
+    waitUntil(() -> first.tryDeliverTo(second) && second.tryDeliverTo(third));
+
+    third.updateMembership(MEMBERSHIP.withState(FIRST, MemberState.REVOKED));
+    waitUntil(() -> !second.topology.isAdmitted(FIRST) && !first.transport.isReachable(second.id));
+    second.received.clear();
+
+    assertNoDelivery(first, second);
+    assertThat(second.transport.isReachable(FIRST)).isFalse();
+  }
+
+  @Test
+  void joinedMemberNeedsTheKeyInTheMemberRecord() throws Exception {
+    NodeId joined = new NodeId(4);
+    ClusterCertificates.generate(directory, List.of(FIRST, joined));
+    ClusterCertificates.generate(directory.resolve("own"), List.of(joined));
+    TlsFiles own = TlsFiles.resolve(directory.resolve("own"), joined);
+    Membership grown =
+        MEMBERSHIP.withNewMember(
+            "hq-2",
+            "hq",
+            getAddress(joined),
+            Bytes.wrap(own.readPublicKey().getEncoded()),
+            NettyTransport.VERSIONS);
+    TestProcess first = createProcess(1, grown).start();
+
+    assertNoDelivery(createProcess(4, grown).start(first), first);
+
+    TestProcess member =
+        new TestProcess(
+                4,
+                grown,
+                new TlsFiles(directory.resolve("ca.crt"), own.certificate(), own.privateKey()))
+            .start(first);
+    waitUntil(() -> member.tryDeliverTo(first) && first.tryDeliverTo(member));
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void newMemberIsKnownBeforeAMessageNamesIt(boolean isConnectedBefore) throws Exception {
+    TestProcess second = createProcess(2, MEMBERSHIP).start();
+    TestProcess first = createProcess(1, MEMBERSHIP);
+    if (isConnectedBefore) {
+      first.start(second);
+      waitUntil(() -> first.tryDeliverTo(second));
+    }
+    NodeId joined = new NodeId(4);
+    Runnable sendMessage =
+        () ->
+            first.transport.send(
+                second.id,
+                Service.TXN,
+                TrafficClass.CONTROL,
+                Codec.of(NodeId.class).encode(joined));
+
+    first.updateMembership(
+        MEMBERSHIP.withNewMember(
+            "hq-2", "hq", getAddress(joined), Bytes.of(1), NettyTransport.VERSIONS));
+    sendMessage.run();
+    if (!isConnectedBefore) {
+      first.start(second);
+      waitUntil(() -> first.tryDeliverTo(second) || second.fatalError.isDone());
+      sendMessage.run();
+    }
+
+    waitUntil(() -> second.received.contains(Bytes.ofUtf8("hq-2")) || second.fatalError.isDone());
+    assertThat(second.fatalError).isNotDone();
   }
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void replacedProcessIsFencedWhenItReturns(boolean peerMetReplacement) throws Exception {
-    TestProcess replaced = createProcess(1, CLUSTER_ID);
+    TestProcess replaced = createProcess(1, MEMBERSHIP);
     // The overlap must exceed the allowance for clock drift, also on a loaded machine.
     Thread.sleep(2000);
-    TestProcess third = createProcess(3, CLUSTER_ID).start();
-    TestProcess replacement = createProcess(1, ClusterIdentity.NONE).start(third);
+    TestProcess third = createProcess(3, MEMBERSHIP).start();
+    TestProcess replacement = createProcess(1, MEMBERSHIP).start(third);
     waitUntil(() -> replacement.tryDeliverTo(third));
-    TestProcess second = createProcess(2, CLUSTER_ID).start(third);
+    TestProcess second = createProcess(2, MEMBERSHIP).start(third);
     waitUntil(() -> second.transport.getRttNanos(third.id) > 0);
     TestProcess peer = peerMetReplacement ? third : second;
 
@@ -174,24 +240,28 @@ final class PeerAdmissionTest {
 
   @Test
   void secondProcessIsRefusedUntilTheFirstHasStopped() throws Exception {
-    TestProcess peer = createProcess(2, CLUSTER_ID).start();
-    TestProcess running = createProcess(1, CLUSTER_ID).start(peer);
+    TestProcess peer = createProcess(2, MEMBERSHIP).start();
+    TestProcess running = createProcess(1, MEMBERSHIP).start(peer);
     waitUntil(() -> running.tryDeliverTo(peer));
 
-    TestProcess duplicate = createProcess(1, CLUSTER_ID).start(peer);
+    TestProcess duplicate = createProcess(1, MEMBERSHIP).start(peer);
     waitUntil(() -> duplicate.tryDeliverTo(peer) || duplicate.fatalError.isDone());
     assertThat(peer.received).doesNotContain(duplicate.message);
     assertThat(running.fatalError).isNotDone();
 
     duplicate.stop();
     running.stop();
-    TestProcess restarted = createProcess(1, CLUSTER_ID).start(peer);
+    TestProcess restarted = createProcess(1, MEMBERSHIP).start(peer);
     waitUntil(() -> restarted.tryDeliverTo(peer));
     assertThat(restarted.fatalError).isNotDone();
   }
 
-  private TestProcess createProcess(int node, long clusterId) throws IOException {
-    return new TestProcess(node, clusterId, TOPOLOGY);
+  private TestProcess createProcess(int node, Membership membership) throws IOException {
+    return new TestProcess(node, membership, TlsFiles.resolve(directory, new NodeId(node)));
+  }
+
+  private static NodeAddress getAddress(NodeId node) {
+    return new NodeAddress(node + ".invalid", 1);
   }
 
   private static void assertNoDelivery(TestProcess dialer, TestProcess listener)

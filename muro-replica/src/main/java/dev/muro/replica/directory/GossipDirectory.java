@@ -53,7 +53,7 @@ public final class GossipDirectory implements GroupDirectory {
   private final Store store;
   private final Transport transport;
   private final PeerGrid grid;
-  private final List<NodeId> neighbors;
+
   private final RouteTable table;
   private final Rpc<Request, Response> rpc;
   private final List<Consumer<Layout>> listeners = new ArrayList<>();
@@ -78,7 +78,7 @@ public final class GossipDirectory implements GroupDirectory {
     this.store = store;
     this.transport = transport;
     this.grid = grid;
-    neighbors = List.copyOf(grid.getNeighbors());
+
     table = new RouteTable(initialRoutes);
     Bytes cache = store.get(CACHE_KEY);
     if (cache != null) {
@@ -192,7 +192,7 @@ public final class GossipDirectory implements GroupDirectory {
   public void announceRoutes(List<GroupRoute> routes) {
     mergeRoutes(routes);
     Set<SiteId> coveredSites = new HashSet<>();
-    for (NodeId peer : neighbors) {
+    for (NodeId peer : grid.getNeighbors()) {
       List<NodeId> furtherReceivers =
           transport.isReachable(peer) && coveredSites.add(grid.getTopology().getSiteOf(peer))
               ? grid.getSiteNodes(peer).stream()
@@ -256,6 +256,7 @@ public final class GossipDirectory implements GroupDirectory {
 
   /** Compares digests with one random neighbor, and fetches from it if they differ. */
   public void runAntiEntropy() {
+    List<NodeId> neighbors = List.copyOf(grid.getNeighbors());
     if (neighbors.isEmpty()) {
       return;
     }

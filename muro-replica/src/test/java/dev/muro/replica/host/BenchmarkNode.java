@@ -6,6 +6,8 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.resource.ResourceControls;
@@ -57,7 +59,12 @@ record BenchmarkNode(
                 new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
                 TlsFiles.resolve(directory, id),
                 new OperatorService("secret", Runnable::run)),
-            new PeerGrid(topology, id));
+            new PeerGrid(
+                new ClusterTopology(
+                    Membership.createInitial(
+                        1, NettyTransport.VERSIONS.max(), topology.getNodes())),
+                id),
+            new NodeAddress(id.toString(), 1));
     FileDisk disk = new FileDisk(directory.resolve(id + "-log"));
     Environment environment =
         new Environment(

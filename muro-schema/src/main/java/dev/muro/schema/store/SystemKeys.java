@@ -14,6 +14,9 @@ public final class SystemKeys {
   /** The whole {@link StoredCatalog}. Its lock serializes schema changes. */
   public static final Bytes CATALOG = StorageKeys.createKey(1, Bytes.ofUtf8("catalog"));
 
+  /** The cluster's member record. */
+  public static final Bytes MEMBERSHIP = StorageKeys.createKey(1, Bytes.ofUtf8("membership"));
+
   /** The catalog's version alone, which is cheap to poll. */
   static final Bytes CATALOG_VERSION = StorageKeys.createKey(1, Bytes.ofUtf8("version"));
 

@@ -15,6 +15,7 @@ import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.io.Closeable;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
@@ -23,6 +24,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
 /**
  * Serves {@code /health}, {@code /ready}, {@code /metrics} and {@code /recovery}. None reveals user
@@ -57,8 +59,7 @@ public final class HttpEndpoints implements AutoCloseable {
     this.statusService = statusService;
 
     this.sessionCount = sessionCount;
-    server = HttpServer.create(address, MAX_CONNECTION_COUNT);
-    server.setExecutor(executor);
+    server = createServer(address, executor);
     server.createContext(
         "/health", exchange -> sendResponse(exchange, fetchStatus().map(_ -> "ok\n")));
     server.createContext("/ready", this::sendReadiness);
@@ -72,6 +73,26 @@ public final class HttpEndpoints implements AutoCloseable {
                 fetchStatus().map(this::formatGauges).orElse("") + metrics.formatText()));
     server.createContext("/recovery", recovery);
     server.start();
+  }
+
+  private static HttpServer createServer(InetSocketAddress address, Executor executor)
+      throws IOException {
+    HttpServer server = HttpServer.create(address, MAX_CONNECTION_COUNT);
+    server.setExecutor(executor);
+    return server;
+  }
+
+  /** Serves the checks of a node that is healthy, but not ready because of {@code reason}. */
+  public static Closeable serveWaitingNode(
+      InetSocketAddress address, Executor executor, Supplier<String> reason) throws IOException {
+    HttpServer server = createServer(address, executor);
+    server.createContext(
+        "/health", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, "ok\n"));
+    server.createContext(
+        "/ready",
+        exchange -> sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, reason.get() + "\n"));
+    server.start();
+    return () -> server.stop(0);
   }
 
   /** The request passes through the node loop, so a stalled loop shows as no status. */

@@ -54,7 +54,6 @@ public final class AdminServer {
   private final SnapshotSender snapshotSender;
   private final MergeParticipant merges;
   private final CatchUpTracker catchUp;
-  private volatile boolean bootstrapForbidden;
 
   public AdminServer(
       NodeContext context,
@@ -171,16 +170,8 @@ public final class AdminServer {
         });
   }
 
-  public void forbidBootstrap() {
-    bootstrapForbidden = true;
-  }
-
   private CompletableFuture<Outcome> bootstrapGroup(GroupId groupId) {
-    if (bootstrapForbidden) {
-      return CompletableFuture.completedFuture(
-          new Failed(
-              Reason.INVALID_REQUEST, context.self() + " has been part of a running cluster"));
-    }
+
     GroupRoute route = context.directory().findNewestRoute(groupId);
     if (route == null || !route.descriptor().voters().contains(context.self())) {
       return CompletableFuture.completedFuture(

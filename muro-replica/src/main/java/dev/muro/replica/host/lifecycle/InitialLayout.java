@@ -12,11 +12,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
 
-/** The two groups of a new cluster. Every node derives the same ones from the topology. */
+/** The two groups of a new cluster. Every node derives the same ones from the founders. */
 public final class InitialLayout {
   private InitialLayout() {}
 
-  public static List<GroupRoute> createRoutes(ClusterTopology topology) {
+  public static List<GroupRoute> createRoutes(ClusterTopology current) {
+    ClusterTopology topology = current.createFoundingTopology();
     List<NodeId> nodes = interleaveSites(topology, _ -> true);
     int userVoterCount = SiteRule.getMinVoterCount(topology);
     int systemVoterCount = topology.getSites().size() >= 5 ? 5 : userVoterCount;

@@ -1,0 +1,199 @@
+package dev.muro.server.membership;
+
+import static dev.muro.server.membership.MembershipProtocol.READ_TIMEOUT;
+import static dev.muro.server.membership.MembershipProtocol.WRITE_TIMEOUT;
+
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Member;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeInfo;
+import dev.muro.net.netty.NettyTransport;
+import dev.muro.net.operator.OperatorSession;
+import dev.muro.net.operator.OperatorSession.Replies;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.host.lifecycle.InitialLayout;
+import dev.muro.server.membership.MembershipProtocol.Adoption;
+import dev.muro.server.membership.MembershipProtocol.NoContent;
+import dev.muro.server.membership.MembershipProtocol.Origin;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+
+/**
+ * The operator's side of {@code cluster init} and {@code cluster upgrade}, which draw a cluster
+ * identifier.
+ */
+public final class ClusterCreation {
+  private final OperatorSession session;
+
+  public ClusterCreation(OperatorSession session) {
+    this.session = session;
+  }
+
+  /**
+   * Creates a cluster on empty nodes, and returns its member record. Most nodes must answer, among
+   * them the voters of the initial groups. The others find the cluster when they start.
+   */
+  public Membership initializeCluster() throws IOException {
+    Replies<NodeDescription> nodes = MembershipProtocol.describeNodes(session);
+    for (NodeDescription node : nodes.responses().values()) {
+      if (node.state() != DirectoryState.EMPTY) {
+        throw new IOException(
+            "the cluster is already initialized: node " + node.name() + " holds data");
+      }
+    }
+    Membership membership = createMembership(nodes);
+    Set<String> voters = new LinkedHashSet<>();
+    for (GroupRoute route : InitialLayout.createRoutes(new ClusterTopology(membership))) {
+      route.descriptor().voters().forEach(voter -> voters.add(membership.getMember(voter).name()));
+    }
+    if (!nodes.responses().keySet().containsAll(voters)) {
+      throw new IOException(
+          "the first replicas are created on "
+              + voters
+              + ", so all of these must run"
+              + nodes.formatFailures());
+    }
+    // Of two concurrent commands, only one gets past the first voter.
+    Adoption adoption = new Adoption(membership, /* createsGroups= */ true);
+    session.call(voters.iterator().next(), MembershipProtocol.ADOPT, adoption, WRITE_TIMEOUT);
+    // A node that misses this finds the cluster by itself.
+    var _ =
+        session.callAll(
+            nodes.responses().keySet(), MembershipProtocol.ADOPT, adoption, WRITE_TIMEOUT);
+    return membership;
+  }
+
+  /**
+   * Stamps the directories of an earlier release with a new member record, and returns it.
+   * Repeating the call completes an interrupted one.
+   *
+   * @param absentTargets the nodes and sites that need not answer. Their data is quarantined when
+   *     they start
+   */
+  public Membership upgradeCluster(List<String> absentTargets) throws IOException {
+    Replies<NodeDescription> nodes = MembershipProtocol.describeNodes(session);
+    Collection<NodeDescription> descriptions = nodes.responses().values();
+    List<Membership> existing =
+        descriptions.stream().map(NodeDescription::membership).filter(Objects::nonNull).toList();
+    if (!existing.isEmpty()) {
+      return completeUpgrade(descriptions, existing);
+    }
+    if (descriptions.stream().noneMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
+      throw new IOException(
+          "no running node has the data of an earlier release" + nodes.formatFailures());
+    }
+    Membership membership = createMembership(nodes);
+    Set<String> missing = new TreeSet<>(membership.members().stream().map(Member::name).toList());
+    missing.removeAll(nodes.responses().keySet());
+    absentTargets.forEach(
+        target ->
+            membership.resolveTarget(target).forEach(member -> missing.remove(member.name())));
+    if (!missing.isEmpty()) {
+      throw new IOException(
+          "start the nodes %s, or name them with --absent, which gives up their copies%s"
+              .formatted(missing, nodes.formatFailures()));
+    }
+    session
+        .callAll(
+            nodes.responses().keySet(),
+            MembershipProtocol.PREPARE_UPGRADE,
+            new NoContent(),
+            WRITE_TIMEOUT)
+        .requireAll("the upgrade has not begun");
+    stampDirectories(List.copyOf(nodes.responses().keySet()), membership);
+    return membership;
+  }
+
+  private Membership completeUpgrade(Collection<NodeDescription> nodes, List<Membership> existing)
+      throws IOException {
+    List<NodeDescription> unstamped =
+        nodes.stream().filter(node -> node.state() == DirectoryState.UNSTAMPED).toList();
+    if (existing.stream().map(Membership::clusterId).distinct().count() > 1
+        || !unstamped.stream().allMatch(NodeDescription::frozen)) {
+      throw new IOException(
+          "the data directories belong to different clusters, or some have missed the upgrade: "
+              + nodes.stream()
+                  .map(
+                      node ->
+                          node.name()
+                              + " has "
+                              + (node.membership() == null
+                                  ? "none"
+                                  : node.membership().formatClusterId()))
+                  .toList());
+    }
+    if (!unstamped.isEmpty()) {
+      stampDirectories(unstamped.stream().map(NodeDescription::name).toList(), existing.getFirst());
+    }
+    return existing.getFirst();
+  }
+
+  /** The first node goes first, so that only one of two concurrent commands stamps any. */
+  private void stampDirectories(List<String> nodeNames, Membership membership) throws IOException {
+    for (List<String> names : List.of(nodeNames.subList(0, 1), nodeNames)) {
+      session
+          .callAll(
+              names,
+              MembershipProtocol.ADOPT,
+              new Adoption(membership, /* createsGroups= */ false),
+              WRITE_TIMEOUT)
+          .requireAll("the upgrade is incomplete; repeat the command");
+    }
+  }
+
+  /** Returns a new record of the founders that the answering nodes agree on. */
+  private Membership createMembership(Replies<NodeDescription> nodes) throws IOException {
+    Map<String, Origin> origins =
+        session
+            .callAll(
+                nodes.responses().keySet(),
+                MembershipProtocol.GET_ORIGIN,
+                new NoContent(),
+                READ_TIMEOUT)
+            .requireAll("some nodes have stopped answering");
+    List<NodeInfo> founders =
+        origins.values().stream().findFirst().map(Origin::founders).orElse(List.of());
+    if (2 * origins.size() <= founders.size()) {
+      throw new IOException(
+          "most nodes must run, but only " + origins.size() + " answer" + nodes.formatFailures());
+    }
+    requireOneCluster(origins, founders);
+    Membership initial =
+        Membership.createInitial(
+            Membership.drawClusterId(), NettyTransport.VERSIONS.max(), founders);
+    List<Member> members = new ArrayList<>();
+    for (Member member : initial.members()) {
+      NodeDescription node = nodes.responses().get(member.name());
+      members.add(
+          node == null ? member : member.withAddress(node.address()).withVersions(node.versions()));
+    }
+    return new Membership(
+        initial.clusterId(), List.of(), 0, initial.activeVersion(), members.size(), members);
+  }
+
+  static void requireOneCluster(Map<String, Origin> origins, List<NodeInfo> founders)
+      throws IOException {
+    for (Map.Entry<String, Origin> entry : origins.entrySet()) {
+      StoredIdentity identity = entry.getValue().identity();
+      if (!identity.nodeName().equals(entry.getKey())
+          || !entry.getValue().founders().equals(founders)) {
+        throw new IOException(
+            "node " + entry.getKey() + " is configured with another name or list of nodes");
+      }
+      for (Origin other : origins.values()) {
+        if (identity.excludesDirectory(other.identity())) {
+          throw new IOException(
+              "the data directories of %s and %s belong to different clusters; empty the wrong one"
+                  .formatted(identity.nodeName(), other.identity().nodeName()));
+        }
+      }
+    }
+  }
+}

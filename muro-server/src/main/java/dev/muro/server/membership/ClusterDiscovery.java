@@ -1,0 +1,99 @@
+package dev.muro.server.membership;
+
+import dev.muro.common.Member;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
+import dev.muro.net.operator.OperatorClient;
+import dev.muro.server.NodeConfig;
+import dev.muro.server.membership.MembershipProtocol.NoContent;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Asks the peers that a node has no connection to for their descriptions, one after another. The
+ * operator channel works where the transport does not: without a member record, with another
+ * cluster's, and after a removal.
+ */
+final class ClusterDiscovery {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
+
+  /** The interval of a waiting node grows by this step, since all nodes of a new cluster wait. */
+  private static final long WAITING_INTERVAL_STEP_MILLIS = 100;
+
+  private static final long MAX_WAITING_INTERVAL_MILLIS = 1000;
+  private static final long RUNNING_INTERVAL_MILLIS = 3000;
+
+  private final NodeConfig config;
+  private final NodeIdentity identity;
+  private final Predicate<Member> isReachable;
+  private final Consumer<NodeDescription> listener;
+  private final Executor executor;
+
+  ClusterDiscovery(
+      NodeConfig config,
+      NodeIdentity identity,
+      Predicate<Member> isReachable,
+      Consumer<NodeDescription> listener,
+      Executor executor) {
+    this.config = config;
+    this.identity = identity;
+    this.isReachable = isReachable;
+    this.listener = listener;
+    this.executor = executor;
+  }
+
+  /** Polls until the thread is interrupted. */
+  void pollPeers() throws InterruptedException {
+    OperatorClient client = null;
+    for (long pollCount = 0; ; pollCount++) {
+      Thread.sleep(
+          identity.isReady()
+              ? RUNNING_INTERVAL_MILLIS
+              : Math.min(pollCount * WAITING_INTERVAL_STEP_MILLIS, MAX_WAITING_INTERVAL_MILLIS));
+      List<NodeAddress> addresses = listUnconnectedPeers();
+      if (!addresses.isEmpty() && !identity.isFrozen()) {
+        client = Objects.requireNonNullElseGet(client, () -> new OperatorClient(config.password()));
+        submitPoll(
+            client,
+            addresses.get(Math.floorMod(pollCount + config.name().hashCode(), addresses.size())));
+      }
+    }
+  }
+
+  private List<NodeAddress> listUnconnectedPeers() {
+    Map<String, NodeAddress> addresses = config.mapAddresses();
+    Membership membership = identity.findMembership();
+    for (Member member : membership == null ? List.<Member>of() : membership.members()) {
+      if (member.state().isRevoked() || isReachable.test(member)) {
+        addresses.remove(member.name());
+      } else if (member.address() != null) {
+        addresses.putIfAbsent(member.name(), member.address());
+      }
+    }
+    addresses.remove(config.name());
+    return List.copyOf(addresses.values());
+  }
+
+  private void submitPoll(OperatorClient client, NodeAddress address) {
+    executor.execute(
+        () -> {
+          try {
+            listener.accept(
+                client.call(
+                    address,
+                    MembershipProtocol.DESCRIBE,
+                    new NoContent(),
+                    MembershipProtocol.READ_TIMEOUT));
+          } catch (IOException e) {
+            LOG.debug("discovery at {} failed: {}", address, e.getMessage());
+          }
+        });
+  }
+}

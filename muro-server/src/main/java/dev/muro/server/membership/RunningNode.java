@@ -1,0 +1,51 @@
+package dev.muro.server.membership;
+
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Environment;
+import dev.muro.common.Futures;
+import dev.muro.common.Membership;
+import dev.muro.net.Transport;
+import dev.muro.replica.host.ReplicaManager;
+import dev.muro.txn.api.KvClient;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+
+/** The services of a node that runs Raft. */
+public record RunningNode(
+    Environment environment,
+    ClusterTopology topology,
+    Transport transport,
+    ReplicaManager replicas,
+    KvClient client) {
+
+  /** Runs {@code task} on the node loop, and blocks until it returns. */
+  <T> T callOnLoop(Supplier<T> task) {
+    return Futures.await(CompletableFuture.supplyAsync(task, environment.loop()));
+  }
+
+  /**
+   * Merges {@code membership} into the topology, from which peers learn it, and returns the result.
+   */
+  Membership publishMembership(Membership membership) {
+    return callOnLoop(
+        () -> {
+          topology.update(membership);
+          return topology.getMembership();
+        });
+  }
+
+  /** Returns whether this node reaches most members, or most members of most sites. */
+  boolean reachesMajority() {
+    ClusterTopology snapshot = topology.getSnapshot();
+    return isMajority(snapshot.getNodeIds(), transport::isReachable)
+        || isMajority(
+            snapshot.getSites(),
+            site -> isMajority(snapshot.getNodesOf(site), transport::isReachable));
+  }
+
+  private static <T> boolean isMajority(List<T> elements, Predicate<T> included) {
+    return 2 * elements.stream().filter(included).count() > elements.size();
+  }
+}
