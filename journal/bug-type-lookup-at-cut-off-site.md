@@ -17,4 +17,7 @@
   | Treat the list as any other read | Chosen. It gets 57P03 unless the session allows stale reads. |
 - **Cost:** `CREATE TYPE` of `citext`, `geometry`, `hstore`, `lo` and `vector` gets 0A000; with these, R2DBC's lookup is constant.
   postgres.js and Sequelize list all types, so at a cut-off site they need `muro.max_staleness` in their startup options.
-- **Test:** `ConnectionQueriesTest`, `CutOffCatalogTest`.
+- **asyncpg** describes each array type before its first use, with a recursive query that `TypeLookup` cannot analyze, so `$1::int[]` got 57P03.
+  That exact text now counts as constant if its parameter has only built-in types.
+- **Test:** `ConnectionQueriesTest`, `CutOffCatalogTest`. pgjdbc, psycopg 2 and 3 and asyncpg connected at a partitioned site of a running cluster.
+  Of postgres.js, Sequelize and R2DBC only the queries were run there.

@@ -3,9 +3,15 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.sql.SqlResources;
+import dev.muro.sql.binder.TypeLookup;
+import dev.muro.types.EnumType;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.Types;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +60,10 @@ class ConnectionQueriesTest {
               .containsExactly("");
           TestCluster.executeSql(connection, "COMMIT");
         }
+        assertThat(describeWithAsyncpg(connection, "{1007}")).containsExactly("int4", "_int4");
+        assertThatThrownBy(
+                () -> describeWithAsyncpg(connection, "{1007," + EnumType.FIRST_OID + "}"))
+            .hasFieldOrPropertyWithValue("SQLState", "57P03");
         assertThatThrownBy(() -> hasType(connection, "size"))
             .hasFieldOrPropertyWithValue("SQLState", "57P03");
         assertThatThrownBy(() -> TestCluster.executeSql(connection, TYPE_LIST))
@@ -72,6 +82,20 @@ class ConnectionQueriesTest {
             "SELECT typname, oid, oid::regtype::text FROM pg_type t WHERE t.oid = to_regtype(?) ORDER BY t.oid")) {
       statement.setString(1, name);
       return statement.executeQuery().next();
+    }
+  }
+
+  private static List<String> describeWithAsyncpg(Connection connection, String oids)
+      throws Exception {
+    String sql = SqlResources.readText(TypeLookup.class, "asyncpg-type-lookup.sql");
+    try (PreparedStatement statement = connection.prepareStatement(sql.replace("$1", "?"))) {
+      statement.setObject(1, oids, Types.OTHER);
+      ResultSet rows = statement.executeQuery();
+      List<String> names = new ArrayList<>();
+      while (rows.next()) {
+        names.add(rows.getString("name"));
+      }
+      return names;
     }
   }
 }

@@ -1,6 +1,6 @@
 CREATE TYPE hue AS ENUM ('red'); CREATE SEQUENCE numbers; CREATE TABLE fees (id serial PRIMARY KEY, amount int DEFAULT nextval('numbers'), hue hue DEFAULT 'red'::hue CHECK (hue = 'red'::hue))
 CREATE INDEX amounts ON fees (amount); CREATE FUNCTION twice(x int) RETURNS int RETURN 2 * x; CREATE PROCEDURE add_fee() LANGUAGE sql AS 'INSERT INTO fees (id, amount) VALUES (0, 0)'
-CREATE VIEW doubled AS SELECT twice(amount), 'red'::hue::text, 'fees'::regclass::text AS relation, 'hue'::regtype::text AS type FROM fees
+CREATE VIEW doubled AS SELECT twice(amount), 'red'::hue::text, 'fees'::regclass::text AS relation, 'hue'::regtype::text AS type, pg_typeof(hue)::text FROM fees
 CREATE FUNCTION count_fees() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM fees); END'
 CREATE FUNCTION count_own() RETURNS bigint LANGUAGE plpgsql SET search_path = public AS 'DECLARE fee fees; h hue; a fees.amount%TYPE; BEGIN RETURN count_fees(); END'
 CREATE FUNCTION count_current() RETURNS bigint LANGUAGE sql SET search_path FROM CURRENT AS 'SELECT count_fees()'
@@ -36,6 +36,7 @@ SELECT nextval('num' || 'bers')
 SELECT setval('numbers', 9)
 SELECT currval('numbers')
 SELECT nextval('public.numbers'), nextval('"public".' || 'NUMBERS'), pg_get_serial_sequence('public.fees', 'id')
+SELECT nextval(oid), nextval(oid::regclass), (public.hue 'red')::text FROM pg_class WHERE relname = 'numbers'
 SELECT pg_get_serial_sequence('fees', 'id')
 SELECT 'fees'::regclass
 SELECT 'hue'::regtype

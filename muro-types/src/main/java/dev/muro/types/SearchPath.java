@@ -22,6 +22,10 @@ public record SearchPath(List<String> schemas) {
   public static final String INFORMATION_SCHEMA = "information_schema";
   public static final SearchPath DEFAULT = new SearchPath(List.of(USER_SCHEMA));
 
+  /** Resolves the relations and types in the definitions that releases up to 0.4.0 have stored. */
+  public static final SearchPath USER_SCHEMA_FIRST =
+      new SearchPath(List.of(USER_SCHEMA, SYSTEM_SCHEMA));
+
   /** Has no objects, so it matters only as the first schema, in which they would be created. */
   private static final String TEMPORARY_SCHEMA = "pg_temp";
 

@@ -261,10 +261,12 @@ public final class CompiledStatement implements PreparedStatement {
    */
   public boolean isConstantTypeLookup(EvaluationContext evaluation) {
     Set<BaseTable> tables = bound.effects().catalogTables();
+    if (!tables.contains(BaseTable.TYPES) || usesRelationsOrRoutines()) {
+      return false;
+    }
     return tables.size() == 1
-        && tables.contains(BaseTable.TYPES)
-        && !usesRelationsOrRoutines()
-        && TypeLookup.hasConstantResult(source.syntax(), schema.catalog(), evaluation);
+        ? TypeLookup.hasConstantResult(source.syntax(), schema.catalog(), evaluation)
+        : TypeLookup.describesBuiltInTypes(source.text().sql(), evaluation);
   }
 
   /** Returns the views that it or its routines may read. */

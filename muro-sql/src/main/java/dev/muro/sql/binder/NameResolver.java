@@ -37,9 +37,6 @@ import org.jspecify.annotations.Nullable;
  * objects as a {@link Dependency}. Those objects are in the schema {@code public}. Not thread-safe.
  */
 public final class NameResolver {
-  /** The order of relations and types for a view without {@link ViewDescriptor#searchPath}. */
-  private static final SearchPath USER_SCHEMA_FIRST =
-      new SearchPath(List.of(SearchPath.USER_SCHEMA, SearchPath.SYSTEM_SCHEMA));
 
   private final Catalog catalog;
   private final List<SystemView> systemViews;
@@ -94,6 +91,11 @@ public final class NameResolver {
 
   public SearchPath getSearchPath() {
     return searchPath;
+  }
+
+  /** Returns the path of relations and types, which differs for a view that has stored none. */
+  public SearchPath getRelationPath() {
+    return view != null && view.searchPath() == null ? SearchPath.USER_SCHEMA_FIRST : searchPath;
   }
 
   /** Returns the lookups so far. */
@@ -246,7 +248,7 @@ public final class NameResolver {
   /** Returns whether a built-in function hides a user's routine that fits a call equally well. */
   public boolean prefersBuiltInFunctions() {
     return SearchPath.SYSTEM_SCHEMA.equals(
-        searchPath.findSchema(USER_SCHEMA_FIRST.schemas()::contains));
+        searchPath.findSchema(SearchPath.USER_SCHEMA_FIRST.schemas()::contains));
   }
 
   public static boolean isUserObject(QualifiedName resolved) {
@@ -286,7 +288,7 @@ public final class NameResolver {
       }
       return qualifier;
     }
-    SearchPath path = view != null && view.searchPath() == null ? USER_SCHEMA_FIRST : searchPath;
+    SearchPath path = getRelationPath();
     String schema =
         path.findSchema(
             candidate -> {

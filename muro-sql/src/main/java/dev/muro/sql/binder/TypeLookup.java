@@ -2,6 +2,7 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumTypes;
+import dev.muro.sql.SqlResources;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.Query;
@@ -10,8 +11,10 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.types.EnumType;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.NamedOid;
+import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -23,6 +26,12 @@ public final class TypeLookup {
   /** Drivers test whether these extensions' types exist, so no new enum may have their names. */
   public static final Set<String> EXTENSION_TYPE_NAMES =
       Set.of("citext", "geometry", "hstore", "lo", "vector");
+
+  private static final Pattern WHITESPACE = Pattern.compile("\\s+");
+
+  /** Describes the types in its array parameter, and their elements, before their first use. */
+  private static final String ASYNCPG_LOOKUP =
+      collapseWhitespace(SqlResources.readText(TypeLookup.class, "asyncpg-type-lookup.sql"));
 
   private final Catalog catalog;
   private final EvaluationContext evaluation;
@@ -45,6 +54,25 @@ public final class TypeLookup {
       Statement statement, Catalog catalog, EvaluationContext evaluation) {
     return statement instanceof Statement.Select(Query query)
         && new TypeLookup(catalog, evaluation).isConstantQuery(query);
+  }
+
+  /**
+   * Returns whether {@code sql} is asyncpg's lookup, and {@code evaluation} passes only built-in
+   * types.
+   */
+  public static boolean describesBuiltInTypes(String sql, EvaluationContext evaluation) {
+    return evaluation.getParameterCount() == 1
+        && evaluation.getParameter(0) instanceof SqlArray oids
+        && oids.getElements().stream().allMatch(TypeLookup::isBuiltInOid)
+        && collapseWhitespace(sql).equals(ASYNCPG_LOOKUP);
+  }
+
+  private static String collapseWhitespace(String sql) {
+    return WHITESPACE.matcher(sql.strip()).replaceAll(" ");
+  }
+
+  private static boolean isBuiltInOid(@Nullable Object value) {
+    return value instanceof Long oid && oid >= 0 && oid < EnumType.FIRST_OID;
   }
 
   private boolean isConstantQuery(Query query) {
@@ -149,7 +177,7 @@ public final class TypeLookup {
           type.name().equals("regtype") && (isReservedName(operand) || isReservedOid(operand));
       case Expr.Call call ->
           call.name().equals("to_regtype") && isReservedName(call.arguments().getFirst());
-      default -> findValue(expression) instanceof Long oid && oid >= 0 && oid < EnumType.FIRST_OID;
+      default -> isBuiltInOid(findValue(expression));
     };
   }
 

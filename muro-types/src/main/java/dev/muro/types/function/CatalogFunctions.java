@@ -44,26 +44,22 @@ public final class CatalogFunctions {
         List.of(TEXT),
         TypeKind.REGTYPE,
         (values, context) -> findType((String) values[0], context));
+    // Only in stored defaults.
     functions.addStable(
         "$catalog_object",
         List.of(TEXT, TEXT),
         ANY,
-        (values, context) ->
-            getObject(
-                TypeKind.valueOf((String) values[0]),
-                (String) values[1],
-                SearchPath.of(context),
-                context));
+        (values, context) -> getObject(values, SearchPath.USER_SCHEMA_FIRST, context));
+    functions.addStable(
+        "$catalog_lookup",
+        List.of(TEXT, TEXT),
+        ANY,
+        (values, context) -> getObject(values, SearchPath.of(context), context));
     functions.addStable(
         "$catalog_constant",
         List.of(TEXT, TEXT, TEXT),
         ANY,
-        (values, context) ->
-            getObject(
-                TypeKind.valueOf((String) values[0]),
-                (String) values[1],
-                SearchPath.parse((String) values[2]),
-                context));
+        (values, context) -> getObject(values, SearchPath.parse((String) values[2]), context));
     functions.add(
         new FunctionDefinition(
             "format_type",
@@ -91,7 +87,7 @@ public final class CatalogFunctions {
   /** Returns the cast of {@code text}, a name or a number, to {@code type}, such as regclass. */
   public static Expression buildCast(Expression text, SqlType type) {
     return PlanFunctions.call(
-        "catalog_object",
+        "catalog_lookup",
         List.of(Expression.Constant.of(type.kind().name(), SqlType.TEXT), text),
         type);
   }
@@ -132,8 +128,11 @@ public final class CatalogFunctions {
     return getCatalog(context).findObject(kind, text, inputPath, SearchPath.of(context));
   }
 
+  /** Returns the object that {@code values}, the name of a kind and a text, denote. */
   private static NamedOid getObject(
-      TypeKind kind, String text, SearchPath inputPath, EvaluationContext context) {
+      Object[] values, SearchPath inputPath, EvaluationContext context) {
+    TypeKind kind = TypeKind.valueOf((String) values[0]);
+    String text = (String) values[1];
     NamedOid object = findObject(kind, text, inputPath, context);
     if (object != null) {
       return object;

@@ -486,12 +486,7 @@ public final class ExpressionBinder {
               + call.name()
               + " is not an aggregate function");
     }
-    // The name of an enum that the path does not find is qualified.
-    return call.name().equals("pg_typeof")
-            && !context.getNames().getSearchPath().includesUserSchema()
-        ? new SystemCatalogBinder(context)
-            .castValue(builder.cast(result, SqlType.of(TypeKind.OID)), result.type())
-        : result;
+    return call.name().equals("pg_typeof") ? new NameStringBinder(context).qualifyTypeName(result) : result;
   }
 
   private Expression bindNullIf(List<Expression> arguments) {

@@ -1,5 +1,9 @@
 package dev.muro.sql.binder.expression;
 
+import dev.muro.sql.binder.query.SystemCatalogBinder;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.EnumType;
+import dev.muro.types.NamedOid;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.sql.ast.Expr;
@@ -19,7 +23,7 @@ import dev.muro.types.function.GatewayFunctions;
 import java.util.List;
 
 /**
- * Binds the strings that name relations. As in PostgreSQL, a literal is resolved when its statement
+ * Binds the strings that name objects. As in PostgreSQL, a literal is resolved when its statement
  * is bound, and any other string by the search path of each evaluation.
  */
 record NameStringBinder(BindContext context) {
@@ -42,6 +46,9 @@ record NameStringBinder(BindContext context) {
     }
     context.getNames().addDependency(Dependency.of(BaseTable.RELATIONS));
     Expression value = binder.bind(argument);
+    if (value.type().kind() == TypeKind.OID || value.type().kind() == TypeKind.REGCLASS) {
+      value = context.getBuilder().cast(new SystemCatalogBinder(context).castValue(value, SqlType.of(TypeKind.REGCLASS)), SqlType.TEXT);
+    }
     // Any other type fails when the function is resolved.
     return Casts.canCast(value.type().kind(), TypeKind.TEXT, CastContext.IMPLICIT)
         ? GatewayFunctions.buildSequenceLookup(
@@ -69,5 +76,20 @@ record NameStringBinder(BindContext context) {
         new QualifiedName(resolved.schema(), Identifiers.quoteIfNeeded(resolved.name())).toString();
     context.editViewDefinition(definition -> definition.replaceLiteral(literal, text));
     return new Expr.StringLiteral(text);
+  }
+
+  /**
+   * Returns {@code type}, a result of {@code pg_typeof}, so that an enum's name is qualified where
+   * the reader's path does not find it. A check or default cannot read the catalog for that.
+   */
+  Expression qualifyTypeName(Expression type) {
+    boolean mayBeHidden = context.isInViewText() || !(context.isSchemaChange() || context.getNames().getSearchPath().includesUserSchema());
+    return mayBeHidden && Expressions.containsNode(type, NameStringBinder::isEnumOid)
+        ? new SystemCatalogBinder(context).castValue(context.getBuilder().cast(type, SqlType.of(TypeKind.OID)), type.type())
+        : type;
+  }
+
+  private static boolean isEnumOid(Expression node) {
+    return node instanceof Expression.Constant constant && constant.getValue() instanceof NamedOid value && value.oid() >= EnumType.FIRST_OID;
   }
 }

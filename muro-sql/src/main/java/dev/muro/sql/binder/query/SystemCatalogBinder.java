@@ -1,13 +1,12 @@
 package dev.muro.sql.binder.query;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.SqlResources;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
@@ -33,10 +32,6 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.CatalogFunctions;
 import dev.muro.types.function.PlanFunctions;
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -66,7 +61,8 @@ public record SystemCatalogBinder(BindContext context) {
   private static final Map<String, RoutineSpecification> FUNCTIONS = new HashMap<>();
 
   static {
-    for (Statement statement : parseResource("system-catalog.sql")) {
+    for (Statement statement :
+        SqlParser.parse(SqlResources.readText(SystemCatalogBinder.class, "system-catalog.sql"))) {
       if (statement instanceof Statement.CreateView view) {
         VIEWS.put(
             view.name().toString(),
@@ -76,14 +72,6 @@ public record SystemCatalogBinder(BindContext context) {
         RoutineSpecification function = ((Statement.CreateRoutine) statement).routine();
         FUNCTIONS.put(function.name().name(), function);
       }
-    }
-  }
-
-  private static List<Statement> parseResource(String name) {
-    try (InputStream input = requireNonNull(SystemCatalogBinder.class.getResourceAsStream(name))) {
-      return SqlParser.parse(new String(input.readAllBytes(), StandardCharsets.UTF_8));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
     }
   }
 
@@ -260,7 +248,7 @@ public record SystemCatalogBinder(BindContext context) {
 
     Expression text = context.getBuilder().cast(value, SqlType.TEXT);
     return value instanceof Expression.Constant && source == TypeKind.UNKNOWN
-        ? CatalogFunctions.buildLiteralCast(text, type, context.getNames().getSearchPath())
+        ? CatalogFunctions.buildLiteralCast(text, type, context.getNames().getRelationPath())
         : CatalogFunctions.buildCast(text, type);
   }
 
