@@ -102,6 +102,7 @@ DROP TABLE pg_class
 TRUNCATE pg_tables
 DROP FUNCTION md5(text)
 DROP FUNCTION sum
+SELECT set_config('search_path', 'public, pg_catalog', true); SELECT abs(-2)
 SELECT abs(-1); SET search_path = public, pg_catalog; SELECT abs(-1)
 SELECT md5(''), "pg_catalog".md5(''), sum(1), coalesce(1, 2), generate_series(1, 2), rank(), count(), pg_type_is_visible(23::oid), 'pg_catalog.pg_class'::regclass, 'pg_class'::regclass::oid = 1259
 SELECT * FROM generate_series(1, 2), pg_tables, calls

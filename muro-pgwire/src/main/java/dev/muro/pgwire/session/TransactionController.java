@@ -206,6 +206,9 @@ final class TransactionController {
 
   /** Returns the transaction for {@code statement}. Call it before the step writes any output. */
   EngineTransaction getOrBeginTransaction(ClientStatement statement, PreparedStatement prepared) {
+    if (options != null && options.readOnly() && !state.readOnly() && !prepared.isReadOnly()) {
+      throw lookahead.recordUnpredictedWrite();
+    }
     // A routine's statements are checked when they run.
     if (!prepared.isReadOnly() && !prepared.isRoutineCall() && !prepared.writesWhenFetched()) {
       checkWritable();

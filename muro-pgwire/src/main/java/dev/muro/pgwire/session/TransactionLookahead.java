@@ -3,6 +3,7 @@ package dev.muro.pgwire.session;
 import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.settings.Settings;
@@ -30,6 +31,9 @@ final class TransactionLookahead {
 
   /** The path of the next scanned statement. */
   private SearchPath searchPath = SearchPath.DEFAULT;
+
+  /** Whether an attempt of this transaction has met a write that was not predicted. */
+  private boolean hasUnpredictedWrite;
 
   private boolean isInBlock;
   private boolean isReadOnly;
@@ -78,7 +82,8 @@ final class TransactionLookahead {
       boolean needsImmediateChecks,
       @Nullable EngineTransaction previousAttempt) {
     isInBlock = state.status() == SessionState.Status.IN_BLOCK;
-    isReadOnly = prepared.isReadOnly();
+    hasUnpredictedWrite &= previousAttempt != null;
+    isReadOnly = prepared.isReadOnly() && !hasUnpredictedWrite;
     searchPath = state.settings().getSearchPath();
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
     statementCount = 1;
@@ -104,6 +109,15 @@ final class TransactionLookahead {
             && !needsImmediateChecks,
         readOnly ? state.settings().getMaxStaleness() : Duration.ZERO,
         previousAttempt);
+  }
+
+  /**
+   * Returns the error that replays the transaction as a read-write one. A statement can bind
+   * differently than predicted after a schema change, or after {@code set_config} of the path.
+   */
+  MuroException recordUnpredictedWrite() {
+    hasUnpredictedWrite = true;
+    return new RetryTransactionException("a statement that was predicted to be read-only writes");
   }
 
   /** Returns how many consecutive INSERT, UPDATE and DELETE statements begin with {@code first}. */

@@ -135,7 +135,11 @@ final class TypeParser {
             && tokens.peek(2).kind() == Kind.NUMBER
             && tokens.peek(3).is(")")
             && tokens.peek(4).kind() == Kind.STRING)
-        || (tokens.peek().isIdentifier() && tokens.peek(1).is(".") && tokens.peek(3).kind() == Kind.STRING) || tokens.isAt("double", "precision") || tokens.isAt("character", "varying")
+        || (tokens.peek().isIdentifier()
+            && tokens.peek(1).is(".")
+            && tokens.peek(3).kind() == Kind.STRING)
+        || tokens.isAt("double", "precision")
+        || tokens.isAt("character", "varying")
         || tokens.isAt("time", "with", "time")
         || tokens.isAt("timestamp", "with", "time")
         || tokens.isAt("time", "without", "time")

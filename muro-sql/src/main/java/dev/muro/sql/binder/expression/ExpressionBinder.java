@@ -486,7 +486,9 @@ public final class ExpressionBinder {
               + call.name()
               + " is not an aggregate function");
     }
-    return call.name().equals("pg_typeof") ? new NameStringBinder(context).qualifyTypeName(result) : result;
+    return call.name().equals("pg_typeof")
+        ? new NameStringBinder(context).qualifyTypeName(result)
+        : result;
   }
 
   private Expression bindNullIf(List<Expression> arguments) {

@@ -1,9 +1,5 @@
 package dev.muro.sql.binder.expression;
 
-import dev.muro.sql.binder.query.SystemCatalogBinder;
-import dev.muro.types.expr.Expressions;
-import dev.muro.types.EnumType;
-import dev.muro.types.NamedOid;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.sql.ast.Expr;
@@ -12,11 +8,15 @@ import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.binder.query.SystemCatalogBinder;
+import dev.muro.types.EnumType;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
+import dev.muro.types.NamedOid;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.GatewayFunctions;
@@ -47,7 +47,12 @@ record NameStringBinder(BindContext context) {
     context.getNames().addDependency(Dependency.of(BaseTable.RELATIONS));
     Expression value = binder.bind(argument);
     if (value.type().kind() == TypeKind.OID || value.type().kind() == TypeKind.REGCLASS) {
-      value = context.getBuilder().cast(new SystemCatalogBinder(context).castValue(value, SqlType.of(TypeKind.REGCLASS)), SqlType.TEXT);
+      value =
+          context
+              .getBuilder()
+              .cast(
+                  new SystemCatalogBinder(context).castValue(value, SqlType.of(TypeKind.REGCLASS)),
+                  SqlType.TEXT);
     }
     // Any other type fails when the function is resolved.
     return Casts.canCast(value.type().kind(), TypeKind.TEXT, CastContext.IMPLICIT)
@@ -83,13 +88,19 @@ record NameStringBinder(BindContext context) {
    * the reader's path does not find it. A check or default cannot read the catalog for that.
    */
   Expression qualifyTypeName(Expression type) {
-    boolean mayBeHidden = context.isInViewText() || !(context.isSchemaChange() || context.getNames().getSearchPath().includesUserSchema());
+    boolean mayBeHidden =
+        context.isInViewText()
+            || !(context.isSchemaChange()
+                || context.getNames().getSearchPath().includesUserSchema());
     return mayBeHidden && Expressions.containsNode(type, NameStringBinder::isEnumOid)
-        ? new SystemCatalogBinder(context).castValue(context.getBuilder().cast(type, SqlType.of(TypeKind.OID)), type.type())
+        ? new SystemCatalogBinder(context)
+            .castValue(context.getBuilder().cast(type, SqlType.of(TypeKind.OID)), type.type())
         : type;
   }
 
   private static boolean isEnumOid(Expression node) {
-    return node instanceof Expression.Constant constant && constant.getValue() instanceof NamedOid value && value.oid() >= EnumType.FIRST_OID;
+    return node instanceof Expression.Constant constant
+        && constant.getValue() instanceof NamedOid value
+        && value.oid() >= EnumType.FIRST_OID;
   }
 }
