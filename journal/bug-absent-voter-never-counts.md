@@ -9,6 +9,7 @@
   and applies them after a snapshot. If C alone has the merge's entry, it copies the frozen source from B instead.
 - **Rejected:** Letting C skip recovery in the new group, which could bypass a [token of the parent](bug-restart-during-layout-change.md).
 - **Cost:** C copies the whole target group on its return, and cannot lead it until then.
-- **Still open** if A is lost between the move and the merge. B and C then have the same disks and messages as if C had received its replica,
-  committed with A and been rolled back, so serving could lose that commit. A's return or `recover --force` ends the wait.
-- **Tests:** `ReturnedAbsentVoterTest`, with one expected failure, and `AllowedSiteOutageTest`.
+- **Before the merge,** the loss of A still blocked the group, since C could have received its replica, committed with A and been rolled back. But a rollback
+  needs a restart. So the entry before the promotion names C's last known process. If that process has no log of the group, it copies B's replica and skips recovery.
+  Only learners of a group's first move are named: they were no voters of the parent at the split, so no token of theirs covers the group.
+- **Tests:** `ReturnedAbsentVoterTest` and `AllowedSiteOutageTest`.

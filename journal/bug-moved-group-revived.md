@@ -22,9 +22,9 @@ exempts its first move from rule 1 and allows no silent node in rule 2. The mark
 | Rejected | Why |
 |---|---|
 | Ask half of five witnesses, and allow two silent sites | The one current voter that answers can be rolled back too. |
-| Record each move in the system group first | It misses that group's own moves, and no group could restart without it. |
+| Only record each move in the system group first | It misses that group's own moves, and no group could restart without it. It is now [a second source](bug-restart-waits-for-witness.md). |
 
-**Cost.** If most voters of a group restart at once while nodes in two other sites or the destination of a running move are down, the group [waits](bug-restart-waits-for-witness.md).
+**Cost.** If most voters of a group restart at once while the system group and nodes in two other sites are down, the group [waits](bug-restart-waits-for-witness.md).
 A group cannot move to three voters of which one is down. Replacing that voter works, and so does adding a fourth.
 
 **Tests.** `FormerVoterTest`.

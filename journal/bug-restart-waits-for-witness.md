@@ -1,18 +1,32 @@
 # Restarted voters wait for nodes without copies
 
-- **Found by:** the tester of the core, and the tester of operations.
-- **Symptom:** Of four nodes, D had no copy and was down. A and C restarted on intact disks, and all groups waited for D.
-- **Cause:** The group could have moved from A, B, C to A, B, D while B was cut off. After a rollback of A and C, only D would know.
-- **Fix:** [Such a move now needs B](bug-moved-group-revived.md), so the nodes of any one site may be down.
-- **Cannot be fixed** if nodes D and E of two sites are down. Take this run: B is cut off, the group moves to A, D, E and commits,
-  and then A and the former voter C are rolled back. That is one old disk among the fragment's three, which P6 allows. A, B and C
-  have the same disks and messages as after a mere restart, so serving would lose the commit. The move cannot wait for B, since its
-  first step is also the repair of B's loss.
-- **The same** holds if D is down and a log names it as the destination of a move, since A and D may have completed that.
-  B must have stored only the entry that adds D as a learner, so the three disks are the same whether or not the move has completed.
-- **Tried:** Not waiting for learners. The restart then served, but `FormerVoterTest.votersWaitForTheDestinationOfACompletedMove` lost
-  acknowledged updates. A further entry that B must store before the promotion would shorten the window from the whole copy to one round trip.
-  Recovery would have to find it among unapplied entries, and logs of earlier releases lack it. That was not built.
-- **Tests:** `FormerVoterTest.votersRestartWithoutTheOnlyOtherNodeUnlessTheirGroupIsProvisional` and, expected to fail,
-  `FormerVoterTest.votersRestartWithoutTheDestinationOfAnUnfinishedMove` and
-  `BlockedMajorityTest.twoVotersRestartWhileTheNodesWithoutCopiesAreDown`.
+**Symptom.** After most voters of a group restarted, it waited for every node outside one site, and for the destination of a running move. With 1,025 nodes,
+of which 0.2% are dead, 60% of all restarts of the cluster would block every group (computed). A new cluster waited too.
+
+**Cause.** The group could have moved from A, B, C to A, D, E while B was cut off. After a rollback of A and C, which P6 allows, only D and E know.
+
+**Fixes.**
+
+| Case | Change |
+|---|---|
+| Nodes in several sites are down | Each move first stores its voters in the system group. One read replaces the answers of all nodes. |
+| The same for the system group | Three quarters of the nodes store its record, and three quarters are read. That assumes that fewer than half of all nodes are rolled back at once. |
+| The destination of a move is down | A further entry precedes the promotion. The wait shrinks from the whole copy to the time after that entry. |
+| A first start | A replica that its own process has created for a new cluster asks nobody. |
+
+| Rejected | Why |
+|---|---|
+| A missing record means that the group has never moved | Earlier releases wrote none. Leaders write theirs within a second, and a group without one asks all nodes. |
+| The entry before the promotion sets a flag | Logs of earlier releases lack it, so their learners would count as harmless. The entry that adds a learner sets one instead. |
+| Only the log's last configuration counts | A deposed leader's entry can follow the one that allowed the promotion. All unapplied ones count. |
+| Deleting the record of a merged group | A delayed write would restore it, and former voters could revive that group. The target's record leaves a tombstone. |
+| No witnesses if all voters have empty logs | Images from just before the first election look the same after a move. |
+| Three quarters in any cluster | With under eight sites, or a large one, the loss of a site or two would block the system group's repair. |
+
+**Cost.** A move takes two more commits, one of them in the system group, and waits while that is unavailable. A move to three voters fails if one of them is lost during the copy.
+
+**Still open** if the system group is unavailable too. The voters then have the same disks and messages as after a move to the silent sites, so serving could lose
+commits. Removing the silent nodes ends the wait.
+
+**Tests.** `AbsentNodeTest`, `FormerVoterTest` and, expected to fail, `BlockedMajorityTest.twoVotersRestartWhileTheNodesWithoutCopiesAreDown` and
+`RestartDuringOutageTest.allVotersRestartWhileTwoOtherSitesAreDown`.

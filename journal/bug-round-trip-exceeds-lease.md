@@ -1,11 +1,20 @@
-# A group whose round trips exceed 0.8 s commits nothing
+# A group whose round trips exceeded 0.8 s committed nothing
 
-- **Found by:** reading the documents; reproduced in the simulator.
-- **Cause:** Votes and acknowledgements count only for one lease, so that those of a process that has since been rolled back
-  decide nothing.
-- **Why it stays open:** A lease counts from the request, so an answer after 1 s grants none unless it lasts longer than that.
-  Followers must then refuse votes as long, and a lost site's groups would no longer be led again after 0.9 s. Since a cut-off site
-  must stop serving within 2 s (P4), no lease covers round trips above that. Service on such links needs a second mode, in which
-  each read and lock is confirmed by a majority, and acknowledgements name their process instead of expiring. That would keep P1
-  to P6, but it is a new protocol, for links ten times slower than the 20 to 80 ms that the system is built for.
-- **Test:** `BlockedMajorityTest.roundTripsTakeOneSecond`, an expected failure.
+**Cause.** Votes and acknowledgements count only for one lease, so that those of a process that has since been rolled back decide nothing.
+
+**Fix.** The leader chooses a lease of 0.8 to 1.7 s: the round trip of its fastest quorum plus 500 ms. Its heartbeats carry that choice, and each
+acknowledgement names the lease that its sender has promised. A candidate measures the round trip with its votes, also with those that come too late.
+
+| Option | Verdict |
+|---|---|
+| A lease of 1.7 s for all groups | Five constants, but every failover would take 1.9 s instead of 0.9 s. |
+| The lease in the group's configuration | Changing it needs a commit, which is what the group cannot do. |
+| A restarted voter waits 1.9 s only if its peers report a long lease | Not built. With five voters, its old vote may count at a silent candidate whose other supporters have restarted too. |
+
+**Cost.** Every restart waits 1.89 s instead of 0.89 s before it votes. That broke `twoOfFiveVotersRestartWhileAThirdIsDown`: the second restart ended the lease
+before the first voter could recover from the leaseholder. A leader of five now takes the longest lease while a voter recovers beside a bare majority.
+No failover is possible then anyway.
+
+No lease covers round trips above 1.5 s, since a cut-off site must stop serving within 2 s.
+
+**Tests.** `SlowLinkTest`, `BlockedMajorityTest.roundTripsTakeOneSecond` and `RaftSimulationTest.staysSafeAndResumesOnSlowLinks`.

@@ -69,7 +69,9 @@ Random faults rarely produce the last three situations, so they rest on the scri
 - *Forced recovery kept a floor that only a dead voter held.* The group stayed without a leader, and nothing reported
   it, because a replica with a floor no longer counted as recovering. Old answers are now dropped, and the state is reported.
 
-Still open: two former voters that are both rolled back to before a change, with a third that missed it.
+Two former voters can both be rolled back to before a change that the third has missed. Only [nodes outside the group](bug-moved-group-revived.md) can tell.
+The Raft simulation's state machine did not model them, so one seed in 1,200 revived a moved group. It now reports moves, and
+`RaftScenarioTest.formerVotersWithOldDisksDoNotReviveTheirGroup` is that schedule.
 
 ## Restarts during an outage
 
@@ -83,7 +85,7 @@ cannot tell that from a history in which the other two committed without it and 
 | A token in the memory of a bare majority, whose issuer ignores all other voters | Chosen. Ignoring a node is only a partition, so Raft's rules are unchanged. One mechanism serves crashes and clean stops, also with an old disk, and nothing is stored. |
 
 The token's lifetime bounds both how late the crashed node may return, and how long a returning voter is ignored after
-the holder's loss. With three nodes, nobody else can arbitrate. I chose 120 s, to outlast a reboot.
+the holder's loss. With three nodes, nobody else can arbitrate. I chose 120 s, to outlast a reboot. Larger clusters have [witnesses](recovery-tokens.md).
 
 Two other schedules needed less. A leaseholder has every commit, so its reply makes up for voters that are not intact. My
 first version accepted that reply alone, which would have let a process recover without spending its predecessor's token.

@@ -124,6 +124,16 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
+  public void setReadConfirmation(boolean isRequired) {
+    services.client().setReadConfirmation(isRequired);
+  }
+
+  @Override
+  public void refreshSchema() {
+    services.catalogStore().refreshCache();
+  }
+
+  @Override
   public long getSchemaVersion() {
     return services.catalogStore().getCache().getCatalog().version();
   }

@@ -115,6 +115,11 @@ public final class RelayingTransport implements Transport {
 
   /** The round trip of a relayed peer remains that of the direct link. */
   @Override
+  public long findProcessId(NodeId node) {
+    return direct.findProcessId(node);
+  }
+
+  @Override
   public long getRttNanos(NodeId node) {
     return direct.getRttNanos(node);
   }

@@ -36,6 +36,12 @@ public interface Transport {
   /** Returns {@link LinkStatistics#rttNanos} for {@code node}, and 0 for this node. */
   long getRttNanos(NodeId node);
 
+  /**
+   * Returns a random identifier of the last process of {@code node} that this one knows to have
+   * started, or 0. Confined to the node loop.
+   */
+  long findProcessId(NodeId node);
+
   /** Returns one entry per other node, ordered by identifier. Allocates all of them. */
   List<LinkStatistics> getLinkStatistics();
 

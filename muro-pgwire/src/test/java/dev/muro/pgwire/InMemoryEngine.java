@@ -67,6 +67,17 @@ final class InMemoryEngine implements Engine {
   final Semaphore rollbacks = new Semaphore(0);
 
   final AtomicInteger spilledTextCount = new AtomicInteger();
+  final Queue<String> confirmationCalls = new ConcurrentLinkedQueue<>();
+
+  @Override
+  public void setReadConfirmation(boolean isRequired) {
+    confirmationCalls.add(isRequired ? "on" : "off");
+  }
+
+  @Override
+  public void refreshSchema() {
+    confirmationCalls.add("refresh");
+  }
 
   @Override
   public SpilledText trySpillText(String text) {
@@ -212,7 +223,7 @@ final class InMemoryEngine implements Engine {
     @Override
     public StatementResult execute(PreparedStatement statement, StatementContext context) {
       if (options.maxStaleness().isPositive()) {
-        context.reportStaleRead(STALE_TIMESTAMP);
+        context.reportStaleRead(STALE_TIMESTAMP, "The result is at most 5 ms old.");
       }
       return ((Plan) statement).body.apply(this, context);
     }

@@ -24,6 +24,7 @@ import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.postgresql.PGConnection;
+import org.postgresql.util.PSQLWarning;
 
 /** pgjdbc against the server. */
 class JdbcTest extends ServerFixture {
@@ -175,6 +176,34 @@ class JdbcTest extends ServerFixture {
       statement.execute("SELECT 1");
       assertThat((Throwable) statement.getWarnings())
           .hasMessage("stale read as of " + InMemoryEngine.STALE_TIMESTAMP);
+      assertThat(((PSQLWarning) statement.getWarnings()).getServerErrorMessage().getDetail())
+          .isEqualTo("The result is at most 5 ms old.");
+    }
+  }
+
+  @Test
+  void confirmsTheSchemaOncePerBatchAndServesNoStaleRead() throws SQLException {
+    try (Connection connection = connect("?options=-c%20muro.max_staleness=1min");
+        Statement statement = connection.createStatement()) {
+      statement.execute("SELECT 1; SET muro.confirm_reads = on");
+      assertThat(engine.confirmationCalls).isEmpty();
+
+      statement.execute("SELECT 1; SELECT 2");
+      assertThat((Throwable) statement.getWarnings()).isNull();
+      statement.execute("SELECT 1; RESET muro.confirm_reads; SELECT 2");
+
+      assertThat(engine.confirmationCalls).containsExactly("on", "refresh", "on", "refresh", "off");
+    }
+  }
+
+  @Test
+  void refusesToConfirmReadsAfterAnUnconfirmedQueryOfTheTransaction() throws SQLException {
+    try (Connection connection = connect("");
+        Statement statement = connection.createStatement()) {
+      statement.execute("BEGIN; SET LOCAL muro.confirm_reads = on; SELECT 1; SELECT 2; COMMIT");
+      statement.execute("BEGIN; SELECT 1; SET LOCAL muro.confirm_reads = on");
+
+      assertFailsWith("25001", () -> statement.execute("SELECT 2"));
     }
   }
 

@@ -212,7 +212,7 @@ public final class QueryEngine implements AutoCloseable {
             (source, hints) -> readWithRestarts(plan, source, hints, evaluation, cancellationCheck);
         ShippablePlan shippable = plan.getShippablePlan();
         List<@Nullable Object[]> rows =
-            shippable == null
+            shippable == null || snapshot.confirmsReads()
                 ? local.readRows(snapshot, node.hints())
                 : shipper.readRows(shippable, snapshot, evaluation, cancellationCheck, local);
         if (rows != null) {

@@ -1,5 +1,6 @@
 package dev.muro.raft;
 
+import dev.muro.common.AddedField;
 import dev.muro.common.NodeId;
 import java.util.List;
 import java.util.stream.Stream;
@@ -10,9 +11,18 @@ import java.util.stream.Stream;
  * @param voters the voters; in a joint configuration, the incoming ones
  * @param outgoingVoters the previous voters in a joint configuration, otherwise empty
  * @param learners members that receive the log and count in no quorum
+ * @param copying whether another entry must precede the promotion of the learners; see {@link
+ *     RaftGroup#preparePromotion}
+ * @param absentProcessIds the last known processes of new voters that are promoted without a
+ *     replica. Such a process has promised nothing in this group, so its first replica needs no
+ *     recovery
  */
 public record Configuration(
-    List<NodeId> voters, List<NodeId> outgoingVoters, List<NodeId> learners) {
+    List<NodeId> voters,
+    List<NodeId> outgoingVoters,
+    List<NodeId> learners,
+    @AddedField boolean copying,
+    @AddedField List<Long> absentProcessIds) {
 
   /** The configuration of a node that has never held a replica of the group. */
   public static final Configuration EMPTY = ofVoters(List.of());
@@ -21,6 +31,23 @@ public record Configuration(
     voters = List.copyOf(voters);
     outgoingVoters = List.copyOf(outgoingVoters);
     learners = List.copyOf(learners);
+    copying = copying && !learners.isEmpty();
+    absentProcessIds = List.copyOf(absentProcessIds);
+  }
+
+  public Configuration(List<NodeId> voters, List<NodeId> outgoingVoters, List<NodeId> learners) {
+    this(voters, outgoingVoters, learners, false, List.of());
+  }
+
+  /** Returns the next step of the same change. */
+  public Configuration withMembers(
+      List<NodeId> newVoters, List<NodeId> newOutgoingVoters, List<NodeId> newLearners) {
+    return new Configuration(newVoters, newOutgoingVoters, newLearners, copying, absentProcessIds);
+  }
+
+  /** Returns the learners that the next entry may make voters. */
+  public List<NodeId> getPromotableLearners() {
+    return copying ? List.of() : learners;
   }
 
   public static Configuration ofVoters(List<NodeId> voters) {

@@ -7,6 +7,7 @@ import dev.muro.common.NodeId;
 import dev.muro.raft.log.Fork;
 import java.util.List;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's replica of one Raft group. Confined to the node loop. */
@@ -48,6 +49,16 @@ public interface RaftGroup {
    * Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead.
    */
   BooleanSupplier createLeaseCheck();
+
+  /**
+   * Passes true to {@code callback} once a quorum has acknowledged this leader after the call, or
+   * false if it does not lead until then. Unlike {@link #hasLease}, that holds even if this node's
+   * clocks have stopped.
+   */
+  void confirmLeadership(Consumer<Boolean> callback);
+
+  /** Returns the duration of this leader's last lease, which slow links extend; or 0. */
+  long getLeaseDurationNanos();
 
   /**
    * Ensures that no later term has a leader before the monotonic time {@code untilNanos}, even if
@@ -101,6 +112,21 @@ public interface RaftGroup {
 
   /** Removes a learner. Removing a node that is not a learner is accepted and changes nothing. */
   Proposal removeLearner(NodeId node);
+
+  /**
+   * Logs that the learners may become voters. Recovery waits for no learner before that entry, so
+   * it must be applied before {@link #changeVoters}.
+   *
+   * @param absentLearners those that are promoted without a replica, and have never voted in this
+   *     group
+   */
+  Proposal preparePromotion(List<NodeId> absentLearners);
+
+  /**
+   * Returns the learners that a leader may have promoted without this replica, according to its
+   * unapplied entries too.
+   */
+  List<NodeId> listPromotableLearners();
 
   /**
    * Replaces the voters through a joint configuration, which the leader leaves by itself. Each new

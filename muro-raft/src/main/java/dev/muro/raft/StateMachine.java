@@ -58,4 +58,12 @@ public interface StateMachine {
   default @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
     return List.of();
   }
+
+  /**
+   * Returns the highest term in which the rest of the cluster has seen a leader of this group, or
+   * {@code Long.MAX_VALUE} until it has been asked.
+   */
+  default long getKnownLeaderTerm() {
+    return 0;
+  }
 }

@@ -8,6 +8,7 @@ import dev.muro.raft.Proposal;
 import dev.muro.raft.Urgency;
 import dev.muro.storage.Store;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** This node's copy of a group, as its state machine sees it. Confined to the node loop. */
@@ -36,6 +37,12 @@ public interface Replica {
 
   /** See {@link dev.muro.raft.RaftGroup#reserveLease}. */
   boolean reserveLease(long untilNanos);
+
+  /** See {@link dev.muro.raft.RaftGroup#confirmLeadership}. */
+  void confirmLeadership(Consumer<Boolean> callback);
+
+  /** See {@link dev.muro.raft.RaftGroup#getLeaseDurationNanos}. */
+  long getLeaseDurationNanos();
 
   /** Returns the most disk space that a quorum of voters has. Valid while {@link #hasLease()}. */
   DiskSpace getQuorumDiskSpace();

@@ -16,6 +16,9 @@ public final class SiteRule {
   private static final int MIN_SITE_COUNT = 3;
   private static final int MIN_VOTER_COUNT = 3;
 
+  /** From here on, a quarter of the members is at least two average sites. */
+  private static final int MIN_QUARTER_SITE_COUNT = 8;
+
   private SiteRule() {}
 
   public static int getMinVoterCount(ClusterTopology topology) {
@@ -34,6 +37,15 @@ public final class SiteRule {
   public static boolean isChangeDiscoverable(
       ClusterTopology topology, List<NodeId> informedVoters, int voterCount) {
     return 2 * countSurvivors(topology, informedVoters) >= voterCount;
+  }
+
+  /**
+   * Returns whether three quarters of the members are easier to reach than all sites but one, and
+   * survive the loss of any site.
+   */
+  public static boolean canSpareAQuarter(ClusterTopology topology) {
+    return topology.getSites().size() >= MIN_QUARTER_SITE_COUNT
+        && 4 * countSurvivors(topology, topology.getNodeIds()) >= 3 * topology.getNodeIds().size();
   }
 
   /** Returns how many of {@code nodes} are outside the failure domain that has most of them. */

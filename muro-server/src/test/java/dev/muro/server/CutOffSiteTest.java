@@ -24,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.util.PSQLWarning;
 
 /** Site 3 stores branch 1 with its accounts, and no global index. All other sites are stopped. */
 class CutOffSiteTest {
@@ -82,6 +83,7 @@ class CutOffSiteTest {
             List.of(BY_ID),
             List.of("ANALYZE accounts"),
             List.of("BEGIN READ ONLY", BY_ID),
+            List.of(ALLOW_STALE, "SET muro.confirm_reads = on", BY_ID),
             List.of(ALLOW_STALE, "SELECT balance FROM accounts WHERE account_id = 21"),
             List.of(ALLOW_STALE, "SELECT balance FROM accounts WHERE account_id = 99"),
             List.of(ALLOW_STALE, "SELECT sum(balance) FROM accounts"))
@@ -119,6 +121,8 @@ class CutOffSiteTest {
     try (Statement statement = connection.createStatement();
         ResultSet rows = statement.executeQuery(sql)) {
       assertThat(statement.getWarnings().getSQLState()).isEqualTo("01M01");
+      assertThat(((PSQLWarning) statement.getWarnings()).getServerErrorMessage().getDetail())
+          .matches("The result is at most [1-9][0-9]{1,5} ms old, by monotonic clocks.*");
       assertThat(rows.next()).isTrue();
       return rows.getInt(1);
     }

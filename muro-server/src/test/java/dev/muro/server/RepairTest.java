@@ -60,8 +60,9 @@ class RepairTest extends ClusterTestBase {
   @Test
   void blockedRecoveryIsReportedAndForcedOnlyWithTheToken() throws Exception {
     waitUntilRecovered();
-    cluster.stopNode(2);
+    // In the other order, node 1 could leave a recovery token.
     cluster.getNode(1).closeAbruptly();
+    cluster.stopNode(2);
     startNode(1);
     waitUntil(
         () ->

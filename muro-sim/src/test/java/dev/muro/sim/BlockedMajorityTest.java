@@ -6,8 +6,11 @@ import static dev.muro.sim.bank.BankKeys.getAccountSpan;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
+import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.testing.ExpectedFailure;
@@ -37,7 +40,6 @@ class BlockedMajorityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "restart-soon-after-outage", message = BLOCKED)
   void voterRestartsSoonAfterAnotherWasLost() {
     crashThirdVoter(Duration.ofSeconds(5));
     restartNode(SECOND_VOTER);
@@ -46,7 +48,6 @@ class BlockedMajorityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "returned-voter-is-ignored", message = BLOCKED)
   void voterReturnsAfterAnotherWasLost() {
     cluster.getNetwork().partition(List.of(THIRD_VOTER));
     cluster.runFor(Duration.ofSeconds(30));
@@ -56,7 +57,7 @@ class BlockedMajorityTest {
     assertGroupCommits();
   }
 
-  /** A token that is issued early enough for the first test would block this group. */
+  /** The leader revokes its token at the witness. */
   @Test
   void voterReturnsSoonAndAnotherIsCutOff() {
     cluster.getNetwork().partition(List.of(THIRD_VOTER));
@@ -64,6 +65,15 @@ class BlockedMajorityTest {
 
     cluster.getNetwork().heal();
     cluster.getNetwork().partition(List.of(SECOND_VOTER));
+
+    assertGroupCommits();
+  }
+
+  @Test
+  void leaderRestartsSoonAfterALossThatTookTwoSecondsToDetect() {
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
+    crashThirdVoter(Duration.ofSeconds(3));
+    restartNode(LEADER);
 
     assertGroupCommits();
   }
@@ -119,19 +129,36 @@ class BlockedMajorityTest {
     assertGroupCommits();
   }
 
+  /** Those nodes have all copies of the system group, and so of the voter record. */
   @Test
   @ExpectedFailure(bug = "restart-waits-for-witness", message = BLOCKED)
   void twoVotersRestartWhileTheNodesWithoutCopiesAreDown() {
-    List.of(getNode(0, 0), getNode(1, 0), getNode(2, 0)).forEach(cluster::crashNode);
-    cluster.runFor(Duration.ofSeconds(3));
-    restartNode(LEADER);
-    restartNode(SECOND_VOTER);
+    restartTwoVotersWithoutOtherNodes();
 
     assertGroupCommits();
   }
 
   @Test
-  @ExpectedFailure(bug = "clock-step-expires-token", message = BLOCKED)
+  void twoVotersRestartWhileMostNodesWithoutCopiesAreRemoved() {
+    restartTwoVotersWithoutOtherNodes();
+    cluster.runFor(Duration.ofSeconds(10));
+
+    ClusterTopology topology = cluster.getSimulation().getTopology();
+    List.of(getNode(1, 0), getNode(2, 0))
+        .forEach(
+            node -> topology.update(topology.getMembership().withState(node, MemberState.REMOVED)));
+
+    assertGroupCommits();
+  }
+
+  private void restartTwoVotersWithoutOtherNodes() {
+    List.of(getNode(0, 0), getNode(1, 0), getNode(2, 0)).forEach(cluster::crashNode);
+    cluster.runFor(Duration.ofSeconds(3));
+    restartNode(LEADER);
+    restartNode(SECOND_VOTER);
+  }
+
+  @Test
   void voterRestartsAfterAStepOfTheLeadersWallClock() {
     crashThirdVoter(Duration.ofSeconds(35));
     cluster.crashNode(SECOND_VOTER);
@@ -150,7 +177,6 @@ class BlockedMajorityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "round-trip-exceeds-lease", message = "commit with a running majority")
   void roundTripsTakeOneSecond() {
     cluster
         .getNetwork()
@@ -158,6 +184,21 @@ class BlockedMajorityTest {
             (from, to, _, _) -> from.equals(to) ? Duration.ZERO : Duration.ofMillis(500));
 
     assertGroupCommits();
+  }
+
+  @Test
+  void anotherSiteCommitsAtRoundTripsOfOneSecondAfterARestartOfAllNodes() {
+    for (int site = 0; site < 3; site++) {
+      cluster
+          .getNetwork()
+          .setRoundTrip(new SiteId(site), new SiteId((site + 1) % 3), Duration.ofSeconds(1));
+    }
+    cluster.getNodeIds().forEach(this::restartNode);
+    cluster.runFor(Duration.ofSeconds(30));
+
+    cluster.commitValue(THIRD_VOTER, KEY, 2);
+
+    assertThat(cluster.readValue(SECOND_VOTER, KEY)).isEqualTo(Bytes.of(2));
   }
 
   private void accelerateWallClock() {

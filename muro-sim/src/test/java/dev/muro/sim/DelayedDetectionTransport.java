@@ -58,6 +58,11 @@ final class DelayedDetectionTransport implements Transport {
   }
 
   @Override
+  public long findProcessId(NodeId node) {
+    return delegate.findProcessId(node);
+  }
+
+  @Override
   public long getRttNanos(NodeId node) {
     return delegate.getRttNanos(node);
   }

@@ -171,25 +171,6 @@ class OpenSnapshotTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "suspension-missed-by-both-clocks", message = "value after the suspension")
-  void leaderWhoseClocksBothMissedASuspensionServesNoOutdatedRead() {
-    SimulatedNode machine = cluster.getSimulation().getNode(HOME_LEADER);
-    long startNanos = cluster.getNowNanos();
-    machine.pause();
-    machine.getClock().setMonotonicRate(1e-9);
-    cluster.getNetwork().partition(List.of(HOME_LEADER));
-    cluster.commitValue(getNode(1, 0), KEY, 2);
-    machine.getClock().setMonotonicRate(1);
-    machine.getClock().jumpWallClock(Duration.ofNanos(startNanos - cluster.getNowNanos()));
-    cluster.getNetwork().heal();
-    machine.resume();
-
-    assertThat(cluster.readValue(HOME_LEADER, KEY))
-        .as("value after the suspension")
-        .isEqualTo(Bytes.of(2));
-  }
-
-  @Test
   void staleSnapshotThatBeginsDuringASplitIsReadable() {
     cluster.commitValue(HOME_LEADER, KEY, 2);
     KvSnapshot snapshot = beginStaleSnapshot(getNode(3, 0));

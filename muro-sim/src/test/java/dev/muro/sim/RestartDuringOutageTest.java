@@ -9,10 +9,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -71,10 +74,22 @@ class RestartDuringOutageTest {
     restartAllVotersWithout(List.of(0));
   }
 
-  /** The group may have moved to those sites; see {@code FormerVoterTest}. */
+  /** The group may have moved to those sites, and the restart blocks the system group too. */
   @Test
   @ExpectedFailure(bug = "restart-waits-for-witness", message = "cannot reach a majority")
   void allVotersRestartWhileTwoOtherSitesAreDown() {
+    restartAllVotersWithout(List.of(0, 1));
+  }
+
+  /** The system group keeps a majority, and its record rules out a move to those sites. */
+  @Test
+  void allVotersRestartBesideTheSystemGroupWhileTwoOtherSitesAreDown() {
+    List<NodeId> systemVoters =
+        IntStream.range(0, KvCluster.SITE_COUNT).mapToObj(site -> getNode(site, 1)).toList();
+    cluster.await(
+        cluster
+            .getAdmin(GATEWAY)
+            .changeReplicas(GroupDescriptor.SYSTEM_GROUP, GroupAdmin.ANY_GENERATION, systemVoters));
     restartAllVotersWithout(List.of(0, 1));
   }
 

@@ -11,7 +11,6 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.simenv.SimulatedClock;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
@@ -95,18 +94,49 @@ class StaleReadTimeTest {
         .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
   }
 
-  @Test
-  @ExpectedFailure(
-      bug = "stale-read-time-with-wrong-clocks",
-      message = "error of the reported time")
-  void timeIsRightWhileMostWallClocksAreWrong() {
+  @ParameterizedTest
+  @ValueSource(ints = {-24, 0, 24})
+  void provenAgeIsRightWhileMostWallClocksAreWrong(int errorHours) {
     jumpWallClocks(
         cluster.getNodeIds().stream().filter(node -> !HOME_NODES.contains(node)).toList(),
-        Duration.ofDays(1));
+        Duration.ofHours(errorHours));
     cluster.runFor(Duration.ofSeconds(10));
+    cluster.getNetwork().partition(HOME_NODES);
+    cluster.commitValue(KvCluster.listSiteNodes(1).getFirst(), HOME_KEY, 1);
+    cluster.runFor(Duration.ofSeconds(30));
 
-    long reportedNanos = beginStaleSnapshot(Duration.ofMinutes(5), HOME_KEY).getEpochNanos();
-    assertThat(reportedNanos - getWallNanos()).as("error of the reported time").isNotPositive();
+    KvSnapshot snapshot = beginStaleSnapshot(Duration.ofMinutes(5), HOME_KEY);
+
+    assertThat(readValue(snapshot, HOME_KEY)).isNull();
+    assertThat(snapshot.getProvenAge().coversAllSpans()).isTrue();
+    assertThat(snapshot.getProvenAge().bound())
+        .isBetween(Duration.ofSeconds(30), Duration.ofSeconds(38));
+    cluster.runFor(Duration.ofSeconds(20));
+    assertThat(snapshot.getProvenAge().bound())
+        .isBetween(Duration.ofSeconds(50), Duration.ofSeconds(60));
+  }
+
+  /**
+   * The groups' timestamps advance separately, so the snapshot lies below the newest proof of one.
+   */
+  @Test
+  void resultHasEveryCommitThatIsOlderThanItsProvenAge() {
+    advanceTimestamps(Duration.ofDays(1));
+    int missedCount = 0;
+    for (int value = 1; value <= 20; value++) {
+      Bytes key = value % 2 == 0 ? HOME_KEY : FAR_KEY;
+      cluster.commitValue(HOME_LEADER, key, value);
+      Duration commitAge = Duration.ofMillis(30L * value);
+      cluster.runFor(commitAge);
+      try (KvSnapshot snapshot = beginStaleSnapshot(Duration.ofMinutes(5), HOME_KEY, FAR_KEY)) {
+        Duration provenAge = snapshot.getProvenAge().bound();
+        if (!Bytes.of(value).equals(readValue(snapshot, key))) {
+          missedCount++;
+          assertThat(provenAge).isBetween(commitAge, Duration.ofSeconds(3));
+        }
+      }
+    }
+    assertThat(missedCount).isPositive();
   }
 
   /** Sets all wall clocks ahead for a moment, which leaves the cluster's timestamps ahead. */

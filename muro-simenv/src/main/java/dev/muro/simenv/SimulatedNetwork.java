@@ -3,6 +3,7 @@ package dev.muro.simenv;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Invariants;
+import dev.muro.common.Member;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.net.LinkStatistics;
@@ -64,6 +65,7 @@ public final class SimulatedNetwork {
   private long maxJitterNanos = 100_000;
   private double lossProbability;
   private long messageCount;
+  private long processCount;
 
   SimulatedNetwork(Scheduler scheduler, ClusterTopology topology, RandomGenerator random) {
     this.scheduler = scheduler;
@@ -151,6 +153,7 @@ public final class SimulatedNetwork {
   private final class Endpoint implements Transport {
     private final NodeId node;
     private final SimulatedLoop loop;
+    private final long processId = ++processCount;
     private final Map<Service, Handler> handlers = new EnumMap<>(Service.class);
     private final Map<ConnectionKey, Connection> connections = new HashMap<>();
 
@@ -239,9 +242,17 @@ public final class SimulatedNetwork {
 
     @Override
     public Set<NodeId> getUnreachablePeers() {
-      return topology.getNodeIds().stream()
+      return topology.getMembership().members().stream()
+          .map(Member::id)
           .filter(peer -> !isReachable(peer))
           .collect(Collectors.toCollection(LinkedHashSet::new));
+    }
+
+    /** Every node learns of a start at once here, and by gossip on a real network. */
+    @Override
+    public long findProcessId(NodeId peer) {
+      Endpoint other = endpoints.get(peer);
+      return other == null ? 0 : other.processId;
     }
 
     @Override

@@ -140,4 +140,18 @@ public final class SimulatedNode {
   public void setPreemption(LongSupplier delayNanos) {
     preemptionNanos = delayNanos;
   }
+
+  /**
+   * Pauses the node while {@code absence} runs the simulation, and resumes it with both clocks
+   * where they stopped.
+   */
+  public void suspendWithClocks(Runnable absence) {
+    long startNanos = scheduler.getNowNanos();
+    pause();
+    clock.setMonotonicRate(1e-9);
+    absence.run();
+    clock.setMonotonicRate(1);
+    clock.jumpWallClock(Duration.ofNanos(startNanos - scheduler.getNowNanos()));
+    resume();
+  }
 }

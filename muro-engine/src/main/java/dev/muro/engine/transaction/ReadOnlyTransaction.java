@@ -15,6 +15,7 @@ import dev.muro.planner.StatementPlan;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ProvenAge;
 import dev.muro.txn.api.UnprovenAgeException;
 import java.time.Instant;
 import java.util.Objects;
@@ -119,7 +120,12 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
     }
     recordReads(readsTables, false);
     if (staleTime.isPresent()) {
-      context.reportStaleRead(Instant.EPOCH.plusNanos(staleTime.getAsLong()));
+      ProvenAge rowAge = snapshot == null ? ProvenAge.ZERO : snapshot.getProvenAge();
+      context.reportStaleRead(
+          Instant.EPOCH.plusNanos(staleTime.getAsLong()),
+          snapshot != null && snapshot.isStale() && !needsCatalogTime && !readsCatalog
+              ? rowAge.formatDetail()
+              : services.leases().catalog().describeAge(rowAge));
       return executePlan(plan, usesSnapshot, context);
     }
     StatementPlan finalPlan = plan;

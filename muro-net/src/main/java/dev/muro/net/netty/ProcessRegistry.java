@@ -62,6 +62,15 @@ final class ProcessRegistry {
     return localProcessId;
   }
 
+  /** Returns the admitted process of {@code node} that is known to have run last, or 0. */
+  long findLastProcessId(NodeId node) {
+    return processes.getOrDefault(node, Map.of()).entrySet().stream()
+        .filter(entry -> entry.getValue().aliveAfterNanos != NEVER)
+        .max(Comparator.comparingLong(entry -> entry.getValue().aliveAfterNanos))
+        .map(Map.Entry::getKey)
+        .orElse(0L);
+  }
+
   long getUptimeNanos() {
     return bootNanos.getAsLong() - startNanos;
   }

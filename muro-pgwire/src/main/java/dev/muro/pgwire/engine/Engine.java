@@ -38,6 +38,14 @@ public interface Engine {
    */
   default void startBatch(Cancellation cancellation) {}
 
+  /** Sets whether a majority must confirm the calling session's reads, until its next batch. */
+  default void setReadConfirmation(boolean isRequired) {}
+
+  /**
+   * Like {@link #awaitCurrentSchema}, but reads the schema's version instead of relying on a lease.
+   */
+  default void refreshSchema() {}
+
   /** Returns a number that changes when prepared statements stop being current. */
   default long getSchemaVersion() {
     return 0;

@@ -19,7 +19,7 @@ public interface StatementContext {
    * Sends the stale-read notice and sets {@code muro.read_timestamp}. Call it once for each
    * statement that reads a stale snapshot, before its first row is fetched.
    */
-  void reportStaleRead(Instant readTimestamp);
+  void reportStaleRead(Instant readTimestamp, String ageDetail);
 
   /** Returns whether other statements can run before the last row is fetched. */
   default boolean isCursor() {

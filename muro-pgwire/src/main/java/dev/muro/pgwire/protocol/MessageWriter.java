@@ -165,7 +165,13 @@ public final class MessageWriter {
 
   /** Writes NoticeResponse with a {@code severity} such as NOTICE or WARNING. */
   public void writeNotice(String severity, String sqlStateCode, String message) {
+    writeNotice(severity, sqlStateCode, message, null);
+  }
+
+  public void writeNotice(
+      String severity, String sqlStateCode, String message, @Nullable String detail) {
     beginReport('N', severity, sqlStateCode, message);
+    putField('D', detail);
     buffer.putByte(0).endMessage();
   }
 

@@ -27,10 +27,10 @@ final class ClientNotifier {
   }
 
   /** No setting suppresses this notice, because a stale result must always be marked. */
-  void writeStaleReadNotice(Instant timestamp) {
+  void writeStaleReadNotice(Instant timestamp, String ageDetail) {
     readTimestamp = timestamp.truncatedTo(ChronoUnit.MICROS).toString();
     writer.writeNotice(
-        "NOTICE", SqlState.STALE_READ.getCode(), "stale read as of " + readTimestamp);
+        "NOTICE", SqlState.STALE_READ.getCode(), "stale read as of " + readTimestamp, ageDetail);
   }
 
   void clearReadTimestamp() {

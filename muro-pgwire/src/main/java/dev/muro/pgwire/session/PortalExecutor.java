@@ -392,8 +392,8 @@ final class PortalExecutor {
     }
 
     @Override
-    public void reportStaleRead(Instant readTimestamp) {
-      notifier.writeStaleReadNotice(readTimestamp);
+    public void reportStaleRead(Instant readTimestamp, String ageDetail) {
+      notifier.writeStaleReadNotice(readTimestamp, ageDetail);
     }
   }
 }

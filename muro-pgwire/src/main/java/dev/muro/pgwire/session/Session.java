@@ -34,6 +34,7 @@ public final class Session {
 
   private final StatementCache statementCache;
   private final Engine engine;
+  private final ReadConfirmation readConfirmation;
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Batch batch;
@@ -58,6 +59,7 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
+    this.readConfirmation = new ReadConfirmation(engine);
     this.retainedSize = () -> objects.compactStatements(reader.getMemory());
     this.reader = reader;
     this.writer = writer;
@@ -145,6 +147,7 @@ public final class Session {
       awaitBatch();
       batch.readSteps();
       engine.startBatch(executor.getCancellation());
+      readConfirmation.startBatch();
       executor.getCancellation().startBatch();
       runBatch();
       if (!isInTransaction()) {
@@ -309,6 +312,7 @@ public final class Session {
     if (isEngineStep) {
       executor.startDeadline();
     }
+    readConfirmation.prepareStep(syntax, transactions.getState().settings().confirmsReads());
   }
 
   private void expandQuery(String sql) {

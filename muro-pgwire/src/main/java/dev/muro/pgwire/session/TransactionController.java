@@ -79,6 +79,9 @@ final class TransactionController {
   /** Whether an attempt may have failed because it deferred its checks. */
   private boolean needsImmediateChecks;
 
+  /** Whether the transaction's last statement ran without {@code muro.confirm_reads}. */
+  private boolean hasLeasedReads;
+
   /** Stands for the savepoints that precede the engine's transaction. */
   private @Nullable EngineSavepoint initialSavepoint;
 
@@ -213,6 +216,12 @@ final class TransactionController {
     if (!prepared.isReadOnly() && !prepared.isRoutineCall() && !prepared.writesWhenFetched()) {
       checkWritable();
     }
+    if (options != null && hasLeasedReads && state.settings().confirmsReads()) {
+      throw new MuroException(
+          SqlState.ACTIVE_SQL_TRANSACTION,
+          "muro.confirm_reads cannot be turned on after the first query of a transaction");
+    }
+    hasLeasedReads = !state.settings().confirmsReads();
     if (options != null
         && options.maxStaleness().compareTo(state.settings().getMaxStaleness()) > 0) {
       throw new MuroException(

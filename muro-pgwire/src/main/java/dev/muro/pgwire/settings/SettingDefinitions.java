@@ -59,6 +59,7 @@ final class SettingDefinitions {
           define("xmloption", "content", permitOnly("content", "document")),
           define(SessionValues.DATABASE, "", null),
           define(Settings.MAX_STALENESS, "0", SettingValues::normalizeDuration),
+          define(Settings.CONFIRM_READS, "off", SettingValues::normalizeBoolean),
           defineChoice(QuerySettings.COPY, "leader", "nearest", "cheapest"),
           define(QuerySettings.COST_WEIGHT, "0.5", SettingValues::normalizeFraction),
           defineChoice(

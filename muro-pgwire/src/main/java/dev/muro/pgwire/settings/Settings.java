@@ -26,6 +26,7 @@ public final class Settings {
   static final String CLIENT_MIN_MESSAGES = "client_min_messages";
   static final String IDLE_IN_TRANSACTION_TIMEOUT = "idle_in_transaction_session_timeout";
   static final String MAX_STALENESS = "muro.max_staleness";
+  static final String CONFIRM_READS = "muro.confirm_reads";
   public static final String STATEMENT_TIMEOUT = "statement_timeout";
   public static final String LOCK_TIMEOUT = "lock_timeout";
 
@@ -41,12 +42,14 @@ public final class Settings {
   private final int statementTimeoutMillis;
   private final int idleInTransactionTimeoutMillis;
   private final boolean isDefaultReadOnly;
+  private final boolean confirmsReads;
 
   private Settings(Map<String, String> values) {
     this.values = Map.copyOf(values);
     this.searchPath = SearchPath.parse(getValue(SearchPath.SETTING_NAME));
     this.timeZone = SettingValues.parseTimeZone(TIME_ZONE, getValue(TIME_ZONE)).normalized();
-    this.maxStaleness = Duration.ofMillis(getMillis(MAX_STALENESS));
+    this.confirmsReads = getValue(CONFIRM_READS).equals("on");
+    this.maxStaleness = confirmsReads ? Duration.ZERO : Duration.ofMillis(getMillis(MAX_STALENESS));
     this.lockTimeout = Duration.ofMillis(getMillis(LOCK_TIMEOUT));
     this.statementTimeoutMillis = getMillis(STATEMENT_TIMEOUT);
     this.idleInTransactionTimeoutMillis = getMillis(IDLE_IN_TRANSACTION_TIMEOUT);
@@ -144,6 +147,11 @@ public final class Settings {
     return lockTimeout;
   }
 
+  public boolean confirmsReads() {
+    return confirmsReads;
+  }
+
+  /** Returns zero while reads are confirmed, since the age of a stale read relies on clocks. */
   public Duration getMaxStaleness() {
     return maxStaleness;
   }

@@ -34,7 +34,9 @@ final class Candidate implements RoleState {
     this.preVote = preVote;
     this.campaignId = replica.getContext().nextRandomLong();
     this.deadlineNanos =
-        replica.getNowNanos() + Timing.CAMPAIGN_TIMEOUT_NANOS + replica.drawJitterNanos();
+        replica.getNowNanos()
+            + replica.getTiming().getCampaignTimeoutNanos()
+            + replica.drawJitterNanos();
   }
 
   boolean isPreVote() {
@@ -58,7 +60,9 @@ final class Candidate implements RoleState {
             preVote,
             campaignId,
             log.getLastPosition(),
-            replica.getReleasedTerm());
+            replica.getPromises().getReleasedTerm(),
+            nowNanos,
+            replica.getTiming());
     for (NodeId voter : log.getConfiguration().getAllVoters()) {
       if (!voter.equals(replica.getSelf()) && !votes.contains(voter)) {
         replica.send(voter, request);
@@ -68,8 +72,12 @@ final class Candidate implements RoleState {
 
   @Override
   public void handleMessage(NodeId sender, Message message) {
-    if (message instanceof VoteGranted vote && vote.campaignId() == campaignId) {
-      countVote(sender);
+    if (message instanceof VoteGranted vote) {
+      // A vote that is too late for its campaign makes the next one longer.
+      replica.setTiming(LinkTiming.forRoundTrip(replica.getNowNanos() - vote.echoNanos()));
+      if (vote.campaignId() == campaignId) {
+        countVote(sender);
+      }
     }
   }
 

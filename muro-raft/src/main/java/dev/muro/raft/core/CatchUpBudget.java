@@ -11,9 +11,16 @@ final class CatchUpBudget {
   /** Negative after an entry that exceeded the budget. */
   private long availableBytes = BYTES_PER_TICK;
 
-  /** Adds one tick's share. Unused bytes expire, so that no burst builds up. */
+  /** What the last refused entry needs. */
+  private long requiredBytes;
+
+  /**
+   * Adds one tick's share. Unused bytes expire unless an entry waits for them, so that no burst
+   * builds up.
+   */
   void handleTick() {
-    availableBytes = Math.min(availableBytes, 0) + BYTES_PER_TICK;
+    availableBytes = Math.min(availableBytes, requiredBytes) + BYTES_PER_TICK;
+    requiredBytes = 0;
   }
 
   /** Adds more than a new entry's size, so that the learner catches up at any write rate. */
@@ -25,7 +32,13 @@ final class CatchUpBudget {
     availableBytes -= sentBytes;
   }
 
-  long getAvailableBytes() {
-    return availableBytes;
+  /**
+   * Returns the size of a batch that may begin with {@code entryBytes}, or 0. An entry above one
+   * tick's share needs only that share.
+   */
+  long requestBatchBytes(long entryBytes) {
+    long neededBytes = Math.min(entryBytes, BYTES_PER_TICK);
+    requiredBytes = availableBytes < neededBytes ? neededBytes : 0;
+    return availableBytes < neededBytes ? 0 : availableBytes;
   }
 }

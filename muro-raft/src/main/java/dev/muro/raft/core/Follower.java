@@ -34,13 +34,14 @@ final class Follower implements RoleState {
   private long acknowledgedIndex;
   private long leaderCommitIndex;
   private long echoNanos = NO_ECHO;
+  private LinkTiming echoTiming = LinkTiming.DEFAULT;
   private boolean acknowledgementDue;
 
   Follower(RaftReplica replica, @Nullable NodeId leaderHint) {
     this.replica = replica;
     this.log = replica.getLog();
     this.leaderHint = leaderHint;
-    resetElectionDeadline(Timing.ELECTION_TIMEOUT_NANOS);
+    resetElectionDeadline(replica.getTiming().getElectionTimeoutNanos());
   }
 
   @Nullable NodeId getLeaderHint() {
@@ -71,6 +72,7 @@ final class Follower implements RoleState {
       }
       case Heartbeat heartbeat -> {
         successor = heartbeat.successor();
+        replica.setTiming(heartbeat.timing());
         recordContact(sender, heartbeat.sendNanos());
         acknowledgementDue = true;
         replica.setRetainIndex(heartbeat.retainIndex());
@@ -78,7 +80,7 @@ final class Follower implements RoleState {
       }
       case Commit commit -> advanceCommitIndex(commit.commitIndex());
       case TimeoutNow timeout -> {
-        replica.releaseLease(timeout.term());
+        replica.getPromises().releaseLease(timeout.term());
         if (replica.canCampaign()) {
           replica.becomeCandidate(/* preVote= */ false);
         }
@@ -89,10 +91,15 @@ final class Follower implements RoleState {
 
   private void recordContact(NodeId leader, long sendNanos) {
     leaderHint = leader;
-    echoNanos = Math.max(echoNanos, sendNanos);
-    replica.promiseLease();
+    if (sendNanos >= echoNanos) {
+      echoNanos = sendNanos;
+      echoTiming = replica.getTiming();
+    }
+    replica.getPromises().promiseLease(log.getTerm(), replica.getTiming());
     electionDeadlineNanos =
-        replica.getNowNanos() + Timing.ELECTION_TIMEOUT_NANOS + drawCampaignDelayNanos();
+        replica.getNowNanos()
+            + replica.getTiming().getElectionTimeoutNanos()
+            + drawCampaignDelayNanos();
   }
 
   private long drawCampaignDelayNanos() {
@@ -162,6 +169,7 @@ final class Follower implements RoleState {
         new Acknowledgement(
             log.getTerm(),
             echoNanos,
+            echoTiming,
             durableMatchIndex,
             replica.isSuspended() ? 0 : replica.getAppliedIndex(),
             replica.isRecovering(),

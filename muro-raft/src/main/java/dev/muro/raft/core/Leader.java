@@ -17,6 +17,7 @@ import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,6 +37,11 @@ public final class Leader implements RoleState {
   /** A single step of the wall clock ends the lease only until the next heartbeat is answered. */
   private static final long MAX_LEASE_LAPSE_TICKS = Timing.LEASE_NANOS / Timing.TICK_NANOS;
 
+  /** A quorum has acknowledged a message that was sent at {@code startNanos}. */
+  private record Lease(long startNanos, long endNanos) {
+    static final Lease NONE = new Lease(Long.MIN_VALUE, Long.MIN_VALUE);
+  }
+
   private final RaftReplica replica;
   private final GroupLog log;
   private final NodeId self;
@@ -45,7 +51,7 @@ public final class Leader implements RoleState {
   /** Every other member, and recently removed ones. */
   private final Map<NodeId, Replicator> replicators = new LinkedHashMap<>();
 
-  private volatile long leaseStartNanos = Long.MIN_VALUE;
+  private volatile Lease lease = Lease.NONE;
   private long quorumDeadlineNanos;
   private volatile boolean isClosed;
   private volatile @Nullable NodeId transferTarget;
@@ -73,7 +79,8 @@ public final class Leader implements RoleState {
 
   Leader(RaftReplica replica, @Nullable NodeId laggingSuccessor) {
     this.laggingSuccessor = laggingSuccessor;
-    this.successorDeadlineNanos = replica.getNowNanos() + Timing.TRANSFER_TIMEOUT_NANOS;
+    this.successorDeadlineNanos =
+        replica.getNowNanos() + replica.getTiming().getTransferTimeoutNanos();
     this.replica = replica;
     this.log = replica.getLog();
     this.self = replica.getSelf();
@@ -81,7 +88,7 @@ public final class Leader implements RoleState {
     this.bulkWindow = new BulkWindow(replica.getCommitIndex());
     this.olderCommitIndex = replica.getCommitIndex();
     this.recentCommitIndex = olderCommitIndex;
-    this.quorumDeadlineNanos = replica.getNowNanos() + Timing.QUORUM_TIMEOUT_NANOS;
+    this.quorumDeadlineNanos = replica.getNowNanos() + replica.getTiming().getQuorumTimeoutNanos();
   }
 
   void start() {
@@ -119,7 +126,7 @@ public final class Leader implements RoleState {
       }
     }
     // The lease needs a quorum of the new configuration.
-    leaseStartNanos = Long.MIN_VALUE;
+    lease = Lease.NONE;
     updateLease();
   }
 
@@ -135,26 +142,36 @@ public final class Leader implements RoleState {
 
   /** Thread-safe. */
   public boolean isLeaseValid() {
-    long startNanos = leaseStartNanos;
-    return replica.getContext().getMonotonicUpperBoundNanos(startNanos)
-            < startNanos + Timing.LEASE_NANOS
+    Lease current = lease;
+    return replica.getContext().getMonotonicUpperBoundNanos(current.startNanos())
+            < current.endNanos()
         && !isClosed;
+  }
+
+  /** Returns the latest send time of a message that a quorum has acknowledged. */
+  public long getLeaseStartNanos() {
+    return lease.startNanos();
+  }
+
+  /** See {@link dev.muro.raft.RaftGroup#getLeaseDurationNanos}. */
+  public long getLeaseDurationNanos() {
+    return lease.endNanos() - lease.startNanos();
   }
 
   /** See {@link dev.muro.raft.RaftGroup#reserveLease}. */
   public boolean reserveLease(long untilNanos) {
-    if (untilNanos > replica.getReservedUntilNanos()) {
+    if (untilNanos > replica.getPromises().getReservedUntilNanos()) {
       long remainingNanos = untilNanos - replica.getNowNanos();
-      long nowBoundNanos = replica.getContext().getMonotonicUpperBoundNanos(leaseStartNanos);
+      long nowBoundNanos = replica.getContext().getMonotonicUpperBoundNanos(lease.startNanos());
       if (isTransferring()
           || !isLeaseValid()
-          || nowBoundNanos + remainingNanos > leaseStartNanos + Timing.LEASE_NANOS) {
+          || nowBoundNanos + remainingNanos > lease.endNanos()) {
         return false;
       }
     } else if (isTransferring()) {
       replica.getContext().scheduleFlush();
     }
-    replica.setReservedUntilNanos(untilNanos);
+    replica.getPromises().setReservedUntilNanos(untilNanos);
     return true;
   }
 
@@ -202,7 +219,7 @@ public final class Leader implements RoleState {
 
   private void setTransferTarget(NodeId target) {
     transferTarget = target;
-    transferDeadlineNanos = replica.getNowNanos() + Timing.TRANSFER_TIMEOUT_NANOS;
+    transferDeadlineNanos = replica.getNowNanos() + replica.getTiming().getTransferTimeoutNanos();
     replica.getContext().scheduleFlush();
   }
 
@@ -265,12 +282,60 @@ public final class Leader implements RoleState {
               Replicator replicator = replicators.get(node);
               return replicator == null ? nowNanos : replicator.getCountableEchoNanos();
             });
-    leaseStartNanos = Math.max(leaseStartNanos, contactNanos);
-    quorumDeadlineNanos = Math.max(quorumDeadlineNanos, contactNanos + Timing.QUORUM_TIMEOUT_NANOS);
+    if (contactNanos > lease.startNanos()) {
+      long durationNanos = replica.getTiming().getLeaseNanos();
+      for (Replicator replicator : replicators.values()) {
+        if (replicator.getCountableEchoNanos() >= contactNanos) {
+          durationNanos = Math.min(durationNanos, replicator.getLeaseNanos());
+        }
+      }
+      lease = new Lease(contactNanos, contactNanos + durationNanos);
+    }
+    quorumDeadlineNanos =
+        Math.max(quorumDeadlineNanos, contactNanos + replica.getTiming().getQuorumTimeoutNanos());
   }
 
-  void sendHeartbeats() {
-    updateLease();
+  /** Adapts the timing to the fastest quorum that answers. Without one, it stays as it is. */
+  private void updateTiming() {
+    long nowNanos = replica.getNowNanos();
+    long roundTripNanos =
+        computeQuorumDelayNanos(replicator -> replicator.getRecentRoundTripNanos(nowNanos));
+    if (roundTripNanos != Long.MAX_VALUE) {
+      replica.setTiming(
+          isLeaseNeededForRecovery(nowNanos)
+              ? LinkTiming.LONGEST
+              : LinkTiming.forRoundTrip(roundTripNanos));
+    }
+  }
+
+  /**
+   * Returns whether a voter recovers beside a bare majority of more than two. If one of those
+   * restarts too, only a lease that outlasts {@link Timing#RESTART_DELAY_NANOS} lets the first
+   * recover. No failover is possible meanwhile, so that lease delays none.
+   */
+  private boolean isLeaseNeededForRecovery(long nowNanos) {
+    List<NodeId> voters = log.getConfiguration().voters();
+    return voters.size() > 3
+        && voters.stream().filter(voter -> isResponsive(voter, nowNanos)).count()
+            == voters.size() / 2 + 1
+        && voters.stream()
+            .map(replicators::get)
+            .anyMatch(replicator -> replicator != null && replicator.isRestarting(nowNanos));
+  }
+
+  /** Returns the lowest delay that a quorum does not exceed. This node's own is 0. */
+  private long computeQuorumDelayNanos(ToLongFunction<Replicator> delayNanosOf) {
+    return -Quorums.computeQuorumValue(
+        log.getConfiguration(),
+        node -> {
+          Replicator replicator = replicators.get(node);
+          return replicator == null ? 0 : -delayNanosOf.applyAsLong(replicator);
+        });
+  }
+
+  /** Runs once per {@link Timing#HEARTBEAT_NANOS}. */
+  void handleHeartbeatTick() {
+    updateTiming();
     olderCommitIndex = recentCommitIndex;
     recentCommitIndex = replica.getCommitIndex();
     long retainIndex = replica.getCommitIndex();
@@ -278,13 +343,19 @@ public final class Leader implements RoleState {
       retainIndex = Math.min(retainIndex, replicator.getRetainIndex());
     }
     replica.setRetainIndex(retainIndex);
+    sendHeartbeats();
+  }
+
+  public void sendHeartbeats() {
+    updateLease();
     Heartbeat heartbeat =
         new Heartbeat(
             log.getTerm(),
             replica.getNowNanos(),
             replica.getCommitIndex(),
-            retainIndex,
-            findSuccessor());
+            replica.getRetainIndex(),
+            findSuccessor(),
+            replica.getTiming());
     for (NodeId node : replicators.keySet()) {
       replica.send(node, heartbeat);
     }
@@ -346,7 +417,7 @@ public final class Leader implements RoleState {
 
   /** A wall clock that runs fast keeps ending the lease, although a quorum answers in time. */
   private void countLeaseLapses(long nowNanos) {
-    if (!isLeaseValid() && replica.getNowNanos() < leaseStartNanos + Timing.LEASE_NANOS) {
+    if (!isLeaseValid() && replica.getNowNanos() < lease.endNanos()) {
       leaseLapseTickCount++;
       lastLeaseLapseNanos = nowNanos;
     } else if (nowNanos - lastLeaseLapseNanos > Timing.LEASE_NANOS) {
@@ -385,12 +456,7 @@ public final class Leader implements RoleState {
   private void flushReplicators() {
     long nowNanos = replica.getNowNanos();
     long quorumLatencyNanos =
-        -Quorums.computeQuorumValue(
-            log.getConfiguration(),
-            node -> {
-              Replicator replicator = replicators.get(node);
-              return replicator == null ? 0 : -replicator.estimateLatencyNanos(nowNanos);
-            });
+        computeQuorumDelayNanos(replicator -> replicator.estimateLatencyNanos(nowNanos));
     syncDelayNanos = Math.min(MAX_SYNC_DELAY_NANOS, quorumLatencyNanos / 2);
     for (Replicator replicator : replicators.values()) {
       boolean inFastestQuorum = replicator.estimateLatencyNanos(nowNanos) <= quorumLatencyNanos;
@@ -423,7 +489,8 @@ public final class Leader implements RoleState {
         && replica.getCommitIndex() >= Math.max(termStartIndex, log.getConfigurationIndex())) {
       append(
           new Payload.ConfigurationChange(
-              new Configuration(configuration.voters(), List.of(), configuration.learners())),
+              configuration.withMembers(
+                  configuration.voters(), List.of(), configuration.learners())),
           Urgency.URGENT);
     }
   }
@@ -431,7 +498,7 @@ public final class Leader implements RoleState {
   private void completeTransfer() {
     NodeId target = transferTarget;
     if (target != null
-        && !replica.isLeaseReserved()
+        && !replica.getPromises().isLeaseReserved()
         && (replica.getAppliedIndex() == log.getLastIndex() || replica.getContext().isLogBlocked())
         && getMatchIndex(target) == log.getLastIndex()) {
       replica.becomeFollower(log.getTerm(), target);

@@ -35,9 +35,15 @@ public sealed interface Message {
    *
    * @param retainIndex the index above which some member still needs the log
    * @param successor the voter that campaigns first if this leader fails
+   * @param timing applies until the next heartbeat
    */
   record Heartbeat(
-      long term, long sendNanos, long commitIndex, long retainIndex, @Nullable NodeId successor)
+      long term,
+      long sendNanos,
+      long commitIndex,
+      long retainIndex,
+      @Nullable NodeId successor,
+      LinkTiming timing)
       implements FromLeader {}
 
   /** A new commit index that no append carried. It is not acknowledged. */
@@ -51,6 +57,7 @@ public sealed interface Message {
    * matchIndex)} is the newer, so a restarted follower's lower match index replaces its old one.
    *
    * @param echoNanos the latest {@code sendNanos} received from this leader
+   * @param timing determines the lease that the sender has promised for {@code echoNanos}
    * @param matchIndex the highest durable index known to match the leader's log
    * @param appliedIndex the last applied index, or 0 while the sender is suspended
    * @param recovering whether the sender must not be counted in any quorum
@@ -60,6 +67,7 @@ public sealed interface Message {
   record Acknowledgement(
       long term,
       long echoNanos,
+      LinkTiming timing,
       long matchIndex,
       long appliedIndex,
       boolean recovering,
@@ -84,11 +92,17 @@ public sealed interface Message {
    *     leader and to earlier ones are void
    */
   record VoteRequest(
-      long term, boolean preVote, long campaignId, LogPosition lastPosition, long releasedTerm)
+      long term,
+      boolean preVote,
+      long campaignId,
+      LogPosition lastPosition,
+      long releasedTerm,
+      long sendNanos,
+      LinkTiming timing)
       implements Message {}
 
   /** A granted vote or pre-vote. Refusals are not sent. */
-  record VoteGranted(long campaignId) implements Message {}
+  record VoteGranted(long campaignId, long echoNanos) implements Message {}
 
   /** Asks for the receiver's term and log position; see {@link Recovery}. */
   record RecoveryProbe(long recoveryId) implements Message {}
@@ -152,23 +166,55 @@ public sealed interface Message {
   /**
    * Asks for a receipt. If it echoes one, the receiver holds {@code token} or renews it.
    *
-   * @param expiryUptimeNanos the renewal binds the sender at least until its machine has this
+   * @param expiryUptimeNanos the renewal is valid at least until the sender's machine has this
    *     uptime
    */
-  record TokenOffer(RecoveryToken token, @Nullable TokenReceipt receipt, long expiryUptimeNanos)
+  record TokenOffer(
+      RecoveryToken token, long sendNanos, @Nullable TokenReceipt receipt, long expiryUptimeNanos)
       implements Message {}
+
+  /** An answer for the {@link TokenIssuer}. */
+  sealed interface ToIssuer extends Message {}
 
   /**
    * The answer to an offer.
    *
    * @param sendNanos the start of the token's lifetime, if the issuer echoes this receipt
+   * @param expiryNanos on the issuer's clock. The token does not expire earlier, and no removal of
+   *     the sender counts earlier
    * @param held whether the sender holds the token already
    */
-  record TokenReceipt(long tokenId, long nonce, long sendNanos, boolean held) implements Message {}
+  record TokenReceipt(long tokenId, long nonce, long sendNanos, long expiryNanos, boolean held)
+      implements ToIssuer {}
 
   /** Asks a holder to forget the sender's token. */
   record TokenRevocation(long tokenId) implements Message {}
 
   /** The sender will never pass the token on. */
-  record TokenRevoked(long tokenId) implements Message {}
+  record TokenRevoked(long tokenId) implements ToIssuer {}
+
+  /** A request for a node's {@link TokenWitness}, which needs no replica of the group. */
+  sealed interface ToWitness extends Message {}
+
+  /**
+   * Asks for a receipt. If it echoes one, the receiver holds {@code registrationId} or renews it.
+   *
+   * @param remainingNanos how long the token stays valid at all its holders
+   */
+  record WitnessOffer(long registrationId, @Nullable WitnessReceipt receipt, long remainingNanos)
+      implements ToWitness {}
+
+  /** The answer to a {@link WitnessOffer}; see {@link TokenReceipt}. */
+  record WitnessReceipt(long registrationId, long nonce, long sendNanos, boolean held)
+      implements ToIssuer {}
+
+  /** Asks a witness to forget the sender's registration, and to answer {@link TokenRevoked}. */
+  record WitnessRevocation(long tokenId) implements ToWitness {}
+
+  /** Asks for the registration of the sender's previous process. */
+  record WitnessProbe(long recoveryId) implements ToWitness {}
+
+  /** The answer to a {@link WitnessProbe}, if the witness holds a registration. */
+  record WitnessReply(long recoveryId, long registrationId, boolean mayHaveExpired)
+      implements Message {}
 }

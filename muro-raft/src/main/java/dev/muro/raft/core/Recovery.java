@@ -4,6 +4,7 @@ import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.RecoveryProbe;
 import dev.muro.raft.core.Message.RecoveryReply;
+import dev.muro.raft.core.Message.WitnessReply;
 import dev.muro.raft.log.Fork;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogPosition;
@@ -23,12 +24,13 @@ import org.jspecify.annotations.Nullable;
  *   <li>Wait until every vote and acknowledgement of the previous process has expired. Whatever
  *       they elected or committed is then stored on the rest of that quorum.
  *   <li>Probe the voters until the replies intersect every such quorum in an intact log: enough
- *       intact voters, or else all voters, since fewer than half of the disks are bad. That holds
- *       only for the current voters, so in that case the nodes outside the group are asked whether
- *       it has moved, and any voters that they name must answer too. A bare majority suffices if
- *       the previous process left a {@link RecoveryToken}, and a leaseholder makes up for voters
- *       that are not intact. If most of the disks are known to be lost, all voters do not suffice,
- *       and an operator must decide.
+ *       intact voters, or else all voters, since fewer than half of the disks are bad. A removed
+ *       node counts as a voter that has answered with a lost disk. That holds only for the current
+ *       voters, so in that case the nodes outside the group are asked whether it has moved, and any
+ *       voters that they name must answer too. A bare majority suffices if the previous process
+ *       left a {@link RecoveryToken}, and a leaseholder makes up for voters that are not intact. If
+ *       most of the disks are known to be lost, all voters do not suffice, and an operator must
+ *       decide.
  *   <li>Adopt their highest term, and take their highest log position as the <em>floor</em>. The
  *       replica now counts in quorums, and votes only for logs at or above the floor.
  *   <li>Once its own log reaches the floor, the replica is intact and may campaign.
@@ -46,6 +48,7 @@ final class Recovery {
   private final long recoveryId;
   private final Map<NodeId, RecoveryReply> replies = new LinkedHashMap<>();
   private final Map<NodeId, Long> replyNanos = new LinkedHashMap<>();
+  private final Map<NodeId, WitnessReply> witnessReplies = new LinkedHashMap<>();
 
   private List<NodeId> newerVoters = List.of();
   private long nextProbeNanos;
@@ -131,7 +134,13 @@ final class Recovery {
 
   private boolean hasLostDisk(NodeId voter) {
     RecoveryReply reply = replies.get(voter);
-    return voter.equals(replica.getSelf()) ? isDiskLost() : reply != null && reply.diskLost();
+    return voter.equals(replica.getSelf())
+        ? isDiskLost()
+        : isRemoved(voter) || (reply != null && reply.diskLost());
+  }
+
+  private boolean isRemoved(NodeId node) {
+    return replica.getContext().isRemoved(node);
   }
 
   private static boolean isMajority(List<NodeId> voters, Predicate<NodeId> condition) {
@@ -141,7 +150,7 @@ final class Recovery {
   private List<NodeId> listProbedVoters() {
     return Stream.concat(findLatestConfiguration().getAllVoters().stream(), newerVoters.stream())
         .distinct()
-        .filter(voter -> !voter.equals(replica.getSelf()))
+        .filter(voter -> !voter.equals(replica.getSelf()) && !isRemoved(voter))
         .toList();
   }
 
@@ -190,11 +199,25 @@ final class Recovery {
     if (reply.recoveryId() == recoveryId && !isIntact()) {
       replies.put(sender, reply);
       replyNanos.put(sender, replica.getNowNanos());
+      RecoveryToken.Witness witness =
+          reply.grant() == null ? null : reply.grant().token().witness();
+      if (witness != null) {
+        replica.send(witness.node(), new Message.WitnessProbe(recoveryId));
+      }
       updateFloor(/* forced= */ false);
     }
   }
 
+  /** The next probe of the holders uses it. */
+  void handleWitnessReply(NodeId sender, WitnessReply reply) {
+    if (reply.recoveryId() == recoveryId) {
+      witnessReplies.put(sender, reply);
+    }
+  }
+
   private void updateFloor(boolean forced) {
+    // No remaining log may ever reach the position of a removed node.
+    replies.keySet().removeIf(this::isRemoved);
     Configuration configuration = findLatestConfiguration();
     boolean covered =
         isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters());
@@ -260,18 +283,33 @@ final class Recovery {
         .toList();
   }
 
-  /** Without a reboot, this process has the clock by which the token has bound its issuer. */
+  /**
+   * The clocks of the holder, of the witness or of this machine must show that the token has not
+   * expired.
+   */
   private @Nullable RecoveryToken findRedeemableToken(RecoveryReply reply) {
     Message.TokenGrant grant = reply.grant();
     RecoveryToken.Issuer self = replica.getContext().describeIssuer();
     if (grant == null || !grant.token().isRedeemableBy(self)) {
       return null;
     }
+    RecoveryToken.Witness witness = grant.token().witness();
+    WitnessReply registration = witness == null ? null : findRegistration(witness);
+    // A stopped issuer revokes nothing.
+    if (witness != null && registration == null && !grant.token().stopped()) {
+      return null;
+    }
     boolean binding =
         !grant.mayHaveExpired()
+            || (registration != null && !registration.mayHaveExpired())
             || (grant.token().issuer().bootId() == self.bootId()
                 && replica.getContext().getUptimeNanos() < grant.expiryUptimeNanos());
     return binding ? grant.token() : null;
+  }
+
+  private @Nullable WitnessReply findRegistration(RecoveryToken.Witness witness) {
+    WitnessReply reply = witnessReplies.get(witness.node());
+    return reply != null && reply.registrationId() == witness.registrationId() ? reply : null;
   }
 
   /**
@@ -296,7 +334,11 @@ final class Recovery {
         && token.matchesConfiguration(configuration)
         && parent.getRecovery().tokenHolders.stream()
             .map(replies::get)
-            .allMatch(reply -> reply != null && origin.equals(reply.origin()));
+            .allMatch(
+                reply ->
+                    reply != null
+                        && origin.equals(reply.origin())
+                        && token.matchesConfiguration(reply.configuration()));
   }
 
   /** Returns the configuration of the most up-to-date log, since the local one may be obsolete. */
@@ -334,7 +376,9 @@ final class Recovery {
     boolean allReplied = true;
     for (NodeId voter : voters) {
       RecoveryReply reply = replies.get(voter);
-      if (reply == null || lacksReplica(voter)) {
+      if (isRemoved(voter)) {
+        replyCount++;
+      } else if (reply == null || lacksReplica(voter)) {
         allReplied &= voter.equals(replica.getSelf());
       } else {
         replyCount++;
@@ -346,7 +390,20 @@ final class Recovery {
     // A leaseholder has every commit. The other replies ensure that an earlier token is spent.
     return voters.isEmpty()
         || (hasLeaseholder ? replyCount : intactCount) + majority > voters.size()
-        || (allReplied && !isMajority(voters, this::hasLostDisk) && haveNewerVotersReplied(voters));
+        || (allReplied
+            && !isMajority(voters, this::hasLostDisk)
+            && haveNewerVotersReplied(voters)
+            && (voters.stream().noneMatch(this::isRemoved) || hasKnownLeaderTerm()));
+  }
+
+  /**
+   * Without the last leader's term, the remaining disks include an old one, and a removal has made
+   * it one too many.
+   */
+  private boolean hasKnownLeaderTerm() {
+    long leaderTerm = replica.getContext().getKnownLeaderTerm();
+    return log.getTerm() >= leaderTerm
+        || replies.values().stream().anyMatch(reply -> reply.term() >= leaderTerm);
   }
 
   /** Their replies replace an obsolete configuration; see {@link #findLatestConfiguration}. */
@@ -357,6 +414,8 @@ final class Recovery {
     }
     newerVoters = found;
     return found.stream()
-        .allMatch(voter -> voter.equals(replica.getSelf()) || replies.containsKey(voter));
+        .allMatch(
+            voter ->
+                voter.equals(replica.getSelf()) || isRemoved(voter) || replies.containsKey(voter));
   }
 }

@@ -4,6 +4,7 @@ import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.log.LogPosition;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A voter's state, which its peers keep in memory so that its next process can recover from a bare
@@ -13,12 +14,14 @@ import java.util.List;
  * helps to elect or commit is covered by {@code term} and {@code position}, or is on every holder.
  *
  * <p>A holder passes the token only to the first process that probes it, and every way to recover
- * probes a holder. So a process that gets it from all holders directly follows the issuer.
+ * probes a holder. So a process that gets it from all holders directly follows the issuer. A
+ * removed holder is not probed, so its tokens expire before its removal counts; see {@link
+ * IsolationTimer}.
  *
  * <p>The token also binds the issuer in the groups that later splits create, which have no token of
  * their own at first.
  *
- * @param stopped whether the issuer has stopped for good, so that the token does not expire
+ * @param stopped whether the issuer has stopped for good, so that the token needs no renewal
  * @param appliedIndex the token covers the splits above it
  */
 public record RecoveryToken(
@@ -28,7 +31,16 @@ public record RecoveryToken(
     LogPosition position,
     boolean stopped,
     long appliedIndex,
-    Issuer issuer) {
+    Issuer issuer,
+    @Nullable Witness witness) {
+
+  /**
+   * A {@link TokenWitness} in a third site. A token that replaces another keeps its witness.
+   *
+   * <p>The token of a running issuer is redeemable only while {@code node} holds {@code
+   * registrationId}.
+   */
+  public record Witness(NodeId node, long registrationId) {}
 
   /** See {@link dev.muro.raft.HostIdentity} and {@link dev.muro.common.Clock#getBootId}. */
   public record Issuer(long hostId, long bootId, long forcedRecoveryId) {}

@@ -57,12 +57,16 @@ final class Replicator {
   private long matchIndex;
   private long appliedIndex;
   private long echoNanos = NO_ECHO;
+  private long leaseNanos = Timing.LEASE_NANOS;
   private boolean recovering = true;
 
   private DiskSpace diskSpace = DiskSpace.AVAILABLE;
 
   private long responseNanos;
   private long roundTripNanos = Long.MAX_VALUE;
+
+  /** Falls at once and rises slowly, so that a pause of either node extends no lease. */
+  private long recentRoundTripNanos;
 
   /** The smoothed time from an append to its acknowledgement, or 0 before the first. */
   private long latencyNanos;
@@ -87,6 +91,7 @@ final class Replicator {
     this.responseNanos = replica.getNowNanos();
     this.memberSeenNanos = responseNanos;
     this.probeDueNanos = responseNanos;
+    this.recentRoundTripNanos = replica.getTiming().getRoundTripNanos();
   }
 
   void handleAcknowledgement(Acknowledgement acknowledgement) {
@@ -97,7 +102,14 @@ final class Replicator {
       return;
     }
     boolean advanced = acknowledgement.matchIndex() > matchIndex;
+    if (acknowledgement.solicited() && acknowledgement.echoNanos() > echoNanos) {
+      long excessNanos =
+          Math.min(responseNanos - acknowledgement.echoNanos(), Timing.MAX_LEASE_NANOS)
+              - recentRoundTripNanos;
+      recentRoundTripNanos += excessNanos > 0 ? excessNanos / 8 : excessNanos;
+    }
     echoNanos = acknowledgement.echoNanos();
+    leaseNanos = acknowledgement.timing().getLeaseNanos();
     roundTripNanos = Math.min(roundTripNanos, responseNanos - echoNanos);
     pacer.recordRoundTrip(roundTripNanos);
     matchIndex = acknowledgement.matchIndex();
@@ -176,7 +188,7 @@ final class Replicator {
 
   void handleTick(long nowNanos) {
     catchUpBudget.handleTick();
-    boolean silent = nowNanos - responseNanos > Timing.LEASE_NANOS;
+    boolean silent = isSilent(nowNanos);
     if (silent && mode == Mode.PIPELINING) {
       rewind(Mode.PROBING, nextIndex - 1);
     }
@@ -190,6 +202,14 @@ final class Replicator {
       // The shared window and the read budget free up without an event for this group.
       replica.getContext().scheduleFlush();
     }
+  }
+
+  private boolean isSilent(long nowNanos) {
+    return nowNanos - responseNanos > Timing.LEASE_NANOS;
+  }
+
+  boolean isRestarting(long nowNanos) {
+    return recovering && echoNanos != NO_ECHO && !isSilent(nowNanos);
   }
 
   private void startSnapshot() {
@@ -261,7 +281,8 @@ final class Replicator {
     boolean paced = log.getConfiguration().learners().contains(node);
     long batchBytes = congested ? CONGESTED_WINDOW_BYTES : BATCH_BYTES;
     if (paced) {
-      batchBytes = Math.min(batchBytes, catchUpBudget.getAvailableBytes());
+      batchBytes =
+          Math.min(batchBytes, catchUpBudget.requestBatchBytes(log.getSizeBytes(nextIndex)));
     }
     List<Entry> entries =
         batchBytes > 0
@@ -350,7 +371,20 @@ final class Replicator {
 
   /** Returns whether the follower's latest acknowledgement still counts in a quorum. */
   boolean isResponsive(long nowNanos) {
-    return nowNanos < getCountableEchoNanos() + Timing.LEASE_NANOS;
+    return nowNanos < getCountableEchoNanos() + leaseNanos;
+  }
+
+  /** Returns the lease that the follower has promised from {@link #getCountableEchoNanos} on. */
+  long getLeaseNanos() {
+    return leaseNanos;
+  }
+
+  /**
+   * Returns the smoothed round trip of heartbeats, or {@code Long.MAX_VALUE} if the follower cannot
+   * renew the lease.
+   */
+  long getRecentRoundTripNanos(long nowNanos) {
+    return recovering || isSilent(nowNanos) ? Long.MAX_VALUE : recentRoundTripNanos;
   }
 
   long getRetainIndex() {

@@ -2,7 +2,9 @@ package dev.muro.raft.core;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-/** The protocol's durations, on the monotonic clock. */
+/**
+ * The protocol's durations, on the monotonic clock. {@link LinkTiming} extends some for slow links.
+ */
 public final class Timing {
 
   /** The resolution of every timeout. */
@@ -18,10 +20,20 @@ public final class Timing {
   public static final long LEASE_NANOS = MILLISECONDS.toNanos(800);
 
   /**
-   * How long a follower refuses votes after a leader's message, and how long a restarted node waits
-   * before it recovers. Exceeds {@link #LEASE_NANOS} even if one clock is 5% fast and one 5% slow.
+   * The longest lease of {@link LinkTiming}. A leader that is cut off must stop serving within 2 s.
    */
-  public static final long PROMISE_NANOS = MILLISECONDS.toNanos(890);
+  static final long MAX_LEASE_NANOS = MILLISECONDS.toNanos(1700);
+
+  /**
+   * How long a follower refuses votes after a leader's message. Exceeds {@link #LEASE_NANOS} even
+   * if one clock is 5% fast and one 5% slow.
+   */
+  static final long PROMISE_NANOS = MILLISECONDS.toNanos(890);
+
+  /**
+   * How long a restarted node waits before it recovers: the promise for {@link #MAX_LEASE_NANOS}.
+   */
+  public static final long RESTART_DELAY_NANOS = MILLISECONDS.toNanos(1890);
 
   /** Slightly above {@link #PROMISE_NANOS}, so that the first pre-vote usually succeeds. */
   static final long ELECTION_TIMEOUT_NANOS = MILLISECONDS.toNanos(910);

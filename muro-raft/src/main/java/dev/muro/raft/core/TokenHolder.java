@@ -27,6 +27,9 @@ final class TokenHolder {
 
     long expiryUptimeNanos;
 
+    /** {@link IsolationTimer#getExpiryCount} at the last renewal. */
+    long expiryCount;
+
     /** The process that probed last, and the token that it gets. */
     long recoveryId;
 
@@ -89,7 +92,10 @@ final class TokenHolder {
 
   void handleOffer(NodeId issuer, TokenOffer offer) {
     RecoveryToken token = offer.token();
+    IsolationTimer isolation = replica.getContext().getIsolationTimer();
+    long remainingNanos = isolation.getRemainingNanos();
     if (!replica.isIntact()
+        || remainingNanos == 0
         || !token.isValidUnder(replica.getLog().getConfiguration(), issuer, replica.getSelf())) {
       return;
     }
@@ -105,11 +111,16 @@ final class TokenHolder {
       peer.heldToken = token;
       peer.renewedNanos = echo.sendNanos();
       peer.expiryUptimeNanos = offer.expiryUptimeNanos();
+      peer.expiryCount = isolation.getExpiryCount();
     }
     replica.send(
         issuer,
         new TokenReceipt(
-            token.id(), peer.nonce, replica.getNowNanos(), token.equals(peer.heldToken)));
+            token.id(),
+            peer.nonce,
+            replica.getNowNanos(),
+            offer.sendNanos() + remainingNanos,
+            token.equals(peer.heldToken)));
   }
 
   void handleRevocation(NodeId issuer, TokenRevocation revocation) {
@@ -144,8 +155,10 @@ final class TokenHolder {
     }
     ReplicaContext context = replica.getContext();
     long expiryNanos = peer.renewedNanos + context.getTokenTiming().lifetimeNanos();
-    return peer.heldToken.stopped()
-            || context.getMonotonicUpperBoundNanos(peer.renewedNanos) < expiryNanos
+    boolean bindsIssuer =
+        peer.heldToken.stopped()
+            || context.getMonotonicUpperBoundNanos(peer.renewedNanos) < expiryNanos;
+    return bindsIssuer && !context.getIsolationTimer().mayHaveExpiredSince(peer.expiryCount)
         ? peer.heldToken
         : null;
   }

@@ -6,15 +6,15 @@ import dev.muro.raft.core.Message.TokenOffer;
 import dev.muro.raft.core.Message.TokenReceipt;
 import dev.muro.raft.core.Message.TokenRevocation;
 import dev.muro.raft.core.Message.TokenRevoked;
+import dev.muro.raft.core.Message.WitnessReceipt;
+import dev.muro.raft.core.RecoveryToken.Witness;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogPosition;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -22,8 +22,9 @@ import org.jspecify.annotations.Nullable;
  * Issues this replica's {@link RecoveryToken}: while only a bare majority is reachable, and at a
  * clean stop.
  *
- * <p>Recovery needs the token from all holders. So this replica is bound by it only until one
- * holder has confirmed its revocation, or has let it expire.
+ * <p>Recovery needs the token from all holders, and its registration from its witness. So this
+ * replica is bound by it only until one of them has confirmed its revocation, or a holder has let
+ * it expire.
  */
 final class TokenIssuer {
   private static final long RENEWAL_INTERVAL_NANOS = 5 * Timing.RETRY_NANOS;
@@ -40,10 +41,11 @@ final class TokenIssuer {
   private final List<NodeId> holders = new ArrayList<>();
   private final Map<NodeId, Renewal> renewals = new LinkedHashMap<>();
 
-  /** The voters that have answered the offer of the final token. */
-  private final Set<NodeId> stopResponders = new LinkedHashSet<>();
-
   private @Nullable RecoveryToken token;
+
+  /** The latest receipt of the token's witness. */
+  private @Nullable WitnessReceipt witnessReceipt;
+
   private boolean revoking;
   private boolean stopped;
   private long nextIssueNanos = Long.MIN_VALUE;
@@ -82,7 +84,12 @@ final class TokenIssuer {
       // An incoming voter's responses could commit an entry that no holder has.
       return !log.getConfiguration().isVoter(sender);
     }
-    nextIssueNanos = replica.getNowNanos() + context.getTokenTiming().outageNanos();
+    // The transport may go on reporting the sender as unreachable.
+    nextIssueNanos =
+        replica.getNowNanos()
+            + (token.witness() == null
+                ? context.getTokenTiming().outageNanos()
+                : RENEWAL_INTERVAL_NANOS);
     startRevocation();
     return false;
   }
@@ -120,17 +127,23 @@ final class TokenIssuer {
   }
 
   private void reviewToken(RecoveryToken current, long nowNanos) {
-    if (!isValid(current) || !holders.containsAll(listReachablePeers())) {
+    Witness witness = current.witness();
+    if (!isValid(current)
+        || !holders.containsAll(listReachablePeers())
+        || (witness != null && context.getOutageNanos(witness.node()) > 0)) {
       startRevocation();
     }
     long bindingNanos = context.getTokenTiming().getBindingNanos();
-    if ((revoking && renewals.size() < holders.size())
+    // A node holds the token only after the echo of its receipt.
+    boolean lacksReceipt =
+        renewals.size() < holders.size() || (witness != null && witnessReceipt == null);
+    if ((revoking && lacksReceipt)
         || renewals.values().stream()
             .anyMatch(renewal -> nowNanos - renewal.receivedNanos() >= bindingNanos)) {
       discardToken();
     } else if (!revoking && nowNanos >= replacementNanos) {
       replacementNanos = Long.MAX_VALUE;
-      token = Objects.requireNonNullElse(createToken(), current);
+      token = Objects.requireNonNullElse(createToken(witness), current);
       nextSendNanos = nowNanos;
     }
   }
@@ -149,19 +162,29 @@ final class TokenIssuer {
         || reachable.size() + 1 >= voters.size()) {
       return;
     }
-    // A process that has just started learns from a peer's token that the outage is long.
-    boolean isLongOutage =
-        reachable.stream()
-                .map(peerTokens::findValidToken)
-                .anyMatch(held -> held != null && !held.stopped())
-            || voters.stream()
-                .mapToLong(context::getOutageNanos)
-                .allMatch(nanos -> nanos == 0 || nanos >= context.getTokenTiming().outageNanos());
-    token = isLongOutage ? createToken() : null;
+    // Without a witness, the loss of a holder would keep a returning voter out for the token's
+    // lifetime.
+    Witness witness = chooseWitness();
+    token = witness != null || isLongOutage(voters) ? createToken(witness) : null;
     if (token != null) {
       holders.addAll(reachable);
       sendRequests(token);
     }
+  }
+
+  /** A process that has just started learns from a peer's token that the outage is long. */
+  private boolean isLongOutage(List<NodeId> voters) {
+    return listReachablePeers().stream()
+            .map(peerTokens::findValidToken)
+            .anyMatch(held -> held != null && !held.stopped() && held.witness() == null)
+        || voters.stream()
+            .mapToLong(context::getOutageNanos)
+            .allMatch(nanos -> nanos == 0 || nanos >= context.getTokenTiming().outageNanos());
+  }
+
+  private @Nullable Witness chooseWitness() {
+    NodeId node = context.chooseWitness(listReachablePeers());
+    return node == null ? null : new Witness(node, context.nextRandomLong());
   }
 
   private List<NodeId> getVoters() {
@@ -174,7 +197,7 @@ final class TokenIssuer {
     return peers;
   }
 
-  private @Nullable RecoveryToken createToken() {
+  private @Nullable RecoveryToken createToken(@Nullable Witness witness) {
     Configuration configuration = log.getConfiguration();
     LogPosition floor = replica.getRecoveryFloor();
     if (floor == null
@@ -193,22 +216,25 @@ final class TokenIssuer {
         position,
         stopped,
         replica.getAppliedIndex(),
-        context.describeIssuer());
+        context.describeIssuer(),
+        witness);
   }
 
   /**
    * Ignores all voters from now on, and issues the final token. Its holders are those of a token
-   * that still binds this replica, or else the first voters to answer. If all voters answer, it is
-   * revoked: there is no outage, and a forced recovery could leave it unspent for a later process.
+   * that still binds this replica, or else the first voters to answer.
    */
   void stopReplica() {
     if (!stopped) {
       stopped = true;
       revoking = false;
       renewals.clear();
+      witnessReceipt = null;
+      Witness witness =
+          token == null || token.witness() == null ? chooseWitness() : token.witness();
       // Holders that were chosen among other voters need not form a bare majority with this
       // replica.
-      token = token == null || isValid(token) ? createToken() : null;
+      token = token == null || isValid(token) ? createToken(witness) : null;
       nextSendNanos = replica.getNowNanos();
     }
   }
@@ -218,20 +244,23 @@ final class TokenIssuer {
   }
 
   /**
-   * Returns whether enough peers are reachable to hold the token, and have yet to answer, or to
-   * confirm it or its revocation.
+   * Returns whether enough peers are reachable to hold the token, and they or its reachable witness
+   * have yet to confirm it.
    */
   boolean isAwaitingHolders() {
     if (token == null) {
       return false;
     }
     int holderCount = RecoveryToken.computeHolderCount(token.voters());
-    List<NodeId> reachable = listReachablePeers();
-    return reachable.size() >= holderCount
-        && (revoking
-            || !stopResponders.containsAll(reachable)
-            || renewals.values().stream().filter(renewal -> renewal.receipt().held()).count()
-                < holderCount);
+    Witness witness = token.witness();
+    return listReachablePeers().size() >= holderCount
+        && (renewals.values().stream().filter(renewal -> renewal.receipt().held()).count()
+                < holderCount
+            || (witness != null && context.getOutageNanos(witness.node()) == 0 && !isRegistered()));
+  }
+
+  private boolean isRegistered() {
+    return witnessReceipt != null && witnessReceipt.held();
   }
 
   private void sendRequests(RecoveryToken current) {
@@ -241,38 +270,76 @@ final class TokenIssuer {
     for (NodeId peer : lacksHolders(current) ? listReachablePeers() : holders) {
       replica.send(peer, revoking ? new TokenRevocation(current.id()) : createOffer(current, peer));
     }
+    sendWitnessRequest(current);
   }
 
   private TokenOffer createOffer(RecoveryToken current, NodeId peer) {
     Renewal renewal = renewals.get(peer);
-    if (renewal == null) {
-      return new TokenOffer(current, null, 0);
-    }
     long uptimeNanos = context.getUptimeNanos();
-    long ageNanos = replica.getNowNanos() - renewal.receivedNanos();
-    return new TokenOffer(
-        current,
-        renewal.receipt(),
-        uptimeNanos - ageNanos + context.getTokenTiming().lifetimeNanos());
+    long nowNanos = replica.getNowNanos();
+    return renewal == null
+        ? new TokenOffer(current, nowNanos, null, 0)
+        : new TokenOffer(
+            current, nowNanos, renewal.receipt(), uptimeNanos + computeRemainingNanos(renewal));
+  }
+
+  private long computeRemainingNanos(Renewal renewal) {
+    return renewal.receipt().expiryNanos()
+        - context.getMonotonicUpperBoundNanos(renewal.receivedNanos());
+  }
+
+  /**
+   * The witness's receipt is echoed only once all holders have answered, since they determine the
+   * expiry.
+   */
+  private void sendWitnessRequest(RecoveryToken current) {
+    Witness witness = current.witness();
+    if (witness == null) {
+      return;
+    }
+
+    long remainingNanos =
+        renewals.values().stream().mapToLong(this::computeRemainingNanos).min().orElse(0);
+    replica.send(
+        witness.node(),
+        revoking
+            ? new Message.WitnessRevocation(current.id())
+            : new Message.WitnessOffer(
+                witness.registrationId(),
+                hasAllReceipts(current) ? witnessReceipt : null,
+                remainingNanos));
+  }
+
+  private boolean hasAllReceipts(RecoveryToken current) {
+    return renewals.size() == RecoveryToken.computeHolderCount(current.voters());
   }
 
   private boolean lacksHolders(RecoveryToken current) {
     return holders.size() < RecoveryToken.computeHolderCount(current.voters());
   }
 
-  void handleReceipt(NodeId sender, TokenReceipt receipt) {
+  void handleAnswer(NodeId sender, Message.ToIssuer answer) {
     RecoveryToken current = token;
-    if (current == null || current.id() != receipt.tokenId() || revoking) {
+    if (current == null) {
+      return;
+    }
+    switch (answer) {
+      case TokenReceipt receipt -> handleReceipt(current, sender, receipt);
+      case WitnessReceipt receipt -> handleWitnessReceipt(current, sender, receipt);
+      case TokenRevoked(long tokenId) -> {
+        if (tokenId == current.id()) {
+          discardToken();
+        }
+      }
+    }
+  }
+
+  private void handleReceipt(RecoveryToken current, NodeId sender, TokenReceipt receipt) {
+    if (current.id() != receipt.tokenId() || revoking) {
       return;
     }
     if (lacksHolders(current) && !holders.contains(sender)) {
       holders.add(sender);
-    }
-    if (stopped
-        && stopResponders.add(sender)
-        && stopResponders.size() == current.voters().size() - 1) {
-      startRevocation();
-      return;
     }
     if (holders.contains(sender)) {
       renewals.put(sender, new Renewal(receipt, replica.getNowNanos()));
@@ -281,13 +348,17 @@ final class TokenIssuer {
         boundAppliedIndex = current.appliedIndex();
       } else {
         replica.send(sender, createOffer(current, sender));
+        sendWitnessRequest(current);
       }
     }
   }
 
-  void handleRevoked(TokenRevoked confirmation) {
-    if (token != null && token.id() == confirmation.tokenId()) {
-      discardToken();
+  private void handleWitnessReceipt(RecoveryToken current, NodeId sender, WitnessReceipt receipt) {
+    if (!revoking && new Witness(sender, receipt.registrationId()).equals(current.witness())) {
+      witnessReceipt = receipt;
+      if (!receipt.held() && hasAllReceipts(current)) {
+        sendWitnessRequest(current);
+      }
     }
   }
 
@@ -300,6 +371,7 @@ final class TokenIssuer {
 
   private void discardToken() {
     token = null;
+    witnessReceipt = null;
     revoking = false;
     holders.clear();
     renewals.clear();

@@ -5,6 +5,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.Event;
 import dev.muro.raft.core.AppendPacer;
+import dev.muro.raft.core.IsolationTimer;
 import dev.muro.raft.core.Message;
 import dev.muro.raft.core.RaftReplica;
 import dev.muro.raft.core.RecoveryToken;
@@ -40,12 +41,32 @@ final class HostedContext implements ReplicaContext {
 
   @Override
   public long getOutageNanos(NodeId node) {
-    return host.getOutageNanos(node);
+    return host.getOutages().getOutageNanos(node);
   }
 
   @Override
   public TokenTiming getTokenTiming() {
     return host.getTokenTiming();
+  }
+
+  @Override
+  public IsolationTimer getIsolationTimer() {
+    return host.getOutages().getIsolationTimer();
+  }
+
+  @Override
+  public @Nullable NodeId chooseWitness(List<NodeId> holders) {
+    return host.getOutages().chooseWitness(holders);
+  }
+
+  @Override
+  public boolean isRemoved(NodeId node) {
+    return host.isRemoved(node);
+  }
+
+  @Override
+  public long getKnownLeaderTerm() {
+    return group.getStateMachine().getKnownLeaderTerm();
   }
 
   @Override

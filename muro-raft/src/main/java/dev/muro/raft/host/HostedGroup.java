@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -49,6 +50,7 @@ final class HostedGroup implements RaftGroup {
   private final StateMachine stateMachine;
   private final RaftReplica replica;
   private final LogReader reader;
+  private final LeadershipConfirmations confirmations;
   private final ApplySchedule applySchedule = new ApplySchedule();
 
   /** Committed entries that {@link #reader} has returned, and that no turn has reached yet. */
@@ -79,6 +81,7 @@ final class HostedGroup implements RaftGroup {
     this.reader = new LogReader(log, this::scheduleFlush);
     this.replica =
         new RaftReplica(host.getSelf(), log, state, firstProbeNanos, new HostedContext(host, this));
+    this.confirmations = new LeadershipConfirmations(host, replica);
   }
 
   RaftReplica getReplica() {
@@ -129,6 +132,7 @@ final class HostedGroup implements RaftGroup {
 
   void applyEntries() {
     announceLeadership();
+    confirmations.completeRequests();
     if (!turnScheduled
         && hasEntriesToApply()
         && applySchedule.isTurnDue(getRole() == Role.LEADER)) {
@@ -290,7 +294,8 @@ final class HostedGroup implements RaftGroup {
           learners.add(node);
           return current.isVoter(node)
               ? null
-              : new Configuration(current.voters(), List.of(), learners);
+              : new Configuration(
+                  current.voters(), List.of(), learners, /* copying= */ true, List.of());
         });
   }
 
@@ -298,8 +303,25 @@ final class HostedGroup implements RaftGroup {
   public Proposal removeLearner(NodeId node) {
     return proposeConfiguration(
         current ->
-            new Configuration(
+            current.withMembers(
                 current.voters(), List.of(), copyWithout(current.learners(), List.of(node))));
+  }
+
+  @Override
+  public Proposal preparePromotion(List<NodeId> absentLearners) {
+    List<Long> processIds = host.listProcessIds(absentLearners);
+    return proposeConfiguration(
+        current ->
+            new Configuration(
+                current.voters(), List.of(), current.learners(), /* copying= */ false, processIds));
+  }
+
+  @Override
+  public List<NodeId> listPromotableLearners() {
+    return log.streamConfigurationsFrom(getAppliedIndex())
+        .flatMap(configuration -> configuration.getPromotableLearners().stream())
+        .distinct()
+        .toList();
   }
 
   @Override
@@ -311,7 +333,8 @@ final class HostedGroup implements RaftGroup {
                   && voters.stream().distinct().count() == voters.size()
                   && voters.stream().allMatch(current::isMember);
           return valid
-              ? new Configuration(voters, current.voters(), copyWithout(current.learners(), voters))
+              ? current.withMembers(
+                  voters, current.voters(), copyWithout(current.learners(), voters))
               : null;
         });
   }
@@ -469,6 +492,22 @@ final class HostedGroup implements RaftGroup {
   public boolean hasLease() {
     Leader leader = getActiveLeader();
     return leader != null && leader.isLeaseValid();
+  }
+
+  @Override
+  public long getLeaseDurationNanos() {
+    Leader leader = replica.getLeaderRole();
+    return leader == null ? 0 : leader.getLeaseDurationNanos();
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    Leader leader = getActiveLeader();
+    if (leader == null) {
+      callback.accept(false);
+    } else {
+      confirmations.addRequest(leader, callback);
+    }
   }
 
   @Override

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -166,6 +167,13 @@ public final class GroupLog {
     Map.Entry<Long, Configuration> entry =
         configurations.isEmpty() ? null : configurations.floorEntry(index);
     return entry == null ? base.configuration() : entry.getValue();
+  }
+
+  /** Returns the configuration at {@code index} and all later ones. */
+  public Stream<Configuration> streamConfigurationsFrom(long index) {
+    return Stream.concat(
+        Stream.of(getConfigurationAt(index)),
+        configurations.tailMap(index, false).values().stream());
   }
 
   /** Returns the index of the latest configuration, or the base index if it is truncated. */

@@ -14,7 +14,7 @@ final class BurstSimulationTest {
   private static final int RUN_MILLIS = 58_000;
 
   static LongStream listSeeds() {
-    return RaftSimulationTest.listSeeds().filter(seed -> seed % 4 == 0);
+    return RaftSimulationTest.listOutageSeeds();
   }
 
   @ParameterizedTest(name = "seed {0}")

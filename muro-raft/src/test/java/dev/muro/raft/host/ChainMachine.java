@@ -116,6 +116,15 @@ final class ChainMachine implements StateMachine {
     return process.sendSnapshot(groupId, state, follower);
   }
 
+  /** Stands for the replica layer, which learns of each move from nodes outside the group. */
+  @Override
+  public List<NodeId> findNewerVoters(List<NodeId> voters) {
+    ChainState latest = history.getLatestState();
+    return latest.getIndex() > state.getIndex()
+        ? latest.getConfiguration().getAllVoters()
+        : List.of();
+  }
+
   ChainState getState() {
     return state;
   }

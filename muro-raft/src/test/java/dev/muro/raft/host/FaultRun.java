@@ -5,6 +5,8 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.raft.Configuration;
+import dev.muro.raft.Proposal;
+import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.core.TokenTiming;
 import dev.muro.raft.host.TestCluster.DiskImage;
@@ -24,10 +26,12 @@ final class FaultRun {
   private static final int NODE_COUNT = 5;
   private static final int MAX_GROUP_COUNT = 3;
   private static final int STEP_COUNT = 3000;
+  private static final int MAX_ROUND_TRIP_MILLIS = 1300;
   private static final Duration STEP = Duration.ofMillis(20);
   private static final Duration RECOVERY_TIMEOUT = Duration.ofSeconds(30);
 
   private final TestCluster cluster;
+  private final TokenTiming tokenTiming;
   private final RandomGenerator random;
   private final BiConsumer<FaultRun, NodeId> faultInjector;
   private final Map<NodeId, DiskImage> oldDisks = new TreeMap<>();
@@ -37,6 +41,7 @@ final class FaultRun {
 
   private long nextGroupId = 2;
   private boolean changesGroupsDuringOutages;
+  private boolean hasRemovedNode;
 
   FaultRun(long seed) {
     this(seed, TestCluster.SMALL_LOG, FaultRun::injectFault);
@@ -44,9 +49,28 @@ final class FaultRun {
 
   /** Creates a run of restarts during partitions, in which recovery tokens come and go quickly. */
   static FaultRun createWithOutages(long seed) {
-    TokenTiming timing = new TokenTiming(200_000_000, Duration.ofSeconds(2 + seed % 5).toNanos());
     return new FaultRun(
-        seed, new RaftOptions(4 << 10, 2, 12, 400, 8 << 10, timing), FaultRun::injectOutageFaults);
+        seed, createOptions(Duration.ofSeconds(3 + seed % 5)), FaultRun::injectOutageFaults);
+  }
+
+  /** As above, and the holder of a token is removed while it runs. */
+  static FaultRun createWithRemoval(long seed) {
+    return new FaultRun(
+        seed,
+        createOptions(Duration.ofSeconds(12 + seed % 5)),
+        FaultRun::injectRemovalOrOutageFaults);
+  }
+
+  /** Creates a run whose round trips keep changing between 1 ms and the longest lease. */
+  static FaultRun createWithSlowLinks(long seed) {
+    FaultRun run = new FaultRun(seed, TestCluster.SMALL_LOG, FaultRun::injectFaultOrChangeLinks);
+    run.drawRoundTrips(MAX_ROUND_TRIP_MILLIS);
+    return run;
+  }
+
+  private static RaftOptions createOptions(Duration tokenLifetime) {
+    return new RaftOptions(
+        4 << 10, 2, 12, 400, 8 << 10, new TokenTiming(200_000_000, tokenLifetime.toNanos()));
   }
 
   /** As above, with splits and replacements of voters just before each restart. */
@@ -58,14 +82,21 @@ final class FaultRun {
 
   private FaultRun(long seed, RaftOptions options, BiConsumer<FaultRun, NodeId> faultInjector) {
     this.faultInjector = faultInjector;
+    tokenTiming = options.tokenTiming();
     cluster = new TestCluster(seed, NODE_COUNT, seed % 3 == 0 ? 5 : 3, options);
     random = cluster.getSimulation().getRandom();
+    drawRoundTrips(80);
+  }
+
+  private void drawRoundTrips(int maxMillis) {
     for (int site = 0; site < NODE_COUNT; site++) {
       for (int other = 0; other < site; other++) {
         cluster
             .getNetwork()
             .setRoundTrip(
-                new SiteId(site), new SiteId(other), Duration.ofMillis(random.nextInt(1, 81)));
+                new SiteId(site),
+                new SiteId(other),
+                Duration.ofMillis(random.nextInt(1, maxMillis + 1)));
       }
     }
   }
@@ -120,9 +151,35 @@ final class FaultRun {
             .filter(follower -> !leader.getConfiguration().isVoter(follower.node()))
             .forEach(follower -> members.remove(follower.node()));
         Collections.shuffle(members, random);
-        leader.changeVoters(members.subList(0, random.nextInt(3, members.size() + 1)));
+        changeVoters(leader, members.subList(0, random.nextInt(3, members.size() + 1)));
       }
       default -> proposeSplit(leader);
+    }
+  }
+
+  /**
+   * Sometimes replaces one of {@code voters} by a learner that has never voted, whether or not it
+   * has a replica.
+   */
+  private void changeVoters(RaftGroup leader, List<NodeId> voters) {
+    List<NodeId> absentLearners =
+        leader.getConfiguration().learners().stream()
+            .filter(
+                node ->
+                    !voters.contains(node)
+                        && !cluster.getHistory(leader.getGroupId()).hasBeenVoter(node))
+            .limit(random.nextInt(2))
+            .toList();
+    absentLearners.forEach(node -> voters.set(0, node));
+    if (leader.preparePromotion(absentLearners) instanceof Proposal.Accepted accepted) {
+      accepted
+          .outcome()
+          .thenAccept(
+              outcome -> {
+                if (outcome == ProposalOutcome.APPLIED) {
+                  leader.changeVoters(voters);
+                }
+              });
     }
   }
 
@@ -191,10 +248,11 @@ final class FaultRun {
         if (random.nextInt(3) == 0) {
           cluster.stopNode(restarted);
         }
-        cluster.crashNode(restarted);
+        endProcess(restarted);
         if (random.nextBoolean()) {
           damageDisk(restarted);
         }
+        stepWallClockSometimes();
         cluster.startNode(restarted);
       }
       oldDisks.put(restarted, cluster.copyDisk(restarted));
@@ -202,15 +260,114 @@ final class FaultRun {
       cluster.runFor(Duration.ofMillis(random.nextInt(3) == 0 ? random.nextInt(1500) : 0));
       Collections.shuffle(peers, random);
       cluster.getNetwork().partition(peers.subList(0, peers.size() / 2));
-      for (int stepCount = random.nextInt(5, 25); stepCount > 0; stepCount--) {
-        cluster.runFor(STEP.multipliedBy(10));
-        findRunningLeaders().forEach(leader -> cluster.proposeWrite(leader, 0));
-      }
+      runWithWrites(Duration.ofMillis(200L * random.nextInt(10, 30)));
       if (changesGroupsDuringOutages) {
         changeGroups();
       }
     }
     scheduleRepair(cluster.getNetwork()::heal);
+  }
+
+  private void runWithWrites(Duration duration) {
+    for (long remainingMillis = duration.toMillis(); remainingMillis > 0; remainingMillis -= 200) {
+      cluster.runFor(Duration.ofMillis(Math.min(200, remainingMillis)));
+      findRunningLeaders().forEach(leader -> cluster.proposeWrite(leader, 0));
+    }
+  }
+
+  private void endProcess(NodeId node) {
+    if (random.nextBoolean()) {
+      cluster.crashNode(node);
+    } else {
+      cluster.killProcess(node);
+    }
+  }
+
+  /** A holder then relies on the clocks of the witness or of the issuer's machine. */
+  private void stepWallClockSometimes() {
+    if (random.nextInt(4) == 0) {
+      cluster
+          .getSimulation()
+          .getNode(pickElement(cluster.getNodeIds()))
+          .getClock()
+          .jumpWallClock(Duration.ofMinutes(3));
+    }
+  }
+
+  private void injectFaultOrChangeLinks(NodeId node) {
+    switch (random.nextInt(6)) {
+      case 0 -> drawRoundTrips(random.nextBoolean() ? 80 : MAX_ROUND_TRIP_MILLIS);
+      case 1, 2 -> injectFault(node);
+      // An election takes seconds, so more frequent faults would leave no leader.
+      default -> {}
+    }
+  }
+
+  private void injectRemovalOrOutageFaults(NodeId node) {
+    if (hasRemovedNode) {
+      if (random.nextInt(4) == 0) {
+        injectOutageFaults(node);
+      }
+    } else if (random.nextInt(4) == 0) {
+      hasRemovedNode = true;
+      removeHolder();
+    } else {
+      injectFault(node);
+    }
+  }
+
+  /**
+   * Removes a holder as early as a fast clock allows. The issuer recovers without it, and then
+   * returns to it with a disk that predates the removal.
+   */
+  private void removeHolder() {
+    checkServiceResumes();
+    List<NodeId> peers =
+        new ArrayList<>(
+            cluster
+                .getHistory(pickElement(cluster.getGroupIds()))
+                .getLatestState()
+                .getConfiguration()
+                .voters());
+    Collections.shuffle(peers, random);
+    NodeId issuer = peers.removeLast();
+    NodeId removed = peers.getLast();
+    List<NodeId> absentVoters = peers.subList(0, peers.size() / 2);
+    List<NodeId> minority = random.nextBoolean() ? List.of(removed) : List.of(removed, issuer);
+    cluster.getNetwork().partition(absentVoters);
+    runWithWrites(Duration.ofSeconds(3));
+    DiskImage oldDisk = cluster.copyDisk(issuer);
+    if (random.nextBoolean()) {
+      cluster.stopNode(issuer);
+    }
+    replacePartition(minority);
+    runWithWrites(Duration.ofNanos((long) (tokenTiming.getBindingNanos() / 1.05)));
+    if (random.nextBoolean()) {
+      cluster.stopNode(issuer);
+    }
+    endProcess(issuer);
+    cluster.getNodeIds().stream()
+        .filter(node -> !node.equals(removed))
+        .forEach(node -> cluster.recordRemoval(node, removed));
+    replacePartition(List.of(removed));
+    cluster.startNode(issuer);
+    // Afterwards no commit is only on the removed and the old disk.
+    cluster.getGroupIds().forEach(groupId -> cluster.commitWrite(groupId, RECOVERY_TIMEOUT));
+
+    damagedNode = issuer;
+    endProcess(issuer);
+    cluster.replaceDisk(issuer, oldDisk);
+    replacePartition(absentVoters);
+    stepWallClockSometimes();
+    cluster.startNode(issuer);
+    runWithWrites(Duration.ofSeconds(6));
+    cluster.retireNode(removed);
+    cluster.getNetwork().heal();
+  }
+
+  private void replacePartition(List<NodeId> side) {
+    cluster.getNetwork().heal();
+    cluster.getNetwork().partition(side);
   }
 
   private void proposeSplit(RaftGroup leader) {
@@ -232,7 +389,7 @@ final class FaultRun {
       if (random.nextInt(4) == 0) {
         proposeSplit(leader);
       } else if (members.size() >= 3) {
-        leader.changeVoters(members.subList(0, 3));
+        changeVoters(leader, members.subList(0, 3));
       }
     }
     for (int stepCount = random.nextInt(8); stepCount > 0; stepCount--) {

@@ -4,7 +4,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
+import java.util.Set;
 
 /** What all replicas of one group have ever applied and led. Fails on the first contradiction. */
 final class History {
@@ -12,12 +14,14 @@ final class History {
   private final Map<Long, Long> hashByIndex = new HashMap<>();
   private final Map<Long, NodeId> leaderByTerm = new HashMap<>();
   private final Map<Long, NodeId> electedByTerm = new HashMap<>();
+  private final Set<NodeId> allVoters = new HashSet<>();
   private ChainState latestState;
   private long acknowledgedIndex;
   private int acknowledgedCount;
 
   History(ChainState initialState) {
     latestState = initialState;
+    allVoters.addAll(initialState.getConfiguration().voters());
   }
 
   /** A lost entry fails here too, since the next leader puts another entry at its index. */
@@ -28,6 +32,7 @@ final class History {
     }
     if (state.getIndex() > latestState.getIndex()) {
       latestState = state;
+      allVoters.addAll(state.getConfiguration().voters());
     }
   }
 
@@ -46,6 +51,10 @@ final class History {
   void recordAcknowledged(long index) {
     acknowledgedIndex = Math.max(acknowledgedIndex, index);
     acknowledgedCount++;
+  }
+
+  boolean hasBeenVoter(NodeId node) {
+    return allVoters.contains(node);
   }
 
   ChainState getLatestState() {

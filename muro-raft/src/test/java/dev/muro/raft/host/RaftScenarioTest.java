@@ -335,6 +335,24 @@ final class RaftScenarioTest {
     assertServiceResumes();
   }
 
+  /** Only the state machine's report of the move prevents that. */
+  @Test
+  void formerVotersWithOldDisksDoNotReviveTheirGroup() {
+    startCluster();
+    List<DiskImage> oldDisks = List.of(cluster.copyDisk(A), cluster.copyDisk(C));
+    cluster.getNetwork().partition(List.of(B));
+    addLearners(D, E);
+    awaitOutcome(getGroup(A).changeVoters(List.of(A, D, E)));
+    cluster.replaceDisk(A, oldDisks.getFirst());
+    cluster.replaceDisk(C, oldDisks.getLast());
+    List.of(A, C).forEach(cluster::startNode);
+    cluster.getNetwork().heal();
+    cluster.getNetwork().partition(List.of(D, E));
+    cluster.runFor(ofSeconds(10));
+
+    assertThat(getGroup(A).isRecovering()).isTrue();
+  }
+
   @Test
   void learnersDoNotCommit() {
     startCluster();

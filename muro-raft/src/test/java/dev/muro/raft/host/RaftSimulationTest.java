@@ -10,13 +10,13 @@ import org.junit.jupiter.params.provider.MethodSource;
 /** Random faults; {@code -Dmuro.seeds=N} and {@code -Dmuro.firstSeed=N} select the seeds. */
 final class RaftSimulationTest {
 
-  /** Fewer, because such a run is several times as long. */
+  /** A shorter range, because such a run is several times as long. */
   static LongStream listOutageSeeds() {
-    return listSeeds().filter(seed -> seed % 4 == 1);
+    return listSeeds().limit(Math.ceilDiv(listSeeds().count(), 4));
   }
 
   static LongStream listChangeSeeds() {
-    return listSeeds().filter(seed -> seed % 16 == 1);
+    return listSeeds().limit(Math.ceilDiv(listSeeds().count(), 16));
   }
 
   static LongStream listSeeds() {
@@ -40,6 +40,18 @@ final class RaftSimulationTest {
   @MethodSource("listChangeSeeds")
   void staysSafeUnderChangesAndRestartsDuringOutages(long seed) {
     FaultRun.createWithChangesDuringOutages(seed).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listOutageSeeds")
+  void staysSafeAfterTheRemovalOfARunningHolder(long seed) {
+    FaultRun.createWithRemoval(seed).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listSeeds")
+  void staysSafeAndResumesOnSlowLinks(long seed) {
+    FaultRun.createWithSlowLinks(seed).run();
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.muro.raft.host;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
+import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.HostIdentity;
@@ -16,7 +17,9 @@ import dev.muro.simenv.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -39,6 +42,11 @@ final class TestCluster {
   private final Map<NodeId, TestProcess> processes = new TreeMap<>();
   private final Map<GroupId, History> histories = new TreeMap<>();
   private final Map<NodeId, Long> hostIds = new TreeMap<>();
+
+  /** Each node has its own view of the members, which a replaced disk resets. */
+  private final Map<NodeId, ClusterTopology> topologies = new TreeMap<>();
+
+  private final Set<NodeId> retiredNodes = new TreeSet<>();
   private final Map<NodeId, Long> forcedRecoveryIds = new TreeMap<>();
   private long nextValue;
   private int snapshotCount;
@@ -58,7 +66,8 @@ final class TestCluster {
   }
 
   void startNode(NodeId node) {
-    if (!processes.containsKey(node)) {
+    if (!processes.containsKey(node) && !retiredNodes.contains(node)) {
+      retiredNodes.forEach(retired -> recordRemoval(node, retired));
       // A real node waits for disk space before it opens its log.
       simulation.getNode(node).getDisk().setFull(false);
       processes.put(
@@ -67,7 +76,13 @@ final class TestCluster {
               .getNode(node)
               .start(
                   (environment, transport) ->
-                      new TestProcess(this, environment, transport, options, stores.get(node))));
+                      new TestProcess(
+                          this,
+                          environment,
+                          getTopology(node),
+                          transport,
+                          options,
+                          stores.get(node))));
     }
   }
 
@@ -113,6 +128,25 @@ final class TestCluster {
     crashNode(node);
     simulation.getNode(node).getDisk().restoreSnapshot(image.files());
     stores.put(node, new TreeMap<>(image.store()));
+    topologies.remove(node);
+  }
+
+  private ClusterTopology getTopology(NodeId node) {
+    return topologies.computeIfAbsent(
+        node, _ -> new ClusterTopology(simulation.getTopology().getMembership()));
+  }
+
+  /** Makes the removal of {@code removed} count at {@code observer}. */
+  void recordRemoval(NodeId observer, NodeId removed) {
+    ClusterTopology topology = getTopology(observer);
+    topology.update(topology.getMembership().withState(removed, MemberState.REMOVED));
+  }
+
+  /** Stops {@code removed} for good. Every present and later process knows of its removal. */
+  void retireNode(NodeId removed) {
+    crashNode(removed);
+    retiredNodes.add(removed);
+    getNodeIds().forEach(node -> recordRemoval(node, removed));
   }
 
   void registerGroup(GroupId groupId, ChainState initial) {
@@ -214,7 +248,8 @@ final class TestCluster {
   boolean isConverged(GroupId groupId) {
     ChainState latest = getHistory(groupId).getLatestState();
     return latest.getConfiguration().getMembers().stream()
-        .allMatch(node -> hasCaughtUp(node, groupId, latest.getIndex()));
+        .allMatch(
+            node -> retiredNodes.contains(node) || hasCaughtUp(node, groupId, latest.getIndex()));
   }
 
   boolean hasCaughtUp(NodeId node, GroupId groupId, long index) {

@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -36,12 +37,13 @@ final class TestProcess {
   TestProcess(
       TestCluster cluster,
       Environment environment,
+      ClusterTopology topology,
       Transport transport,
       RaftOptions options,
       Map<GroupId, ChainState> store) {
     this.cluster = cluster;
     this.environment = environment;
-    this.raft = new MultiRaft(environment, transport, options);
+    this.raft = new MultiRaft(environment, topology, transport, options);
     this.store = store;
     raft.setHostIdentity(cluster.createHostIdentity(environment.nodeId()));
     store.forEach(this::openGroup);

@@ -224,6 +224,19 @@ public final class GossipDirectory implements GroupDirectory {
     return pendingMovesByPeer.containsKey(peer);
   }
 
+  /**
+   * Returns whether this process has merged the routes of every reachable node. Otherwise it asks
+   * for them.
+   */
+  public boolean pollReachableNodes() {
+    List<NodeId> awaited =
+        grid.getTopology().getNodeIds().stream()
+            .filter(node -> transport.isReachable(node) && !hasFetchedFrom(node))
+            .toList();
+    awaited.forEach(this::refreshFrom);
+    return awaited.isEmpty();
+  }
+
   /** Returns the moves of {@code groupId} that the fetched peers have reported. */
   public List<PendingMove> listPendingMoves(GroupId groupId) {
     return pendingMovesByPeer.values().stream()
@@ -299,6 +312,10 @@ public final class GossipDirectory implements GroupDirectory {
   }
 
   private CompletableFuture<Response> call(NodeId peer, Request request) {
-    return rpc.call(peer, request, TrafficClass.FOREGROUND, REQUEST_TIMEOUT_NANOS);
+    return rpc.call(
+        peer,
+        request,
+        TrafficClass.FOREGROUND,
+        REQUEST_TIMEOUT_NANOS + transport.getRttNanos(peer));
   }
 }

@@ -6,6 +6,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.directory.VoterRecord;
 import java.util.List;
 
 /** A log entry's content. A descriptor change is skipped unless its generation still matches. */
@@ -52,4 +53,7 @@ public sealed interface Command {
       return addedSpans.isEmpty() && releasedSpans.equals(group.spans());
     }
   }
+
+  /** Stores the records of other groups in the system group. */
+  record RecordVoters(List<VoterRecord> records) implements Command {}
 }

@@ -1,6 +1,7 @@
 package dev.muro.replica.host;
 
 import static dev.muro.replica.GroupDescriptor.INITIAL_USER_GROUP;
+import static dev.muro.replica.GroupDescriptor.SYSTEM_GROUP;
 import static dev.muro.replica.host.SimulatedCluster.toNodeIds;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,10 +13,7 @@ import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.host.lifecycle.HostedReplica;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
-import dev.muro.testing.ExpectedFailure;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -27,6 +25,7 @@ final class FormerVoterTest {
   @Test
   void formerVotersDoNotReviveTheirGroupIfTheWitnessesMissedTheMove() {
     SimulatedCluster cluster = new SimulatedCluster(1, 9);
+    moveSystemGroupToTheDestination(cluster);
     moveGroupAndRollBack(cluster, toNodeIds(3, 4, 5, 6));
     cluster.getSimulation().getNetwork().partition(toNodeIds(7, 8, 9));
     cluster.startStoppedNodes();
@@ -42,6 +41,7 @@ final class FormerVoterTest {
     cluster.runForSeconds(3);
     SimulatedDisk disk = cluster.getSimulation().getNode(new NodeId(7)).getDisk();
     SimulatedDisk.Snapshot oldDisk = disk.takeSnapshot();
+    moveSystemGroupToTheDestination(cluster);
     moveGroupAndRollBack(cluster, toNodeIds(3, 4, 5, 6));
     cluster.crashNode(7);
     disk.restoreSnapshot(oldDisk);
@@ -60,14 +60,14 @@ final class FormerVoterTest {
     Simulation simulation = cluster.getSimulation();
     cluster.runForSeconds(3);
     simulation.getNetwork().partition(toNodeIds(3));
-    Map<NodeId, SimulatedDisk.Snapshot> oldDisks = copyDisks(cluster, toNodeIds(1, 2, 5));
+    Runnable rollback = cluster.prepareRollback(1, 2, 5);
     var move = cluster.getAdmin(6).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(6, 5, 4));
     RaftGroup leader =
         ((HostedReplica) cluster.getManager(1).findReplica(INITIAL_USER_GROUP)).getRaftGroup();
     simulation.runUntil(() -> leader.getConfiguration().isJoint(), SimulatedCluster.TIMEOUT);
     simulation.getNetwork().partition(toNodeIds(4));
     cluster.await(move);
-    rollBackDisks(cluster, oldDisks);
+    rollBackDisks(cluster, rollback);
     cluster.crashNode(6);
     toNodeIds(1, 2, 5).forEach(node -> cluster.startNode(node.value()));
     cluster.runForSeconds(30);
@@ -93,8 +93,11 @@ final class FormerVoterTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void votersRestartWithoutTheOnlyOtherNodeUnlessTheirGroupIsProvisional(boolean provisional) {
+  void votersRestartWithoutTheirRecordAndTheOnlyOtherNodeUnlessTheirGroupIsProvisional(
+      boolean provisional) {
     SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    // The restarts block the system group, which has the record.
+    cluster.await(cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, 0, toNodeIds(1, 2, 4)));
     Span region = SimulatedCluster.getRegion(0);
     cluster.await(
         cluster.getAdmin(1).split(INITIAL_USER_GROUP, 0, List.of(region), /* provisional= */ true));
@@ -129,7 +132,6 @@ final class FormerVoterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "restart-waits-for-witness", message = "service without the destination")
   void votersRestartWithoutTheDestinationOfAnUnfinishedMove() {
     SimulatedCluster cluster = restartWithoutDestination(/* completesMove= */ false);
 
@@ -148,55 +150,56 @@ final class FormerVoterTest {
     cluster.checkConvergence();
   }
 
-  /** The nodes 1, 2 and 3 restart on the same disks for both values of {@code completesMove}. */
+  /**
+   * The nodes 1 and 2 restart with disks from the copy. Node 3 stops at the last entry that the
+   * move needs it for.
+   */
   private static SimulatedCluster restartWithoutDestination(boolean completesMove) {
     SimulatedCluster cluster = new SimulatedCluster(1, 4);
     cluster.runForSeconds(3);
     cluster.getSimulation().getNetwork().partition(toNodeIds(4));
     var move = cluster.getAdmin(1).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(1, 3, 4));
     cluster.runForSeconds(1);
-    Map<NodeId, SimulatedDisk.Snapshot> oldDisks = copyDisks(cluster, toNodeIds(1, 2));
-    cluster.crashNode(3);
+    Runnable rollback = cluster.prepareRollback(1, 2);
     if (completesMove) {
       cluster.getSimulation().getNetwork().heal();
+      RaftGroup leader =
+          ((HostedReplica) cluster.getManager(1).findReplica(INITIAL_USER_GROUP)).getRaftGroup();
+      cluster
+          .getSimulation()
+          .runUntil(() -> leader.getConfiguration().isJoint(), SimulatedCluster.TIMEOUT);
+      cluster.crashNode(3);
       cluster.await(move);
       cluster.runForSeconds(3);
     }
     cluster.crashAllNodes();
-    rollBackDisks(cluster, oldDisks);
+    rollBackDisks(cluster, rollback);
     toNodeIds(1, 2, 3).forEach(node -> cluster.startNode(node.value()));
     cluster.runForSeconds(30);
     return cluster;
+  }
+
+  /**
+   * The move then needs none of the nodes 3 to 6, and its voter record is unavailable without the
+   * new voters.
+   */
+  private static void moveSystemGroupToTheDestination(SimulatedCluster cluster) {
+    cluster.await(cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, 0, toNodeIds(7, 8, 9)));
   }
 
   private static void moveGroupAndRollBack(SimulatedCluster cluster, List<NodeId> absentNodes) {
     Simulation simulation = cluster.getSimulation();
     cluster.runForSeconds(3);
     simulation.getNetwork().partition(absentNodes);
-    Map<NodeId, SimulatedDisk.Snapshot> oldDisks = copyDisks(cluster, toNodeIds(1, 2));
+    Runnable rollback = cluster.prepareRollback(1, 2);
     cluster.await(cluster.getAdmin(7).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(7, 8, 9)));
-    rollBackDisks(cluster, oldDisks);
+    rollBackDisks(cluster, rollback);
   }
 
-  private static Map<NodeId, SimulatedDisk.Snapshot> copyDisks(
-      SimulatedCluster cluster, List<NodeId> nodes) {
-    Map<NodeId, SimulatedDisk.Snapshot> disks = new TreeMap<>();
-    nodes.forEach(
-        node -> disks.put(node, cluster.getSimulation().getNode(node).getDisk().takeSnapshot()));
-    return disks;
-  }
-
-  private static void rollBackDisks(
-      SimulatedCluster cluster, Map<NodeId, SimulatedDisk.Snapshot> oldDisks) {
-    Simulation simulation = cluster.getSimulation();
+  private static void rollBackDisks(SimulatedCluster cluster, Runnable rollback) {
     cluster.runForSeconds(3);
-
-    oldDisks.forEach(
-        (node, disk) -> {
-          cluster.crashNode(node.value());
-          simulation.getNode(node).getDisk().restoreSnapshot(disk);
-        });
-    simulation.getNetwork().heal();
+    rollback.run();
+    cluster.getSimulation().getNetwork().heal();
   }
 
   @ParameterizedTest

@@ -30,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 final class RandomFaultTest {
   private static final int NODE_COUNT = 6;
+  private static final int LARGE_NODE_COUNT = 9;
   private static final int ROUND_COUNT = 3;
   private static final int STEPS_PER_ROUND = 40;
 
@@ -41,12 +42,22 @@ final class RandomFaultTest {
   @ParameterizedTest
   @MethodSource("getSeeds")
   void noWriteIsLostOrRepeated(long seed) {
-    new Scenario(seed).run();
+    new Scenario(seed, NODE_COUNT).run();
+  }
+
+  /**
+   * The system group moves too, restarts leave two nodes down, and the last round's bad node is
+   * removed.
+   */
+  @ParameterizedTest
+  @MethodSource("getSeeds")
+  void noWriteIsLostWithAbsentAndRemovedNodes(long seed) {
+    new Scenario(seed, LARGE_NODE_COUNT).run();
   }
 
   @Test
   void sameSeedGivesSameTrace() {
-    assertThat(new Scenario(1).run()).isEqualTo(new Scenario(1).run());
+    assertThat(new Scenario(1, NODE_COUNT).run()).isEqualTo(new Scenario(1, NODE_COUNT).run());
   }
 
   private static final class Scenario {
@@ -55,8 +66,11 @@ final class RandomFaultTest {
     private final RandomGenerator random;
     private final List<CompletableFuture<?>> calls = new ArrayList<>();
 
-    Scenario(long seed) {
-      cluster = new SimulatedCluster(seed, NODE_COUNT);
+    private final boolean hasAbsentNodes;
+
+    Scenario(long seed, int nodeCount) {
+      hasAbsentNodes = nodeCount == LARGE_NODE_COUNT;
+      cluster = new SimulatedCluster(seed, nodeCount);
       simulation = cluster.getSimulation();
       random = simulation.getRandom();
       for (SimulatedNode node : simulation.getNodes()) {
@@ -67,7 +81,7 @@ final class RandomFaultTest {
     /** Returns the trace hash. */
     long run() {
       for (int round = 0; round < ROUND_COUNT; round++) {
-        runRound();
+        runRound(hasAbsentNodes && round == ROUND_COUNT - 1);
         calls.forEach(call -> call.cancel(false));
         simulation.getNetwork().heal();
         simulation.getNetwork().setLossProbability(0);
@@ -76,6 +90,7 @@ final class RandomFaultTest {
         cluster.startStoppedNodes();
         // Until the leaders have abandoned the cancelled calls.
         cluster.runForSeconds(8);
+        replaceRemovedVoters();
         cluster.checkConvergence();
       }
       assertThat(cluster.getAcknowledgedCount()).isGreaterThan(1000);
@@ -83,7 +98,7 @@ final class RandomFaultTest {
     }
 
     /** One node per round may lose its disk or get back the one from the round's start. */
-    private void runRound() {
+    private void runRound(boolean removesBadNode) {
       SimulatedNode badNode = drawNode();
       SimulatedDisk.Snapshot oldDisk = badNode.getDisk().takeSnapshot();
       simulation.getNetwork().setLossProbability(random.nextInt(3) * 0.005);
@@ -94,8 +109,21 @@ final class RandomFaultTest {
         SimulatedNode node = drawNode();
         switch (random.nextInt(24)) {
           case 0, 1, 2 -> cluster.crashNode(node.getId().value());
-          case 3 -> cluster.crashAllNodes();
-          case 4 -> cluster.wipeNode(badNode.getId().value());
+          case 3 -> {
+            cluster.crashAllNodes();
+            if (hasAbsentNodes) {
+              drawVoters(simulation.getTopology().getNodeIds().size() - 2)
+                  .forEach(id -> cluster.startNode(id.value()));
+              cluster.runForSeconds(6);
+            }
+          }
+          case 4 -> {
+            cluster.wipeNode(badNode.getId().value());
+            // The convergence check reads the layout of node 1.
+            if (removesBadNode && badNode.getId().value() != 1) {
+              cluster.removeNode(badNode.getId().value());
+            }
+          }
           case 5 -> {
             cluster.crashNode(badNode.getId().value());
             badNode.getDisk().restoreSnapshot(oldDisk);
@@ -108,6 +136,22 @@ final class RandomFaultTest {
           }
           case 12, 13, 14, 15, 16, 17, 18 -> cluster.startStoppedNodes();
           default -> cluster.runForSeconds(1);
+        }
+      }
+    }
+
+    private void replaceRemovedVoters() {
+      if (simulation.getTopology().getNodeIds().size() == simulation.getNodes().size()) {
+        return;
+      }
+      // Until every group has a leader, and node 1 its route.
+      cluster.runForSeconds(30);
+      for (GroupRoute route : cluster.getManager(1).getDirectory().getLayout().getRoutes()) {
+        if (route.descriptor().voters().stream().anyMatch(simulation.getTopology()::isRemoved)) {
+          cluster.await(
+              cluster
+                  .getAdmin(1)
+                  .changeReplicas(route.getGroupId(), GroupAdmin.ANY_GENERATION, drawVoters(3)));
         }
       }
     }
@@ -137,7 +181,9 @@ final class RandomFaultTest {
                 admin.setReadLeaseHolders(group.groupId(), group.generation(), List.of(voter));
             default ->
                 admin.changeReplicas(
-                    group.groupId(),
+                    hasAbsentNodes && random.nextInt(4) == 0
+                        ? GroupDescriptor.SYSTEM_GROUP
+                        : group.groupId(),
                     GroupAdmin.ANY_GENERATION,
                     drawVoters(random.nextInt(5) == 0 ? 5 : 3));
           });
@@ -160,7 +206,7 @@ final class RandomFaultTest {
     }
 
     private SimulatedNode drawNode() {
-      return simulation.getNodes().get(random.nextInt(NODE_COUNT));
+      return simulation.getNodes().get(random.nextInt(simulation.getNodes().size()));
     }
 
     private List<NodeId> drawVoters(int count) {

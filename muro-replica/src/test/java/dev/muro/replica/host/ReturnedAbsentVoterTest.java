@@ -10,7 +10,6 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.Replica;
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -98,22 +97,32 @@ final class ReturnedAbsentVoterTest {
     cluster.checkConvergence();
   }
 
-  /** The returned voter has no replica of the moved group, as if its disk had been wiped. */
+  /** The returned voter has no replica of the moved group, but the log names its process. */
   @Test
-  @ExpectedFailure(bug = "absent-voter-never-counts", message = "service before the merge")
   void movedGroupServesAfterALossBeforeItsMerge() {
     loseVoterBeforeTheMerge();
 
     assertThat(cluster.isServed(getRegion(0).start())).as("service before the merge").isTrue();
   }
 
+  /** Its earlier process has committed with node 2 alone. */
   @Test
-  void forcedRecoveryBeforeTheMergeLosesNothing() {
-    loseVoterBeforeTheMerge();
-    cluster.getManager(4).forceRecovery();
-    cluster.runForSeconds(10);
-
+  void returnedVoterWaitsAfterARestart() {
+    Runnable rollback = cluster.prepareRollback(4);
+    moveRegionWithout(4);
+    cluster.runForSeconds(1);
+    cluster.getSimulation().getNetwork().heal();
+    cluster.getSimulation().getNetwork().partition(toNodeIds(1));
+    cluster.runForSeconds(20);
     assertThat(cluster.isServed(getRegion(0).start())).isTrue();
+
+    cluster.crashNode(2);
+    rollback.run();
+    cluster.getSimulation().getNetwork().heal();
+    cluster.startNode(4);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.isServed(getRegion(0).start())).isFalse();
     cluster.startStoppedNodes();
     cluster.checkConvergence();
   }

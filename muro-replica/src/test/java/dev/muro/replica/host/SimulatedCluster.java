@@ -6,6 +6,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
+import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.raft.Proposal;
@@ -18,6 +19,7 @@ import dev.muro.replica.GroupStatus;
 import dev.muro.replica.Layout;
 import dev.muro.replica.Replica;
 import dev.muro.replica.host.lifecycle.StoredReplica;
+import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
@@ -64,9 +66,17 @@ final class SimulatedCluster {
   }
 
   SimulatedCluster(long seed, int siteCount, Function<Environment, Store> storeFactory) {
+    this(seed, siteCount, siteCount, storeFactory);
+  }
+
+  /** Starts only the first {@code startedCount} nodes. */
+  SimulatedCluster(
+      long seed, int siteCount, int startedCount, Function<Environment, Store> storeFactory) {
     simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, 1));
     this.storeFactory = storeFactory;
-    startStoppedNodes();
+    for (int node = 1; node <= startedCount; node++) {
+      startNode(node);
+    }
     await(getManager(1).bootstrap());
     runClient();
   }
@@ -135,6 +145,29 @@ final class SimulatedCluster {
 
   void crashAllNodes() {
     simulation.getTopology().getNodeIds().forEach(node -> crashNode(node.value()));
+  }
+
+  /** Ends {@code node}, and makes its removal count at all others. */
+  void removeNode(int node) {
+    crashNode(node);
+    ClusterTopology topology = simulation.getTopology();
+    topology.update(topology.getMembership().withState(new NodeId(node), MemberState.REMOVED));
+  }
+
+  /**
+   * Copies the disks of {@code nodes}, and returns an action that crashes them and restores the
+   * copies.
+   */
+  Runnable prepareRollback(int... nodes) {
+    Map<NodeId, SimulatedDisk.Snapshot> disks = new TreeMap<>();
+    toNodeIds(nodes)
+        .forEach(node -> disks.put(node, simulation.getNode(node).getDisk().takeSnapshot()));
+    return () ->
+        disks.forEach(
+            (node, disk) -> {
+              crashNode(node.value());
+              simulation.getNode(node).getDisk().restoreSnapshot(disk);
+            });
   }
 
   void wipeNode(int node) {

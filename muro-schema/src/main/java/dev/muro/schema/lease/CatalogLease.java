@@ -5,7 +5,9 @@ import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.txn.api.ProvenAge;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -102,18 +104,39 @@ public final class CatalogLease {
    */
   public OptionalLong findCacheTimestamp(Duration maxAge) {
     CatalogConfirmation last = store.getCache().getConfirmation();
-    if (last == null || last.bootId() != clock.getBootId()) {
+    if (last == null || findAge(last).filter(age -> age.compareTo(maxAge) <= 0).isEmpty()) {
       return OptionalLong.empty();
     }
     long elapsedNanos = clock.getUptimeNanos() - last.uptimeNanos();
-    long startNanos = clock.getMonotonicNanos() - elapsedNanos;
-    Duration age = Duration.ofNanos(clock.getMonotonicUpperBoundNanos(startNanos) - startNanos);
     // A change that was announced since was current at its commit.
     long advanceNanos =
         Math.min(elapsedNanos, store.getCache().getCurrent().minimumTimestamp() - last.timestamp());
-    return age.compareTo(maxAge) > 0
-        ? OptionalLong.empty()
-        : OptionalLong.of(last.epochNanos() + Math.max(0, advanceNanos));
+    return OptionalLong.of(last.epochNanos() + Math.max(0, advanceNanos));
+  }
+
+  /**
+   * Returns the detail of the notice for a result that depends on the cache, and on rows of {@code
+   * rowAge}.
+   */
+  public String describeAge(ProvenAge rowAge) {
+    return Optional.ofNullable(store.getCache().getConfirmation())
+        .flatMap(this::findAge)
+        .map(age -> rowAge.raiseBound(age.plus(age.dividedBy(10))).formatDetail())
+        .orElse("The age of the cached catalog is unknown.");
+  }
+
+  /**
+   * Returns an upper bound on the age of {@code confirmation}, unless the machine has rebooted
+   * since.
+   */
+  private Optional<Duration> findAge(CatalogConfirmation confirmation) {
+    if (confirmation.bootId() != clock.getBootId()) {
+      return Optional.empty();
+    }
+    long startNanos =
+        clock.getMonotonicNanos() - (clock.getUptimeNanos() - confirmation.uptimeNanos());
+    return Optional.of(
+        Duration.ofNanos(clock.getMonotonicUpperBoundNanos(startNanos) - startNanos));
   }
 
   private long fetchVersion() {

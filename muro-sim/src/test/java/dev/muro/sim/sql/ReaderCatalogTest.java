@@ -83,7 +83,7 @@ class ReaderCatalogTest {
     public void reportNotice(String sqlStateCode, String message) {}
 
     @Override
-    public void reportStaleRead(Instant readTimestamp) {}
+    public void reportStaleRead(Instant readTimestamp, String ageDetail) {}
   }
 
   private final SqlCluster cluster =

@@ -98,6 +98,17 @@ final class SqlSession implements StatementContext {
     return session.runWithReplays(true, true, List.of(queries));
   }
 
+  /** Executes {@code sql} as a session with {@code muro.confirm_reads} does. Blocks. */
+  static Result runConfirmed(SqlNode node, boolean readOnly, String sql) {
+    SqlSession session = new SqlSession(node);
+    session.earlierWait =
+        () -> {
+          session.engine.setReadConfirmation(true);
+          session.engine.refreshSchema();
+        };
+    return session.runWithReplays(readOnly, true, List.of(sql));
+  }
+
   /** Begins a writer with the present catalog. The result executes one statement and commits. */
   static Consumer<String> beginWriter(SqlNode node) {
     SqlSession session = new SqlSession(node);
@@ -209,7 +220,7 @@ final class SqlSession implements StatementContext {
   public void reportNotice(String sqlStateCode, String message) {}
 
   @Override
-  public void reportStaleRead(Instant readTimestamp) {
+  public void reportStaleRead(Instant readTimestamp, String ageDetail) {
     if (!allowsStaleReads) {
       throw new AssertionError("a default read was stale as of " + readTimestamp);
     }

@@ -22,6 +22,12 @@ public interface KvClient {
   default void startStatement(BooleanSupplier isCancelled) {}
 
   /**
+   * Sets whether a majority must confirm the reads that share the calling thread's deadline, until
+   * the next {@link #startStatement}. They then rely on no lease, and so on no clock.
+   */
+  default void setReadConfirmation(boolean isRequired) {}
+
+  /**
    * Returns the result of {@code shared}, a request to the system group that runs outside the
    * calling thread's deadline. It fails with 57P03 if that deadline passes during an outage of the
    * group.

@@ -25,6 +25,19 @@ public interface KvSnapshot extends KvReader, AutoCloseable {
   /** Returns whether updates that were acknowledged before the snapshot began may be missing. */
   boolean isStale();
 
+  /** Returns the present age of a stale snapshot. */
+  default ProvenAge getProvenAge() {
+    return ProvenAge.ZERO;
+  }
+
+  /**
+   * Returns whether a majority confirms its reads, so that no snapshot of another node may replace
+   * it.
+   */
+  default boolean confirmsReads() {
+    return false;
+  }
+
   /** Makes later reads pass the fences up to {@code version}, the catalog at this timestamp. */
   default void raiseSchemaVersion(long version) {}
 

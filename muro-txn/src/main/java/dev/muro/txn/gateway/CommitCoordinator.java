@@ -150,7 +150,7 @@ final class CommitCoordinator {
         .node()
         .getLoop()
         .onComplete(
-            new LeasedReads(gateway.node(), owner.getSchemaVersion()).removeValidParts(parts),
+            new LeasedReads(gateway, owner.getSchemaVersion()).removeValidParts(parts),
             (maxTimestamp, _) -> {
               if (state instanceof Validating) {
                 enterVoting(parts, requireNonNull(maxTimestamp), Map.of());

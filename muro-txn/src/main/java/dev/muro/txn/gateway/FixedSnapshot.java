@@ -8,6 +8,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.LocalView;
+import dev.muro.txn.api.ProvenAge;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.UnprovenAgeException;
@@ -65,6 +66,11 @@ final class FixedSnapshot extends Snapshot {
   @Override
   public boolean isStale() {
     return staleness != null;
+  }
+
+  @Override
+  public ProvenAge getProvenAge() {
+    return staleness == null ? ProvenAge.ZERO : staleness.getProvenAge();
   }
 
   @Override

@@ -21,6 +21,7 @@ import dev.muro.txn.routing.StatementDeadline;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
@@ -118,6 +119,12 @@ public final class Gateway implements KvClient {
                             result.completeExceptionally(
                                 context.toException(group, new Response.Unavailable()))));
     return result;
+  }
+
+  @Override
+  public void setReadConfirmation(boolean isRequired) {
+    Objects.requireNonNull(sessionDeadlines.get(), "startStatement has not been called")
+        .setReadConfirmation(isRequired);
   }
 
   @Override

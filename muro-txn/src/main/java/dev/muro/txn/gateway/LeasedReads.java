@@ -29,13 +29,18 @@ import org.jspecify.annotations.Nullable;
  * Each is valid up to a timestamp, so its group need not take part in a commit at or below that.
  * Confined to the node loop.
  */
-record LeasedReads(NodeServices node, long schemaVersion) {
+record LeasedReads(NodeServices node, long schemaVersion, boolean confirmsReads) {
   /** More ranges than this are validated at the leader, which need not send their rows. */
   private static final int MAX_VALIDATED_RANGE_COUNT = 256;
+
+  LeasedReads(GatewayContext gateway, long schemaVersion) {
+    this(gateway.node(), schemaVersion, gateway.deadline().confirmsReads());
+  }
 
   /** Returns the node of this site that may have a lease on {@code route}, or null. */
   @Nullable NodeId findHolder(@Nullable GroupRoute route) {
     if (route == null
+        || confirmsReads
         || route.descriptor().readLeaseHolders().isEmpty()
         || route.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP)) {
       return null;

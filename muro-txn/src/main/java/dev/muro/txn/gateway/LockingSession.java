@@ -195,7 +195,7 @@ final class LockingSession {
     }
     Map<GroupId, CommitPart> parts =
         KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
-    return new LeasedReads(gateway.node(), owner.getSchemaVersion())
+    return new LeasedReads(gateway, owner.getSchemaVersion())
         .removeValidParts(parts)
         .thenCompose(
             leasedTimestamp ->
@@ -439,7 +439,7 @@ final class LockingSession {
   private boolean wouldStallChain(EarlyReads.Round round) {
 
     NodeServices node = gateway.node();
-    LeasedReads leased = new LeasedReads(node, owner.getSchemaVersion());
+    LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
     return holdsContendedLock
         && KeyRange.ofReads(round.requests()).stream()
             .map(range -> node.getLayout().locateKey(range.start()))
@@ -489,7 +489,7 @@ final class LockingSession {
   /** Reads at a lease holder in this site if that can serve {@code reads}, and else with locks. */
   private CompletableFuture<List<ReadResult>> readUnderLease(
       GroupRoute route, List<ReadRequest> reads) {
-    LeasedReads leased = new LeasedReads(gateway.node(), owner.getSchemaVersion());
+    LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
     NodeId holder = leased.findHolder(route);
     if (holder == null || hasManyReads()) {
       return readGroup(route, reads, false, true);

@@ -39,6 +39,9 @@ final class SnapshotOpener {
   /** Takes the highest of the leaders' fresh timestamps. */
   CompletableFuture<FixedSnapshot> openFresh(long schemaVersion, List<Span> spans) {
     List<Response.FreshTimestamp> timestamps = new ArrayList<>();
+    if (gateway.deadline().confirmsReads()) {
+      return askLeaders(schemaVersion, spans, timestamps);
+    }
     return new SiteTimestamps(node, timestamps::add)
         .confirmSpans(spans)
         .thenCompose(remainingSpans -> askLeaders(schemaVersion, remainingSpans, timestamps));
@@ -176,7 +179,8 @@ final class SnapshotOpener {
                       .orElseThrow();
               long timestamp =
                   preferredTimestamp >= lowest ? Math.min(preferredTimestamp, highest) : highest;
-              long ageNanos = bounds.stream().mapToLong(b -> b.ageNanos()).max().orElseThrow();
+              long ageNanos =
+                  bounds.stream().mapToLong(b -> b.findAgeNanos(b.closed())).max().orElseThrow();
               long fencedVersion =
                   bounds.stream().mapToLong(b -> b.fencedVersion()).max().orElseThrow();
               CompletableFuture<SnapshotTime> pendingTime =
@@ -196,7 +200,8 @@ final class SnapshotOpener {
                             node,
                             spans,
                             timestamp,
-                            beganNanos - maxStalenessNanos,
+                            beganNanos,
+                            maxStalenessNanos,
                             epochNanos,
                             answers);
                     FixedSnapshot stale =

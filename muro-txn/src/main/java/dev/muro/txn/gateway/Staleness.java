@@ -4,9 +4,12 @@ import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.api.ProvenAge;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -21,6 +24,7 @@ final class Staleness {
 
   private final NodeServices node;
   private final long timestamp;
+  private final long beganNanos;
   private final long oldestAllowedNanos;
   private final long epochNanos;
   private final List<CopyBounds> openingAnswers;
@@ -29,31 +33,44 @@ final class Staleness {
   private final List<GroupDescriptor> provenGroups = new ArrayList<>();
   private int probeRoundCount;
 
+  /** The age at {@link #beganNanos}. */
+  private volatile ProvenAge initialAge = ProvenAge.ZERO;
+
   /**
    * Creates the state of a snapshot of {@code spans} at {@code timestamp}.
    *
-   * @param oldestAllowedNanos the monotonic time before which it must have every acknowledged
-   *     commit
+   * @param maxStalenessNanos its highest permitted age at the monotonic time {@code beganNanos}
    * @param epochNanos see {@link FixedSnapshot#getEpochNanos}
    */
   Staleness(
       NodeServices node,
       List<Span> spans,
       long timestamp,
-      long oldestAllowedNanos,
+      long beganNanos,
+      long maxStalenessNanos,
       long epochNanos,
       List<CopyBounds> openingAnswers) {
     this.node = node;
     this.spans = spans;
     this.timestamp = timestamp;
-    this.oldestAllowedNanos = oldestAllowedNanos;
+    this.beganNanos = beganNanos;
+    this.oldestAllowedNanos = beganNanos - maxStalenessNanos;
     this.epochNanos = epochNanos;
     this.openingAnswers = openingAnswers;
-    recordProofs(openingAnswers);
+    recordProofs(openingAnswers, beganNanos);
   }
 
   long getEpochNanos() {
     return epochNanos;
+  }
+
+  /** Thread-safe. */
+  ProvenAge getProvenAge() {
+    ProvenAge age = initialAge;
+    // The limit keeps the margin from overflowing after extreme jumps of the wall clock.
+    long elapsedNanos =
+        Math.min(node.getMonotonicUpperBoundNanos(beganNanos) - beganNanos, Long.MAX_VALUE / 2);
+    return age.raiseBound(age.bound().plusNanos(Timeouts.addDriftMargin(elapsedNanos)));
   }
 
   /** The bound counts from the snapshot's start, and a replica measures from now. */
@@ -89,12 +106,13 @@ final class Staleness {
    */
   CompletableFuture<Boolean> collectProofs() {
     probeRoundCount++;
+    long sentNanos = node.getMonotonicNanos();
     List<GroupRoute> answered = new ArrayList<>();
     return CopyBounds.probeCopies(
             node, listUnprovenSpans(spans), getMaxStalenessNanos(), false, answered::add)
         .thenApply(
             answers -> {
-              recordProofs(answers);
+              recordProofs(answers, sentNanos);
               return answered.stream()
                   .filter(node::reachesMajority)
                   .allMatch(route -> provenGroups.contains(route.descriptor()));
@@ -108,13 +126,19 @@ final class Staleness {
             provenGroups.stream().flatMap(group -> group.spans().stream()).toList()));
   }
 
-  private void recordProofs(List<CopyBounds> answers) {
+  private void recordProofs(List<CopyBounds> answers, long sentNanos) {
+    ProvenAge age = initialAge;
+    long elapsedNanos = Timeouts.subtractDriftMargin(sentNanos - beganNanos);
     for (CopyBounds answer : answers) {
       // In another generation, the copy may own other keys than the gateway's layout says.
       if (answer.bounds().generation() == answer.group().generation()
           && answer.bounds().lowest() <= timestamp) {
         provenGroups.add(answer.group());
+        age =
+            age.raiseBound(
+                Duration.ofNanos(answer.bounds().findAgeNanos(timestamp) - elapsedNanos));
       }
     }
+    initialAge = new ProvenAge(age.bound(), listUnprovenSpans(spans).isEmpty());
   }
 }

@@ -294,4 +294,20 @@ public sealed interface Request {
       return savepointNumber >= firstNumber && savepointNumber <= lastNumber;
     }
   }
+
+  /**
+   * Like {@code request}, but a majority confirms the leader before an answer that depends on its
+   * rows.
+   */
+  record Confirmed(ToGroup request) implements Request {
+    /** Returns whether only a lease makes the answer to {@code request} fresh. */
+    public static boolean reliesOnLease(ToGroup request) {
+      return switch (request) {
+        // No later leader writes at a timestamp that an earlier one could serve.
+        case SnapshotRead read -> read.mode() != SnapshotMode.EXACT;
+        case GetFreshTimestamp _, LockedRead _, LockPart _, Peek _, Commit _, Stage _ -> true;
+        default -> false;
+      };
+    }
+  }
 }

@@ -54,7 +54,7 @@ public sealed interface Response {
   /**
    * A copy can serve timestamps from {@code lowest} to {@code closed}.
    *
-   * @param ageNanos an upper bound on the staleness of {@code closed}
+   * @param proofs newest first. The last is at or below {@code lowest}
    * @param timestampsAhead whether timestamps were ahead of real time at the copy's last poll
    * @param generation that of the copy's descriptor
    * @param fencedVersion as in {@link FreshTimestamp}
@@ -62,11 +62,29 @@ public sealed interface Response {
   record StaleBounds(
       long lowest,
       long closed,
-      long ageNanos,
+      List<AgeProof> proofs,
       boolean timestampsAhead,
       long generation,
       long fencedVersion)
-      implements Response {}
+      implements Response {
+    /**
+     * Returns an upper bound on the staleness of {@code timestamp}, which is at least {@code
+     * lowest}.
+     */
+    public long findAgeNanos(long timestamp) {
+      return proofs.stream()
+          .filter(proof -> proof.timestamp() <= timestamp)
+          .findFirst()
+          .orElseThrow()
+          .ageNanos();
+    }
+  }
+
+  /**
+   * Every commit that was acknowledged more than {@code ageNanos} ago is at or below {@code
+   * timestamp}.
+   */
+  record AgeProof(long timestamp, long ageNanos) {}
 
   /** Answers {@code GetSnapshotTime}. */
   record SnapshotTime(long epochNanos) implements Response {}

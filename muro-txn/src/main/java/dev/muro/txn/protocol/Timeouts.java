@@ -1,5 +1,7 @@
 package dev.muro.txn.protocol;
 
+import dev.muro.raft.core.LinkTiming;
+
 /** The durations that gateways and replicas must agree on. All are on the monotonic clock. */
 public final class Timeouts {
   public static final long MILLISECOND = 1_000_000;
@@ -53,5 +55,12 @@ public final class Timeouts {
   /** Shortens {@code nanos} by the same margin. */
   public static long subtractDriftMargin(long nanos) {
     return nanos - nanos / 10;
+  }
+
+  /**
+   * Returns the extra time for a request over a slow link, and for a commit round at its receiver.
+   */
+  public static long computeSlowLinkNanos(long roundTripNanos) {
+    return 2 * LinkTiming.forRoundTrip(roundTripNanos).extensionNanos();
   }
 }

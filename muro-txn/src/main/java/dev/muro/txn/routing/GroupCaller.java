@@ -217,6 +217,7 @@ public final class GroupCaller {
     private long spentNanos;
     private final Consumer<Response> callback;
     private final boolean idempotent;
+    private final boolean isConfirmed;
     private @Nullable NodeId preferredCopy;
     private long deadlineNanos;
 
@@ -253,7 +254,8 @@ public final class GroupCaller {
       this.deadline = deadline;
       this.callback = callback;
       idempotent = !(request instanceof Request.Commit commit && commit.appendsEntry());
-      preferredCopy = options.preferredCopy();
+      isConfirmed = deadline.confirmsReads() && Request.Confirmed.reliesOnLease(request);
+      preferredCopy = isConfirmed ? null : options.preferredCopy();
       progressNanos = node.getMonotonicNanos();
       heldNanos = progressNanos;
       spentNanos = deadline.computeSpentNanos(progressNanos);
@@ -288,7 +290,7 @@ public final class GroupCaller {
       silentSinceNanos.putIfAbsent(chosen, sentNanos);
       node.sendRequest(
           chosen,
-          request,
+          isConfirmed ? new Request.Confirmed(request) : request,
           options.trafficClass(),
           idempotent
               ? RetryPolicy.limitAttemptNanos(
@@ -511,7 +513,7 @@ public final class GroupCaller {
       // Sessions share their reads of the catalog, and a transaction ends its own requests.
       return options.cancelled().getAsBoolean()
           || (request instanceof Request.SnapshotRead
-              && !request.group().equals(GroupDescriptor.SYSTEM_GROUP)
+              && (isConfirmed || !request.group().equals(GroupDescriptor.SYSTEM_GROUP))
               && deadline.isCancelled())
           || (request instanceof Request.GetFreshTimestamp && deadline.isCancelled());
     }

@@ -17,6 +17,7 @@ public final class StatementDeadline {
   private volatile long statementStartNanos = NEVER;
   private volatile BooleanSupplier cancelled = () -> false;
   private volatile long stallStartNanos;
+  private volatile boolean confirmsReads;
   private volatile long lastFailureNanos = NEVER;
   private long lastRefusalNanos = NEVER;
 
@@ -36,6 +37,17 @@ public final class StatementDeadline {
   public void startStatement(long nowNanos, BooleanSupplier isCancelled) {
     statementStartNanos = nowNanos;
     cancelled = isCancelled;
+    confirmsReads = false;
+  }
+
+  /** See {@link dev.muro.txn.api.KvClient#setReadConfirmation}. Thread-safe. */
+  public void setReadConfirmation(boolean isRequired) {
+    confirmsReads = isRequired;
+  }
+
+  /** Thread-safe. */
+  public boolean confirmsReads() {
+    return confirmsReads;
   }
 
   /** Returns whether the last statement was started with {@code isCancelled}. Thread-safe. */

@@ -8,9 +8,15 @@ import java.util.function.Consumer;
 public final class Call {
   private final Consumer<Response> sender;
   private final long holdDeadlineNanos;
+  private final boolean isConfirmed;
   private boolean answered;
 
   public Call(Consumer<Response> sender, long nowNanos) {
+    this(sender, nowNanos, false);
+  }
+
+  public Call(Consumer<Response> sender, long nowNanos, boolean isConfirmed) {
+    this.isConfirmed = isConfirmed;
     this.sender = sender;
     this.holdDeadlineNanos = nowNanos + Timeouts.HOLD_NANOS;
   }
@@ -29,5 +35,10 @@ public final class Call {
 
   public boolean isAnswered() {
     return answered;
+  }
+
+  /** Returns whether the answer must be fresh even if this node's clocks have stopped. */
+  public boolean isConfirmed() {
+    return isConfirmed;
   }
 }

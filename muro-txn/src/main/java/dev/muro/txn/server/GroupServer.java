@@ -111,6 +111,37 @@ public final class GroupServer implements ReplicaStateMachine {
     }
   }
 
+  /**
+   * Returns a sender that passes an answer to {@code reply} only once a majority has confirmed the
+   * present leader.
+   */
+  Consumer<Response> createConfirmingSender(Request.ToGroup request, Consumer<Response> reply) {
+    Leader arrivalLeader = leader;
+    return response -> {
+      if (!dependsOnLease(request, response)) {
+        reply.accept(response);
+      } else if (arrivalLeader == null || !arrivalLeader.equals(leader)) {
+        reply.accept(group.createNotLeader());
+      } else {
+        group
+            .replica()
+            .confirmLeadership(
+                isLeading -> reply.accept(isLeading ? response : group.createNotLeader()));
+      }
+    };
+  }
+
+  /** None of these answers follows an appended entry, so {@code NotLeader} may replace them. */
+  private static boolean dependsOnLease(Request.ToGroup request, Response response) {
+    return switch (response) {
+      case Response.ConditionFailed _, Response.Declined _ -> true;
+      case Response.NotLeader _, Response.WrongGroup _, Response.Waiting _ -> false;
+      default ->
+          !(request instanceof Request.Stage
+              || (request instanceof Request.Commit commit && commit.appendsEntry()));
+    };
+  }
+
   /** Names the groups that {@code request} depends on, if {@code response} is a stuck wait. */
   Response addAwaitedGroups(Request.ToGroup request, Response response) {
     if (!(response instanceof Response.Waiting waiting && waiting.stuck()) || copy.isDiscarded()) {

@@ -26,36 +26,45 @@ public final class LeaderAdmission {
   /**
    * Serves or refuses {@code request} of {@code source}, and passes one answer to {@code reply}.
    */
-  public void handleRequest(NodeId source, Request.ToGroup request, Consumer<Response> reply) {
+  public void handleRequest(
+      NodeId source, Request.ToGroup request, boolean isConfirmed, Consumer<Response> reply) {
+    long arrivalNanos = node.getMonotonicNanos();
+    // This node's own sessions were admitted before they began their transactions.
     AdmissionClass type =
-        request.group().equals(GroupDescriptor.SYSTEM_GROUP)
+        source.equals(node.getSelf()) || request.group().equals(GroupDescriptor.SYSTEM_GROUP)
             ? null
             : classifyRequest(source, request);
     if (type == null) {
-      server.handleRequest(request, reply);
+      server.handleRequest(request, isConfirmed, arrivalNanos, reply);
       return;
     }
-    long arrivalNanos = node.getMonotonicNanos();
     AdmissionQueue queue = chooseQueue(request);
     Admission.Permit permit = queue.tryAdmit(type);
     if (permit != null) {
-      applyDecision(permit, request, arrivalNanos, reply);
+      applyDecision(permit, request, isConfirmed, arrivalNanos, reply);
     } else {
       var _ =
           queue
               .enqueueRequest(type)
               .thenAccept(
                   decision ->
-                      node.execute(() -> applyDecision(decision, request, arrivalNanos, reply)));
+                      node.execute(
+                          () ->
+                              applyDecision(decision, request, isConfirmed, arrivalNanos, reply)));
     }
   }
 
   private void applyDecision(
-      Admission decision, Request.ToGroup request, long arrivalNanos, Consumer<Response> reply) {
+      Admission decision,
+      Request.ToGroup request,
+      boolean isConfirmed,
+      long arrivalNanos,
+      Consumer<Response> reply) {
     switch (decision) {
       case Admission.Permit permit ->
           server.handleRequest(
               request,
+              isConfirmed,
               arrivalNanos,
               response -> {
                 chooseQueue(request).releasePermit(permit);

@@ -8,6 +8,7 @@ import dev.muro.raft.log.Fork;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
+import dev.muro.replica.directory.VoterRecord;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -62,6 +63,23 @@ public final class AdminProtocol {
   /** Asks the receiver, which need not lead, to create its replica of an initial group. */
   public record Bootstrap(GroupId groupId) implements Request {}
 
+  /** A request of the {@link VoterRecordClient}. */
+  sealed interface VoterRecordRequest extends Request {
+    @Override
+    default GroupId groupId() {
+      return GroupDescriptor.SYSTEM_GROUP;
+    }
+  }
+
+  record WriteVoterRecords(List<VoterRecord> records) implements VoterRecordRequest {}
+
+  record ReadVoterRecords(List<GroupId> groupIds) implements VoterRecordRequest {}
+
+  /** Asks any node to store the record of the system group. */
+  record WriteSystemRecord(VoterRecord record) implements VoterRecordRequest {}
+
+  record ReadSystemRecord() implements VoterRecordRequest {}
+
   /** {@code routes} holds the responder's knowledge of the groups that the request concerns. */
   public record Response(Outcome outcome, List<GroupRoute> routes) {}
 
@@ -75,6 +93,11 @@ public final class AdminProtocol {
   record Sizes(List<Long> sizesBytes) implements Outcome {}
 
   record Keys(List<Bytes> keys) implements Outcome {}
+
+  /** Answers a {@link VoterRecordRequest}; without records for a write. */
+  record VoterRecords(List<VoterRecord> records) implements Outcome {
+    static final VoterRecords NONE = new VoterRecords(List.of());
+  }
 
   public record Membership(boolean member, @Nullable Fork fork, GroupDescriptor descriptor)
       implements Outcome {}

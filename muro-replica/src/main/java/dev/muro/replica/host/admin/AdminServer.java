@@ -80,6 +80,18 @@ public final class AdminServer {
     GroupId groupId = request.groupId();
     return switch (request) {
       case Bootstrap _ -> bootstrapGroup(groupId);
+      case AdminProtocol.WriteVoterRecords write ->
+          runOnLeader(groupId, leader -> VoterRecordStore.proposeRecords(leader, write.records()));
+      case AdminProtocol.ReadVoterRecords read ->
+          runOnLeader(
+              groupId,
+              _ ->
+                  CompletableFuture.completedFuture(
+                      VoterRecordStore.readRecords(context, read.groupIds())));
+      case AdminProtocol.WriteSystemRecord write ->
+          VoterRecordStore.writeSystemRecord(context, write.record());
+      case AdminProtocol.ReadSystemRecord _ ->
+          CompletableFuture.completedFuture(VoterRecordStore.readSystemRecord(context));
       case Split split ->
           pollOperation(request, replica -> new SplitOperation(context, replica, split));
       case ChangeReplicas change ->
@@ -211,6 +223,7 @@ public final class AdminServer {
       case Split split -> split.spans();
       case EstimateSizes estimate -> estimate.spans();
       case SampleKeys sample -> List.of(sample.span());
+      case AdminProtocol.VoterRecordRequest _ -> List.of();
       case Bootstrap _, ChangeReplicas _, CheckMembership _ -> List.of();
       case CancelReplicaChange _, SetReadLeaseHolders _, TransferLeader _ -> List.of();
       case ConfirmFreeze _, DecideMerge _, Merge _, ListReplicas _ -> List.of();

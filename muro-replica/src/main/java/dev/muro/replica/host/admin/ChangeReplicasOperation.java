@@ -22,7 +22,10 @@ import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
-/** Adds the new voters as learners, waits until they have caught up, and promotes them together. */
+/**
+ * Adds the new voters as learners, waits until they have caught up, makes the move known to its
+ * {@link MoveWitnesses}, and promotes them together.
+ */
 final class ChangeReplicasOperation implements GroupOperation {
   /** Long enough for a restart of the new member. */
   private static final long SILENCE_TIMEOUT_NANOS = SECONDS.toNanos(15);
@@ -49,6 +52,9 @@ final class ChangeReplicasOperation implements GroupOperation {
    * voter can look caught up without it, while it is deleting its replica or is stopped at a merge.
    */
   private long membershipIndex;
+
+  /** An index at or above the entry that allows the promotion; 0 until it is applied. */
+  private long promotionIndex;
 
   ChangeReplicasOperation(
       NodeContext context,
@@ -94,6 +100,7 @@ final class ChangeReplicasOperation implements GroupOperation {
     }
     if (adjustLearners(configuration)) {
       membershipIndex = 0;
+      promotionIndex = 0;
       return null;
     }
     if (membershipIndex == 0) {
@@ -158,9 +165,7 @@ final class ChangeReplicasOperation implements GroupOperation {
         }
       }
     }
-    if (learnersCaughtUp
-        && caughtUpCount > voters.size() / 2
-        && isDiscoverableWithout(listVoters(follower -> follower.matchIndex() < membershipIndex))) {
+    if (learnersCaughtUp && caughtUpCount > voters.size() / 2 && announcePromotion(configuration)) {
       replica.getRaftGroup().changeVoters(voters);
       return null;
     }
@@ -169,8 +174,32 @@ final class ChangeReplicasOperation implements GroupOperation {
       progressNanos = context.getNowNanos();
     }
     return context.getNowNanos() - progressNanos > PROGRESS_TIMEOUT_NANOS
-        ? new Failed(Reason.UNAVAILABLE, "voters " + voters + " do not catch up")
+        ? new Failed(
+            Reason.UNAVAILABLE,
+            "voters " + voters + " do not catch up, or their record cannot be stored")
         : null;
+  }
+
+  /**
+   * Returns whether former voters would learn of the promotion. Otherwise it takes the next step
+   * towards that.
+   */
+  private boolean announcePromotion(Configuration configuration) {
+    if (configuration.copying()) {
+      // Only before the first move is each learner known never to have voted in the group.
+      replica
+          .getRaftGroup()
+          .preparePromotion(
+              replica.getDescriptor().provisional()
+                  ? absentVoters.stream().filter(configuration.learners()::contains).toList()
+                  : List.of());
+      return false;
+    }
+    if (promotionIndex == 0) {
+      promotionIndex = replica.getAppliedIndex();
+    }
+    return replica.getWitnesses().ensureRecord(promotionIndex)
+        && isDiscoverableWithout(listVoters(follower -> follower.matchIndex() < promotionIndex));
   }
 
   /** A learner's log is paced, so it would trail a load until the load's end. */

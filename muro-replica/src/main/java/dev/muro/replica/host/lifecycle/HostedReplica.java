@@ -21,10 +21,10 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Replica;
 import dev.muro.replica.ReplicaStateMachine;
-import dev.muro.replica.directory.PendingMove;
 import dev.muro.replica.host.Command;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.admin.AdminProtocol;
+import dev.muro.replica.host.admin.VoterRecordStore;
 import dev.muro.replica.host.lifecycle.StoredReplica.AppliedPosition;
 import dev.muro.replica.host.recovery.MoveWitnesses;
 import dev.muro.storage.Store;
@@ -36,8 +36,8 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -55,6 +55,7 @@ public final class HostedReplica implements Replica, StateMachine {
   private final ReplicaHost host;
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
+  private final MoveWitnesses witnesses;
   private GroupDescriptor descriptor;
   private Configuration appliedConfiguration;
 
@@ -62,7 +63,7 @@ public final class HostedReplica implements Replica, StateMachine {
   private long writtenIndex;
 
   private long durableIndex;
-  private List<NodeId> awaitedWitnesses = List.of();
+
   private @Nullable RaftGroup raftGroup;
   private @Nullable ReplicaStateMachine stateMachine;
 
@@ -88,6 +89,7 @@ public final class HostedReplica implements Replica, StateMachine {
   HostedReplica(NodeContext context, ReplicaHost host, StoredReplica stored) {
     this.context = context;
     this.host = host;
+    witnesses = new MoveWitnesses(context, host.getVoterRecords(), this);
     positionKey = StoreKeys.encodeAppliedPositionKey(stored.descriptor().groupId());
     descriptor = stored.descriptor();
     appliedConfiguration = stored.metadata().configuration();
@@ -96,7 +98,7 @@ public final class HostedReplica implements Replica, StateMachine {
   }
 
   /** Attaches the Raft group that {@code opener} opens on this replica. */
-  void openRaftGroup(Function<StateMachine, RaftGroup> opener) {
+  void openRaftGroup(Function<HostedReplica, RaftGroup> opener) {
     raftGroup = opener.apply(this);
   }
 
@@ -167,6 +169,10 @@ public final class HostedReplica implements Replica, StateMachine {
               batch,
               generation == descriptor.generation() ? descriptor.withFreeze(null) : descriptor);
       case Command.Merge merge -> applyMerge(index, term, merge, batch);
+      case Command.RecordVoters command -> {
+        VoterRecordStore.applyRecords(command.records(), context.store(), batch);
+        finishEntry(index, term, batch, descriptor);
+      }
       case Command.ReclaimSpans reclaim -> applyReclaim(index, term, reclaim, batch);
     }
   }
@@ -384,28 +390,26 @@ public final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public @Nullable List<NodeId> findNewerVoters(List<NodeId> voters) {
-    awaitedWitnesses = MoveWitnesses.findAwaited(context, descriptor);
-    GroupRoute newest = context.directory().findNewestRoute(getGroupId());
-    return newest == null || !awaitedWitnesses.isEmpty()
-        ? null
-        : MoveWitnesses.listPossibleVoters(context, this, newest);
+    return witnesses.findPossibleVoters();
   }
 
-  /** Returns the members that the log names, or null if the descriptor shows them. */
-  @Nullable PendingMove findPendingMove() {
-    Configuration latest = getRaftGroup().getConfiguration();
-    return hasOnlyVoters() && latest.equals(appliedConfiguration)
-        ? null
-        : new PendingMove(
-            getGroupId(),
-            getLastIndex(),
-            Stream.concat(latest.voters().stream(), latest.learners().stream()).toList());
+  public MoveWitnesses getWitnesses() {
+    return witnesses;
   }
 
   /** Returns the nodes whose silence blocks the recovery of this replica. */
   public List<NodeId> getAwaitedNodes() {
     List<NodeId> voters = getRaftGroup().getAwaitedVoters();
-    return voters.isEmpty() && getRaftGroup().isRecovering() ? awaitedWitnesses : voters;
+    return voters.isEmpty() && getRaftGroup().isRecovering() ? witnesses.getAwaitedNodes() : voters;
+  }
+
+  @Override
+  public long getKnownLeaderTerm() {
+    if (!context.directory().pollReachableNodes()) {
+      return Long.MAX_VALUE;
+    }
+    GroupRoute newest = context.directory().findNewestRoute(getGroupId());
+    return newest == null ? 0 : newest.leaderTerm();
   }
 
   @Override
@@ -525,6 +529,16 @@ public final class HostedReplica implements Replica, StateMachine {
   public BooleanSupplier createLeaseCheck() {
     BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
     return () -> !mayBeFrozen && !contested && raftLease.getAsBoolean();
+  }
+
+  @Override
+  public long getLeaseDurationNanos() {
+    return getRaftGroup().getLeaseDurationNanos();
+  }
+
+  @Override
+  public void confirmLeadership(Consumer<Boolean> callback) {
+    getRaftGroup().confirmLeadership(callback);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.muro.replica.host.lifecycle;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.host.admin.VoterRecordClient;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -27,4 +28,6 @@ interface ReplicaHost {
 
   /** Ends the merge of the frozen {@code leader}, which may have {@code inherited} the freeze. */
   void finishMerge(HostedReplica leader, boolean inherited);
+
+  VoterRecordClient getVoterRecords();
 }

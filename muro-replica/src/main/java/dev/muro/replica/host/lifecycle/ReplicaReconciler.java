@@ -251,23 +251,39 @@ public final class ReplicaReconciler {
     GroupId groupId = descriptor.groupId();
     GroupRoute system = context.directory().findNewestRoute(GroupDescriptor.SYSTEM_GROUP);
     List<NodeId> witnesses = system == null ? List.of() : system.descriptor().voters();
+    List<NodeId> voters =
+        descriptor.voters().stream().filter(voter -> !context.topology().isRemoved(voter)).toList();
     context
         .loop()
         .detach(
             context
                 .directory()
-                .fetchFromAll(descriptor.voters())
+                .fetchFromAll(voters)
                 .thenAcceptBoth(
                     context.directory().fetchFromAll(witnesses),
                     (voterCount, witnessCount) -> {
                       GroupRoute newest = context.directory().findNewestRoute(groupId);
-                      if (voterCount == descriptor.voters().size()
+                      if (voterCount == voters.size()
                           && witnessCount > witnesses.size() / 2
                           && newest != null
                           && newest.descriptor().equals(descriptor)) {
                         solicitFromNextVoter(descriptor);
+                      } else {
+                        solicitAsAbsentVoter(descriptor);
                       }
                     }));
+  }
+
+  /**
+   * A process that was promoted in its absence has lost no tombstone, so it needs no proof that it
+   * still is a voter.
+   */
+  private void solicitAsAbsentVoter(GroupDescriptor descriptor) {
+    long processId = replicas.findAbsentProcessId(descriptor.groupId());
+    if (processId != 0) {
+      solicit(
+          new SnapshotProtocol.Solicit(descriptor.groupId(), 0, processId), descriptor.voters());
+    }
   }
 
   /**
@@ -282,7 +298,7 @@ public final class ReplicaReconciler {
     int attemptCount = attemptCounts.merge(groupId, 1, Integer::sum);
     Collections.rotate(candidates, 1 - attemptCount);
     if (attemptCount > MAX_ATTEMPTS_AT_NEWEST_COPY) {
-      solicit(groupId, candidates);
+      solicit(new SnapshotProtocol.Solicit(groupId, 0), candidates);
       return;
     }
     context
@@ -294,7 +310,7 @@ public final class ReplicaReconciler {
                   Comparator.comparingLong(
                       voter ->
                           -findGeneration(replicasByNode.getOrDefault(voter, List.of()), groupId)));
-              solicit(groupId, candidates);
+              solicit(new SnapshotProtocol.Solicit(groupId, 0), candidates);
             });
   }
 
@@ -308,23 +324,19 @@ public final class ReplicaReconciler {
         .orElse(-1);
   }
 
-  private void solicit(GroupId groupId, List<NodeId> candidates) {
-    if (candidates.isEmpty() || !isMissing(groupId)) {
+  private void solicit(SnapshotProtocol.Solicit request, List<NodeId> candidates) {
+    if (candidates.isEmpty() || !isMissing(request.groupId())) {
       return;
     }
     CompletableFuture<Response> response =
-        snapshotRpc.call(
-            candidates.getFirst(),
-            new SnapshotProtocol.Solicit(groupId, 0),
-            TrafficClass.BULK,
-            SOLICIT_TIMEOUT_NANOS);
+        snapshotRpc.call(candidates.getFirst(), request, TrafficClass.BULK, SOLICIT_TIMEOUT_NANOS);
     context
         .loop()
         .onComplete(
             response,
             (answer, _) -> {
               if (!(answer instanceof SnapshotProtocol.Accepted)) {
-                solicit(groupId, candidates.subList(1, candidates.size()));
+                solicit(request, candidates.subList(1, candidates.size()));
               }
             });
   }

@@ -7,7 +7,6 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.raft.RaftGroup;
-import dev.muro.raft.StateMachine;
 import dev.muro.raft.host.MultiRaft;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
@@ -16,6 +15,7 @@ import dev.muro.replica.directory.PendingMove;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.admin.AdminProtocol;
 import dev.muro.replica.host.admin.MergeCoordinator;
+import dev.muro.replica.host.admin.VoterRecordClient;
 import dev.muro.replica.host.snapshot.SnapshotDelegator;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.WriteBatch;
@@ -48,6 +48,7 @@ public final class ReplicaSet implements ReplicaHost {
   private final MultiRaft raft;
   private final SnapshotDelegator snapshots;
   private final MergeCoordinator mergeCoordinator;
+  private final VoterRecordClient voterRecords;
   private final Map<GroupId, HostedReplica> replicas = new LinkedHashMap<>();
 
   /** The spans of each group that is being created, replaced or deleted. */
@@ -65,7 +66,9 @@ public final class ReplicaSet implements ReplicaHost {
       NodeContext context,
       MultiRaft raft,
       SnapshotDelegator snapshots,
-      MergeCoordinator mergeCoordinator) {
+      MergeCoordinator mergeCoordinator,
+      VoterRecordClient voterRecords) {
+    this.voterRecords = voterRecords;
     this.mergeCoordinator = mergeCoordinator;
     this.context = context;
     this.raft = raft;
@@ -97,7 +100,13 @@ public final class ReplicaSet implements ReplicaHost {
       WriteBatch batch = context.store().createBatch();
       stored.write(batch);
       context.store().write(batch);
-      openAfterFlush(stored, campaign, createOpener(stored));
+      openAfterFlush(
+          stored,
+          campaign,
+          replica -> {
+            replica.getWitnesses().markClusterNew();
+            return createOpener(stored).apply(replica);
+          });
     }
     return context.flusher().flush();
   }
@@ -116,7 +125,7 @@ public final class ReplicaSet implements ReplicaHost {
   }
 
   private void openAfterFlush(
-      StoredReplica stored, boolean campaign, Function<StateMachine, RaftGroup> opener) {
+      StoredReplica stored, boolean campaign, Function<HostedReplica, RaftGroup> opener) {
     GroupId groupId = stored.descriptor().groupId();
     reservations.put(groupId, stored.descriptor().spans());
     context
@@ -133,7 +142,7 @@ public final class ReplicaSet implements ReplicaHost {
             });
   }
 
-  private Function<StateMachine, RaftGroup> createOpener(StoredReplica stored) {
+  private Function<HostedReplica, RaftGroup> createOpener(StoredReplica stored) {
     return machine -> raft.openGroup(stored.descriptor().groupId(), stored.metadata(), machine);
   }
 
@@ -142,7 +151,7 @@ public final class ReplicaSet implements ReplicaHost {
   }
 
   private HostedReplica openReplica(
-      StoredReplica stored, Function<StateMachine, RaftGroup> opener) {
+      StoredReplica stored, Function<HostedReplica, RaftGroup> opener) {
     HostedReplica replica = new HostedReplica(context, this, stored);
     replica.openRaftGroup(opener);
     replicas.put(replica.getGroupId(), replica);
@@ -154,6 +163,16 @@ public final class ReplicaSet implements ReplicaHost {
   @Override
   public CompletableFuture<?> sendSnapshot(HostedReplica replica, NodeId destination) {
     return snapshots.deliverSnapshot(replica, destination);
+  }
+
+  @Override
+  public VoterRecordClient getVoterRecords() {
+    return voterRecords;
+  }
+
+  /** See {@link MultiRaft#findAbsentProcessId}. */
+  long findAbsentProcessId(GroupId groupId) {
+    return raft.findAbsentProcessId(groupId);
   }
 
   @Override
@@ -368,7 +387,7 @@ public final class ReplicaSet implements ReplicaHost {
 
   public List<PendingMove> listPendingMoves() {
     return replicas.values().stream()
-        .map(HostedReplica::findPendingMove)
+        .map(replica -> replica.getWitnesses().findPendingMove())
         .filter(Objects::nonNull)
         .toList();
   }

@@ -1,44 +1,76 @@
 package dev.muro.replica.host.recovery;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import dev.muro.common.NodeId;
+import dev.muro.raft.Configuration;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.SiteRule;
 import dev.muro.replica.directory.PendingMove;
+import dev.muro.replica.directory.VoterRecord;
 import dev.muro.replica.host.NodeContext;
+import dev.muro.replica.host.admin.VoterRecordClient;
 import dev.muro.replica.host.lifecycle.HostedReplica;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The nodes that a restarted replica asks whether its group has moved. They include those outside
- * the group, because its former voters may all have missed the move or been rolled back to before
- * it. One failure domain may stay silent; see {@link SiteRule#isChangeDiscoverable}.
+ * Tells one restarted replica whether its group has moved. Its former voters may all have missed
+ * the move or been rolled back to before it, so the answer comes from outside the group: from its
+ * {@link VoterRecord}, which a leader stores before each promotion, or else from all nodes but
+ * those of one failure domain; see {@link SiteRule#isChangeDiscoverable}.
  */
 public final class MoveWitnesses {
-  private MoveWitnesses() {}
+  /** All nodes usually answer within this time, which spares the system group the reads. */
+  private static final long READ_DELAY_NANOS = MILLISECONDS.toNanos(300);
 
-  /**
-   * Asks the other nodes for their routes and pending moves. Returns those that have not answered
-   * this process, or none once a move of {@code group} would have been reported.
-   */
-  public static List<NodeId> findAwaited(NodeContext context, GroupDescriptor group) {
-    List<NodeId> silent =
-        context.topology().getNodeIds().stream()
-            .filter(
-                node -> !node.equals(context.self()) && !context.directory().hasFetchedFrom(node))
-            .toList();
-    silent.forEach(context.directory()::refreshFrom);
-    return !group.provisional() && SiteRule.isOneFailureDomain(context.topology(), silent)
-        ? List.of()
-        : silent;
+  private final NodeContext context;
+  private final VoterRecordClient records;
+  private final HostedReplica replica;
+
+  private List<NodeId> awaitedNodes = List.of();
+  private @Nullable VoterRecord readRecord;
+  private @Nullable VoterRecord writtenRecord;
+  private boolean isReading;
+  private boolean isWriting;
+  private boolean isClusterNew;
+
+  public MoveWitnesses(NodeContext context, VoterRecordClient records, HostedReplica replica) {
+    this.context = context;
+    this.records = records;
+    this.replica = replica;
   }
 
-  /** Returns the nodes that a move which {@code replica} has not applied may have made voters. */
-  public static List<NodeId> listPossibleVoters(
-      NodeContext context, HostedReplica replica, GroupRoute newest) {
-    Set<NodeId> nodes = new LinkedHashSet<>(replica.getRaftGroup().getConfiguration().learners());
+  /**
+   * Declares that this process has created the replica for a new cluster, so that no move precedes
+   * it.
+   */
+  public void markClusterNew() {
+    isClusterNew = true;
+  }
+
+  /**
+   * Returns the nodes that a move which the replica has not applied may have made voters, or null
+   * until that is known.
+   */
+  public @Nullable List<NodeId> findPossibleVoters() {
+    if (isClusterNew) {
+      return List.of();
+    }
+    awaitedNodes = readRecord == null ? fetchFromSilentNodes() : List.of();
+    if (!awaitedNodes.isEmpty()) {
+      scheduleRead();
+      return null;
+    }
+    GroupRoute newest = context.directory().findNewestRoute(replica.getGroupId());
+    if (newest == null) {
+      return null;
+    }
+    Set<NodeId> nodes = new LinkedHashSet<>(replica.getRaftGroup().listPromotableLearners());
     if (newest.descriptor().generation() > replica.getDescriptor().generation()) {
       nodes.addAll(newest.descriptor().voters());
     }
@@ -47,6 +79,110 @@ public final class MoveWitnesses {
         nodes.addAll(move.members());
       }
     }
+    if (readRecord != null && readRecord.index() > replica.getAppliedIndex()) {
+      nodes.addAll(readRecord.nodes());
+    }
     return List.copyOf(nodes);
+  }
+
+  /** Returns the nodes for which the last {@link #findPossibleVoters} waited. */
+  public List<NodeId> getAwaitedNodes() {
+    return awaitedNodes;
+  }
+
+  /**
+   * Asks the other nodes for their routes and pending moves. Returns those that have not answered
+   * this process, or none once a move would have been reported.
+   */
+  private List<NodeId> fetchFromSilentNodes() {
+    List<NodeId> silent =
+        context.topology().getNodeIds().stream()
+            .filter(
+                node -> !node.equals(context.self()) && !context.directory().hasFetchedFrom(node))
+            .toList();
+    silent.forEach(context.directory()::refreshFrom);
+    return !replica.getDescriptor().provisional()
+            && SiteRule.isOneFailureDomain(context.topology(), silent)
+        ? List.of()
+        : silent;
+  }
+
+  private void scheduleRead() {
+    if (!isReading && usesRecord()) {
+      isReading = true;
+      context.schedule(READ_DELAY_NANOS, this::fetchRecord);
+    }
+  }
+
+  private void fetchRecord() {
+    if (awaitedNodes.isEmpty()) {
+      isReading = false;
+      return;
+    }
+    context
+        .loop()
+        .onComplete(
+            records.readRecord(replica.getGroupId()),
+            (record, failure) -> {
+              isReading = false;
+              readRecord = failure == null ? record.orElse(null) : null;
+            });
+  }
+
+  private boolean usesRecord() {
+    return !replica.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP)
+        || SiteRule.canSpareAQuarter(context.topology());
+  }
+
+  /**
+   * Returns the nodes that this replica reports as a witness, or null if its descriptor shows them.
+   */
+  public @Nullable PendingMove findPendingMove() {
+    List<NodeId> members =
+        Stream.concat(
+                replica.getRaftGroup().getConfiguration().voters().stream(),
+                replica.getRaftGroup().listPromotableLearners().stream())
+            .distinct()
+            .toList();
+    return members.equals(replica.getDescriptor().voters())
+        ? null
+        : new PendingMove(replica.getGroupId(), replica.getLastIndex(), members);
+  }
+
+  /**
+   * Returns whether this leader has stored the record of its applied state, with at least {@code
+   * minIndex}. Otherwise it starts to.
+   */
+  public boolean ensureRecord(long minIndex) {
+    if (!usesRecord()) {
+      return true;
+    }
+    Configuration applied = replica.getAppliedConfiguration();
+    VoterRecord record =
+        new VoterRecord(
+            context.topology().getMembership().clusterId(),
+            replica.getGroupId(),
+            replica.getAppliedIndex(),
+            Stream.concat(applied.getAllVoters().stream(), applied.getPromotableLearners().stream())
+                .toList(),
+            replica.getDescriptor().mergedGroups());
+    if (writtenRecord != null
+        && writtenRecord.index() >= minIndex
+        && writtenRecord.nodes().equals(record.nodes())
+        && writtenRecord.mergedGroups().equals(record.mergedGroups())) {
+      return true;
+    }
+    if (!isWriting) {
+      isWriting = true;
+      context
+          .loop()
+          .onComplete(
+              records.writeRecord(record),
+              (_, failure) -> {
+                isWriting = false;
+                writtenRecord = failure == null ? record : null;
+              });
+    }
+    return false;
   }
 }

@@ -41,8 +41,13 @@ public final class SnapshotProtocol {
    *
    * @param mergeIndex the index of a merge that the caller cannot apply; or 0 if the caller is a
    *     voter without a replica, which the group's leader would serve if it had one
+   * @param absentProcessId unless 0, the snapshot's configuration must name it
    */
-  public record Solicit(GroupId groupId, long mergeIndex) implements Request {}
+  public record Solicit(GroupId groupId, long mergeIndex, long absentProcessId) implements Request {
+    public Solicit(GroupId groupId, long mergeIndex) {
+      this(groupId, mergeIndex, 0);
+    }
+  }
 
   /** Asks a voter for the {@link SendCost} of a snapshot to {@code destination}. */
   record EstimateSendCost(NodeId destination) implements Request {}

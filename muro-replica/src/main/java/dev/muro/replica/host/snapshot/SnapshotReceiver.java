@@ -139,6 +139,11 @@ public final class SnapshotReceiver {
     boolean postponedMerge = solicit.mergeIndex() > 0;
     if (replica == null
         || replica.getAppliedIndex() < solicit.mergeIndex()
+        || (solicit.absentProcessId() != 0
+            && !replica
+                .getAppliedConfiguration()
+                .absentProcessIds()
+                .contains(solicit.absentProcessId()))
         || (!postponedMerge && replica.getLeaderHint() != null)) {
       return new Refused("this node has no suitable replica of " + solicit.groupId());
     }

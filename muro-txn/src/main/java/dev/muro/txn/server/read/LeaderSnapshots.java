@@ -275,7 +275,7 @@ public final class LeaderSnapshots {
         () -> {
           long highest = queuedTimestamp;
           for (UnresolvedPrepare prepare : present) {
-            if (prepare.mayHaveBeenDecidedAt(arrivalNanos)) {
+            if (call.isConfirmed() || prepare.mayHaveBeenDecidedAt(arrivalNanos)) {
               highest = Math.max(highest, requireNonNull(prepare.getOutcomeTimestamp()));
             }
           }

@@ -202,10 +202,22 @@ public final class LocalCopy {
         : new Response.StaleBounds(
             lowest,
             closed,
-            getAgeNanos(usable.getLast()),
+            listAgeProofs(usable),
             usable.getLast().timestampsAhead(),
             group.replica().getDescriptor().generation(),
             group.state().getFences().getHighestVersion());
+  }
+
+  /** Takes the newest and the oldest sample, and doubles the distance between the others. */
+  private List<Response.AgeProof> listAgeProofs(List<FreshnessSample> usable) {
+    List<Response.AgeProof> proofs = new ArrayList<>();
+    for (int distance = 0; distance < usable.size(); distance++) {
+      if (Integer.bitCount(distance) <= 1 || distance == usable.size() - 1) {
+        FreshnessSample sample = usable.get(usable.size() - 1 - distance);
+        proofs.add(new Response.AgeProof(sample.timestamp(), getAgeNanos(sample)));
+      }
+    }
+    return proofs;
   }
 
   /** Answers with the time of the newest sample that the request's timestamp covers. */

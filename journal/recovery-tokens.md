@@ -1,0 +1,31 @@
+# Witnesses and removals for recovery tokens
+
+## Problem
+
+A [recovery token](raft-recovery.md#restarts-during-an-outage) lets B restart beside A while C is down. It blocked running majorities in three ways:
+[an early restart](bug-restart-soon-after-outage.md), [a returning voter](bug-returned-voter-is-ignored.md) and [a clock step](bug-clock-step-expires-token.md).
+An operator's override could [leave one unspent](bug-forced-recovery-leaves-token.md), which lost updates. Each had an argument that no fix exists,
+but those assumed a cluster of three nodes, or that an overridden node may return.
+
+## The witness
+
+| Option | Verdict |
+|---|---|
+| A majority of all nodes records revocations | Each redemption would need that majority too. |
+| One node X in a third site holds a registration. Redemption needs A and X, revocation A or X. | Chosen. It fails only with faults in three sites. |
+| X holds the whole token | A split replaces the token, and a crash between its arrivals at A and X would block the group. X keeps one identifier for all replacements instead. |
+| The token expires only once it has expired at A and at X | Unsafe with removals: B keeps renewing at X while A is suspended and removed. X gets the time that remains at the holders instead. |
+
+A stopped issuer revokes nothing, so its token needs X only as a second clock.
+
+## Removal
+
+A removed node counts as a voter that has answered with a lost disk. Recovery then no longer probes it, so its tokens must be gone: they expire
+after 120 s without half of the members, and a removal takes 135 s. Four simpler versions were wrong:
+
+| Version | Counterexample |
+|---|---|
+| Only a stop's token expires that way | A and B are cut off together, and B renews until just before A's removal counts. Its token then lives for another 120 s. |
+| A token is valid whenever its holder reaches half of the members | The restored B has forgotten the removal, and A and B are two of three. The expiry must be final. |
+| The transport's reachability counts as contact | It is outdated for 2 s after a pause or a start. A contact counts only after that time. |
+| A step of the wall clock discards the tokens | That reopens the clock step's bug. The holder's receipt says how long no removal can count, and the other two clocks measure that. |
