@@ -35,3 +35,16 @@ For the same reason a replay does not keep its values: it could lose a lock, and
 - One message in flight per node would batch best, but a caller that just missed it waits two round trips. Callers share only an unsent message.
 
 ## Cost
+
+`muro bench payday --profile demo --transfer-form procedure --seconds 18 --sequence-cache N`, alternately on one cluster: five sites 29 to 74 ms apart, with nodes,
+emulator and client on four shared cores. Every answer was right. Home transfers of all sites, in ms:
+
+| Pair | `CACHE 100`: p50, p99 | `CACHE 1`: p50, p99 |
+|---|---|---|
+| 1 | 77, 209 | 171, 320 |
+| 2 | 113, 197 | 167, 275 |
+| 3 | 109, 164 | 165, 279 |
+
+In pairs 2 and 3, order costs 54 and 56 ms at the median, about one round trip. The runs were too short for the allocator to follow the peak, and the sequence stayed at the head office.
+The ordered runs also left the newest range of the key's index at one site, which is the likely reason why the later cached runs are slower than the first. So pair 1 probably shows the
+second cost: all sites insert at one end of a global index. The rate that one leaseholder can serve was not measured.

@@ -76,6 +76,19 @@ class UpgradeTest {
                     connection, "SELECT count(*), count_cards('valid'), sum(spent) FROM cards"))
             .containsExactly("21|17|13.75");
       }
+      List<Long> offsetsFromMaxId = new ArrayList<>();
+      for (int nodeIndex : List.of(0, 1, 2, 0)) {
+        try (Connection connection = cluster.connect(nodeIndex)) {
+          offsetsFromMaxId.add(
+              Long.valueOf(
+                  executeSql(connection, "SELECT nextval('cards_id_seq') - max(id) FROM cards")
+                      .getFirst()));
+        }
+      }
+      assertThat(offsetsFromMaxId)
+          .isSorted()
+          .doesNotHaveDuplicates()
+          .allMatch(offset -> offset > 0);
     }
   }
 

@@ -6,6 +6,7 @@ import dev.muro.net.Service;
 import java.time.Duration;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -103,6 +104,19 @@ class OrderedSequenceTest {
 
     assertThat(IntStream.of(1, 2, 1).mapToObj(site -> takeValue(site, "numbers") - highestValue))
         .containsExactly(1L, 2L, 3L);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"AS smallint", "AS bigint"})
+  void cachedSequenceNeedsNoOtherSite(String type) {
+    cluster.runStatement(0, "CREATE SEQUENCE cached " + type + " CACHE 20");
+    SqlNode gateway = cluster.listRunningNodes().getLast();
+    Function<SqlNode, SqlSession.Result> query =
+        node -> SqlSession.runTransaction(node, false, "SELECT nextval('cached')");
+    cluster.await(gateway.submitTask(query));
+    cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(CLIENT_SITE));
+
+    assertThat(cluster.await(gateway.submitTask(query)).rows().getFirst()).containsExactly(2L);
   }
 
   @Test
