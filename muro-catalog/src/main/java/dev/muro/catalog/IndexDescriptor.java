@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import java.util.function.Predicate;
 import dev.muro.common.AddedField;
 import dev.muro.common.Span;
 import dev.muro.types.expr.Expression;
@@ -172,13 +173,15 @@ public record IndexDescriptor(
 
   /** Returns whether every release computes the same entries for this index. */
   boolean isReleaseIndependent() {
-    return Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
-        .noneMatch(
-            expression ->
-                Expressions.containsNode(expression, IndexDescriptor::mayDifferFromEarlierRelease));
+    return !containsNode(IndexDescriptor::mayDifferFromEarlierRelease);
   }
 
-  private static boolean mayDifferFromEarlierRelease(Expression node) {
+  /** Returns whether a node of {@code expressions} or {@code predicate} meets {@code condition}. */
+  boolean containsNode(Predicate<Expression> condition) {
+    return Stream.concat(expressions.stream(), Stream.ofNullable(predicate)).anyMatch(expression -> Expressions.containsNode(expression, condition));
+  }
+
+private static boolean mayDifferFromEarlierRelease(Expression node) {
     return switch (node) {
       case Expression.Call call ->
           !call.getName().equals("lower") && !call.getName().equals("upper");

@@ -1,5 +1,7 @@
 package dev.muro.catalog;
 
+import dev.muro.types.expr.Expression;
+import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -9,6 +11,12 @@ import java.util.function.Predicate;
 
 /** Finds and replaces the indexes that are not {@link IndexDescriptor#isValid valid}. */
 public final class InvalidIndexes {
+  /** Matches the signatures of the functions that had other results in 0.4.0. */
+  private static final Pattern CHANGED_SIGNATURE =
+      Pattern.compile(
+          "(~\\*?|\\$?regexp_\\w+|similar_to_escape|initcap)\\(.*|substring\\(text,text\\)"
+              + "|(\\^|pow|power|exp|ln|log|log10|cbrt|a?sin|a?cos|a?tan|atan2)\\(float8.*");
+
   private InvalidIndexes() {}
 
   public static List<IndexDescriptor> listIndexes(TableDescriptor table) {
@@ -25,6 +33,16 @@ public final class InvalidIndexes {
    */
   public static Catalog validateReleaseIndependentIndexes(Catalog catalog) {
     return setValidity(catalog, index -> index.isValid() || index.isReleaseIndependent());
+  }
+
+  /** Makes the indexes invalid that call a function whose results have changed since 0.4.0. */
+  public static Catalog invalidateIndexesOfChangedFunctions(Catalog catalog) {
+    return setValidity(catalog, index -> index.isValid() && !index.containsNode(InvalidIndexes::isChangedCall));
+  }
+
+  private static boolean isChangedCall(Expression node) {
+    return node instanceof Expression.Call call && (CHANGED_SIGNATURE.matcher(call.signature()).matches()
+      || (call.getName().equals("$any") && call.arguments().get(1) instanceof Expression.Constant operator && String.valueOf(operator.getValue()).matches("!?~\\*?")));
   }
 
   private static Catalog setValidity(Catalog catalog, Predicate<IndexDescriptor> validity) {

@@ -49,6 +49,29 @@ class OutdatedIndexTest {
     }
   }
 
+  /** Opens the data of create-changed-functions.sh. */
+  @Test
+  void indexesOfChangedFunctionsAreRebuilt(@TempDir Path directory) throws Exception {
+    ReleasedData.extractArchive("changed-functions", directory);
+    try (TestCluster cluster = new TestCluster(directory, 1, /* bootstrap= */ false);
+        Connection opened = cluster.connect(0)) {
+      connection = opened;
+      long deadlineNanos = System.nanoTime() + REBUILD_TIMEOUT.toNanos();
+      boolean isRebuilt;
+      do {
+        isRebuilt = executeSql(INVALID_INDEXES).isEmpty();
+        for (String condition : List.of("regexp_replace(name, '\\W', '', 'g') = 'BÄCKEREISÜD'", "name = 'BÄCKEREI SÜD' AND name ~* 'bäckerei'",
+            "(name SIMILAR TO '[[:alpha:] ]+') = true", "substring(name FROM '\\w+') = 'BÄCKEREI'", "(name ~* ANY (ARRAY['süd', 'nord'])) = true")) {
+          assertThat(executeSql("SELECT id FROM payees WHERE " + condition)).as(condition).containsExactly("1");
+        }
+        assertUniqueViolation("INSERT INTO payees VALUES (3, 'BÄCKEREI-SÜD')");
+        assertThat(System.nanoTime()).as("end of the rebuilds").isLessThan(deadlineNanos);
+        Thread.sleep(100);
+      } while (!isRebuilt);
+      assertThat(executeSql("SELECT DISTINCT table_name FROM muro.rewrites WHERE reason LIKE 'rebuild%'")).containsExactlyInAnyOrder("payees", "growth");
+    }
+  }
+
   private void assertAnswers() throws SQLException {
     assertThat(executeSql("SELECT id FROM events WHERE detail ->> 0 = '5'")).containsExactly("1");
     assertThat(executeSql("SELECT id FROM notes WHERE event_id = 1 AND detail ->> 0 = '7'"))

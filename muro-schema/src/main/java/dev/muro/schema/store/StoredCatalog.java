@@ -42,6 +42,7 @@ public record StoredCatalog(
   private static final int MAX_FINISHED_REWRITES = 32;
 
   private static final int FORMAT_VERSION = 4;
+  private static final int FIRST_UNICODE_REGEX_VERSION = 4;
   private static final Codec<StoredCatalog> CODEC = Codec.ofStored(StoredCatalog.class);
 
   static StoredCatalog decode(Bytes bytes) {
@@ -61,6 +62,9 @@ public record StoredCatalog(
         stored.handledLosses().isEmpty()
             ? InvalidIndexes.validateReleaseIndependentIndexes(stored.catalog())
             : stored.catalog();
+    if (formatVersion < FIRST_UNICODE_REGEX_VERSION) {
+      catalog = InvalidIndexes.invalidateIndexesOfChangedFunctions(catalog);
+    }
     return stored.withCatalog(StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(catalog)));
   }
 

@@ -22,7 +22,8 @@ final class ScalarGenerator {
     TIME_FIELD,
     INTERVAL,
     REGEX,
-    ARITHMETIC,
+UNICODE_TEXT,
+ARITHMETIC,
     MIXED_TYPES
   }
 
@@ -58,7 +59,8 @@ final class ScalarGenerator {
                   generateTime());
       case INTERVAL -> "'%s'::interval".formatted(generateInterval());
       case REGEX -> generateRegexCall();
-      case ARITHMETIC -> generateArithmetic();
+      case UNICODE_TEXT -> generateUnicodeCall();
+case ARITHMETIC -> generateArithmetic();
       case MIXED_TYPES -> generateMixedTypes();
     };
   }
@@ -188,6 +190,42 @@ final class ScalarGenerator {
               .formatted(pickWord("regexp_like regexp_split_to_array"), text, pattern, options);
       default -> "regexp_match('%s', '%s', '%s')".formatted(text, pattern, options);
     };
+  }
+
+  private String generateUnicodeCall() {
+    String text = repeat(8, "", this::generateUnicodeCharacter);
+    String pattern = generateUnicodeItem() + repeat(2, "", this::generateUnicodeItem);
+    return pick(
+            "regexp_replace('%1$s', '%2$s', '<\\&>', 'g%3$s')",
+            "regexp_replace('%1$s' || upper('%1$s'), '(.+)(?:%2$s)?\\1', '<\\&>', 'g%3$s')",
+            "regexp_match('%1$s', '%2$s', '%3$s')",
+            "regexp_split_to_array('%1$s', '%2$s', '%3$s')",
+            "regexp_count('%1$s', '%2$s') || substring('%1$s' FROM '%2$s')",
+            "'%1$s' ~* '%2$s'",
+            "'%1$s' SIMILAR TO '%%(%4$s|[[:alpha:]]_|😀W)' ESCAPE '😀'",
+            "'%1$s' ILIKE '%%%4$s_%%'",
+            "initcap('%1$s') || upper('%1$s') || lower('%1$s')",
+            "btrim('%1$s', '%4$s') || trim('%1$s') || reverse('%1$s') || lpad('%1$s', 5, '%4$s')",
+            "translate('%1$s', '%4$sa', '𐐀') || right('%1$s', 2) || strpos('%1$s', '%4$s')",
+            "quote_ident('%1$s') || format('%%4s', '%4$s') || split_part('%1$s', '%4$s', -1)",
+            "string_to_array('%1$s', NULL) || '{%4$s, %4$sa%4$s}'::text[]",
+            "'{}%4$s'::text[]",
+            "'%4$s1'::" + pickWord("int numeric float8 bool"))
+        .formatted(text, pattern, pick("", "i", "i", "i", "ix", "p", "w"), generateUnicodeCharacter());
+  }
+
+  private String generateUnicodeItem() {
+    String namedClass = "[:" + pickWord("alnum alpha blank cntrl digit graph lower print punct space upper word xdigit") + ":]";
+    String classEscape = pickWord("\\w \\W \\s \\S \\d \\D");
+    Supplier<String> bracketElement = () -> pick(namedClass, classEscape, generateUnicodeCharacter(), generateUnicodeCharacter() + "-" + generateUnicodeCharacter());
+    return random.nextInt(5) == 0
+        ? pickWord("^ $ \\y \\Y \\m \\M (?<=\\w) (?<!\\W.) (?=\\w) (?<=𐐀) (?<=\\w+) (?<!a.*\\s*) (?<=\\w\\W?)")
+        : pick(generateUnicodeCharacter(), classEscape, pick("[", "[^") + bracketElement.get() + repeat(1, "", bracketElement) + "]") + pick("", "", "+", "?");
+  }
+
+  private String generateUnicodeCharacter() {
+    int[] codePoints = "aAiIıİkKKsSſßẞäÄÿŸµσςΣǄǅǆᾈᾀжЖ中٣7²Ⅷⓐ𐐀𐐨😀€_ \n\u0085\u00a0\u2003\u2028\u0301\u093e".codePoints().toArray();
+    return Character.toString(codePoints[random.nextInt(codePoints.length)]);
   }
 
   private String generateRegexWithBackReferences() {

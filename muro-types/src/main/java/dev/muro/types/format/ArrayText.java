@@ -98,7 +98,7 @@ final class ArrayText {
       } while (accept(','));
       require(accept('}'));
     }
-    require(text.substring(position).isBlank());
+    require(text.substring(position).chars().allMatch(character -> WHITESPACE.indexOf(character) >= 0));
   }
 
   private String readQuotedField() {

@@ -1,9 +1,9 @@
 package dev.muro.types.function;
 
+import dev.muro.types.math.Trigonometry;
+import dev.muro.types.math.Exponentials;
 import static dev.muro.types.TypeKind.FLOAT4;
 import static dev.muro.types.TypeKind.FLOAT8;
-import static dev.muro.types.function.CMathLibrary.getBinaryFunction;
-import static dev.muro.types.function.CMathLibrary.getUnaryFunction;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -15,7 +15,6 @@ import java.util.function.DoubleUnaryOperator;
 
 /** Operators and functions of the types real and double precision. */
 final class FloatFunctions {
-  private static final DoubleBinaryOperator POWER = getBinaryFunction("pow");
 
   private FloatFunctions() {}
 
@@ -40,7 +39,7 @@ final class FloatFunctions {
     registerUnary(functions, "round", Math::rint);
     registerUnary(functions, "trunc", value -> value < 0 ? Math.ceil(value) : Math.floor(value));
     registerUnary(functions, "sqrt", FloatFunctions::computeSquareRoot);
-    registerLibraryFunctions(functions);
+    registerTranscendentalFunctions(functions);
     registerUnary(functions, "degrees", value -> value / (Math.PI / 180));
     registerUnary(functions, "radians", value -> checkUnderflow(value * (Math.PI / 180), value, 1));
     functions.addImmutable("pi", List.of(), FLOAT8, (_, _) -> Math.PI);
@@ -52,32 +51,21 @@ final class FloatFunctions {
     return new MuroException(SqlState.INVALID_ARGUMENT_FOR_POWER_FUNCTION, message);
   }
 
-  private static void registerLibraryFunctions(FunctionList functions) {
-    DoubleUnaryOperator exponential = getUnaryFunction("exp");
-    registerUnary(
-        functions, "exp", value -> checkUnderflow(exponential.applyAsDouble(value), value, 1));
-    registerUnary(
-        functions, "ln", getUnaryFunction("log").compose(FloatFunctions::checkLogarithmArgument));
-    for (String name : List.of("log", "log10")) {
-      registerUnary(
-          functions,
-          name,
-          getUnaryFunction("log10").compose(FloatFunctions::checkLogarithmArgument));
-    }
-    for (String name : List.of("sin", "cos", "tan")) {
-      registerUnary(functions, name, getUnaryFunction(name).compose(FloatFunctions::checkAngle));
-    }
-    for (String name : List.of("asin", "acos")) {
-      registerUnary(
-          functions, name, getUnaryFunction(name).compose(FloatFunctions::checkUnitRange));
-    }
-    for (String name : List.of("atan", "cbrt")) {
-      registerUnary(functions, name, getUnaryFunction(name));
-    }
-    registerBinary(functions, "atan2", getBinaryFunction("atan2"));
-  }
+  private static void registerTranscendentalFunctions(FunctionList functions) {
+    registerUnary(functions, "exp", value -> checkUnderflow(Exponentials.computeExponential(value), value, 1));
+registerUnary(functions, "ln", value -> Exponentials.computeNaturalLogarithm(checkLogarithmArgument(value)));
+for (String name : List.of("log", "log10")) { registerUnary(functions, name, value -> Exponentials.computeDecimalLogarithm(checkLogarithmArgument(value))); }
+registerUnary(functions, "cbrt", Exponentials::computeCubeRoot);
+registerUnary(functions, "sin", value -> Trigonometry.computeSine(checkAngle(value)));
+registerUnary(functions, "cos", value -> Trigonometry.computeCosine(checkAngle(value)));
+registerUnary(functions, "tan", value -> Trigonometry.computeTangent(checkAngle(value)));
+registerUnary(functions, "asin", value -> Trigonometry.computeArcSine(checkUnitRange(value)));
+registerUnary(functions, "acos", value -> Trigonometry.computeArcCosine(checkUnitRange(value)));
+registerUnary(functions, "atan", value -> Trigonometry.computeArcTangent(value, 1));
+registerBinary(functions, "atan2", Trigonometry::computeArcTangent);
+}
 
-  private static void registerArithmetic(
+private static void registerArithmetic(
       FunctionList functions, String name, DoubleBinaryOperator operator) {
     registerBinary(functions, name, operator);
     FunctionBody.Binary body =
@@ -161,7 +149,7 @@ final class FloatFunctions {
       throw createPowerError(
           "a negative number raised to a non-integer power yields a complex result");
     }
-    return checkUnderflow(POWER.applyAsDouble(base, exponent), base, exponent);
+    return checkUnderflow(Exponentials.computePower(base, exponent), base, exponent);
   }
 
   static double checkLogarithmArgument(double value) {

@@ -48,26 +48,23 @@ final class RegexPatterns {
 
   /** Returns the regular expression of a SIMILAR TO pattern. */
   static String convertSimilar(String pattern, String escape) {
-    if (escape.length() > 1) {
+    if (escape.codePointCount(0, escape.length()) > 1) {
       throw new MuroException(SqlState.INVALID_ESCAPE_SEQUENCE, "invalid escape string");
     }
     StringBuilder result = new StringBuilder("^(?:");
     Matcher bracket = BRACKET_START.matcher(pattern);
     int bracketDepth = 0;
     int separatorCount = 0;
-    for (int index = 0; index < pattern.length(); index++) {
-      char character = pattern.charAt(index);
+    for (int index = 0; index < pattern.length(); index = pattern.offsetByCodePoints(index, 1)) { int character = pattern.codePointAt(index); int nextIndex = index + Character.charCount(character);
       boolean isEscape = escape.indexOf(character) >= 0;
-      if (isEscape && bracketDepth == 0 && pattern.startsWith("\"", index + 1)) {
+      if (isEscape && bracketDepth == 0 && pattern.startsWith("\"", nextIndex)) {
         if (separatorCount == SEPARATORS.size()) {
           throw Regex.createError("it has more than two escaped double quotes");
         }
         result.append(SEPARATORS.get(separatorCount++));
-        index++;
-      } else if (isEscape) {
-        result.append(++index < pattern.length() ? "\\" + pattern.charAt(index) : "");
-      } else if (bracketDepth > 0) {
-        result.append(character == '\\' ? "\\" : "").append(character);
+        index = nextIndex; } else if (isEscape) {
+        if (nextIndex < pattern.length()) { result.append('\\').appendCodePoint(pattern.codePointAt(nextIndex)); index = nextIndex; }} else if (bracketDepth > 0) {
+        result.append(character == '\\' ? "\\" : "").appendCodePoint(character);
         bracketDepth += (character == '[' ? 1 : 0) - (character == ']' ? 1 : 0);
       } else if (bracket.region(index, pattern.length()).lookingAt()) {
         result.append(bracket.group());
@@ -79,8 +76,8 @@ final class RegexPatterns {
               case '%' -> ".*";
               case '_' -> ".";
               case '(' -> "(?:";
-              case '\\', '.', '^', '$' -> "\\" + character;
-              default -> String.valueOf(character);
+              case '\\', '.', '^', '$' -> "\\" + (char) character;
+              default -> Character.toString(character);
             });
       }
     }

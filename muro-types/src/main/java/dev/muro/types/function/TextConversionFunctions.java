@@ -175,7 +175,7 @@ final class TextConversionFunctions {
       int codePoint = text.codePointAt(index);
       result.appendCodePoint(
           isInWord ? Character.toLowerCase(codePoint) : Character.toUpperCase(codePoint));
-      isInWord = Character.isLetterOrDigit(codePoint);
+      isInWord = Character.isAlphabetic(codePoint) || Character.isDigit(codePoint);
     }
     return result.toString();
   }

@@ -199,21 +199,16 @@ final class GroupAssigner {
         || copyCount > reference.copies().maxCount()) {
       return false;
     }
-    for (int offset = 0; offset < end - start; offset++) {
-      char expected = text.charAt(groupStart + offset % groupLength);
-      char actual = text.charAt(start + offset);
-      if (reference.ignoresCase()
-          ? toAsciiLowerCase(expected) != toAsciiLowerCase(actual)
-          : expected != actual) {
-        return false;
+    for (int offset = 0; offset < end - start; offset += Character.charCount(Character.codePointAt(text, start + offset))) {
+      int expected = Character.codePointAt(text, groupStart + offset % groupLength);
+      int actual = Character.codePointAt(text, start + offset);
+      if (reference.ignoresCase() ? Character.toLowerCase(expected) != Character.toLowerCase(actual) : expected != actual) {
+return false;
       }
     }
     return true;
   }
 
-  private static char toAsciiLowerCase(char character) {
-    return character <= 'Z' ? Character.toLowerCase(character) : character;
-  }
 
   private void clearGroups(RegexNode node) {
     switch (node) {

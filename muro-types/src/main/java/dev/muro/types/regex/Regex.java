@@ -29,7 +29,7 @@ public final class Regex {
       jdkPattern = parser.compileTranslation();
       needsPositionSearch = parser.needsPositionSearch();
     } catch (PatternSyntaxException e) {
-      throw createError(e.getDescription());
+      throw e.getDescription().startsWith("Look-behind") ? createUnsupportedError("a repeated group in a lookbehind constraint") : createError(e.getDescription());
     } catch (StackOverflowError _) {
       throw createError("it is nested too deeply");
     }
@@ -39,5 +39,9 @@ public final class Regex {
   public static MuroException createError(String reason) {
     return new MuroException(
         SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
+  }
+
+static MuroException createUnsupportedError(String feature) {
+    return new MuroException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported in a regular expression");
   }
 }

@@ -9,6 +9,7 @@ final class RegexLexer {
   private static final Pattern NAMED_CLASS = Pattern.compile("\\[:([a-z]+):]");
   private static final Pattern CLASS_ESCAPE = Pattern.compile("(\\\\[dswDSW])");
   private static final Pattern COLLATING_ELEMENT = Pattern.compile("(?s)\\[[.=](.)[.=]]");
+  private static final Pattern NAMED_COLLATING_ELEMENT = Pattern.compile("(\\[[.=][\\w-]+[.=]])");
   private static final Pattern HEXADECIMAL_CODE =
       Pattern.compile("(x\\p{XDigit}{1,15}|u\\p{XDigit}{4}|U\\p{XDigit}{8})");
   private static final Pattern OCTAL_CODE = Pattern.compile("([0-3][0-7]{0,2}|[4-7][0-7]?)");
@@ -50,62 +51,92 @@ final class RegexLexer {
   }
 
   /** Translates the next character as a literal. */
-  String translateLiteral() {
-    return quoteCharacter(readCodePoint());
+  String translateLiteral(boolean ignoresCase) {
+    return CharacterClasses.translateCharacter(readCodePoint(), ignoresCase);
   }
 
   /** Translates a character, an escaped one, or an escape of a class. */
-  String translateCharacter() {
+  String translateCharacter(boolean ignoresCase) {
     String escape = acceptMatch(CLASS_ESCAPE);
-    if (escape != null) {
-      return escape;
-    }
-    return accept("\\") ? quoteCharacter(readEscape()) : translateLiteral();
+    return switch (escape) {
+      case null -> CharacterClasses.translateCharacter(readCharacter(), ignoresCase);
+      case "\\s" -> CharacterClasses.SPACE;
+      case "\\S" -> "[^" + CharacterClasses.SPACE + "]";
+      case "\\w" -> CharacterClasses.WORD;
+      case "\\W" -> "[^" + CharacterClasses.WORD + "]";
+      default -> escape;
+    };
   }
 
   /** Translates a bracket expression after its opening bracket. */
-  String translateBrackets(boolean isNewlineSensitive) {
+  String translateBrackets(boolean excludesNewline, boolean ignoresCase) {
     StringBuilder result = new StringBuilder("[");
     if (accept("^")) {
-      result.append(isNewlineSensitive ? "^\\n" : "^");
+      result.append(excludesNewline ? "^\\n" : "^");
     }
     do {
-      result.append(translateBracketElement());
-      if (!isAt("-]") && accept("-")) {
-        result.append('-').append(translateBracketElement());
+      result.append(translateBracketElement(ignoresCase));
+      if (isAtRangeOperator()) {
+        throw Regex.createError("invalid character range");
       }
     } while (!accept("]"));
     return result.append(']').toString();
   }
 
-  private String translateBracketElement() {
-    String element = acceptMatch(COLLATING_ELEMENT);
-    if (element != null) {
-      return quoteCharacter(element.codePointAt(0));
-    }
-    String name = acceptMatch(NAMED_CLASS);
-    if (name == null) {
-      if (isAt("[.") || isAt("[=") || isAt("[:")) {
-        throw Regex.createError("invalid collating element or character class");
-      }
-      return translateCharacter();
-    }
-    return switch (name) {
-      case "word" -> "\\w";
-      case "xdigit" -> "\\p{XDigit}";
-      case "ascii" -> "\\p{ASCII}";
-      default -> "\\p{" + Character.toUpperCase(name.charAt(0)) + name.substring(1) + "}";
-    };
+  private boolean isAtRangeOperator() {
+    return isAt("-") && !isAt("-]");
   }
 
-  private long readEscape() {
+  private String translateBracketElement(boolean ignoresCase) {
+    String name = acceptMatch(NAMED_CLASS);
+    if (name != null) {
+      return CharacterClasses.translateClass(name, ignoresCase);
+    }
+    if (peekMatch(CLASS_ESCAPE) != null) {
+      return translateCharacter(ignoresCase);
+    }
+    boolean isCollatingElement = isAt("[.");
+    int first = readRangeBound();
+    if (isAtRangeOperator()) {
+      position++;
+      return CharacterClasses.translateRange(first, readRangeBound(), ignoresCase);
+    }
+    return isCollatingElement
+        ? CharacterClasses.translateRange(first, first, ignoresCase)
+        : CharacterClasses.translateCharacter(first, ignoresCase);
+  }
+
+  private int readRangeBound() {
+    String element = acceptMatch(COLLATING_ELEMENT);
+    if (element != null) {
+      return element.codePointAt(0);
+    }
+    String name = acceptMatch(NAMED_COLLATING_ELEMENT);
+    if (name != null) {
+      throw Regex.createUnsupportedError("the named collating element " + name);
+    }
+    if (isAt("[.") || isAt("[=") || isAt("[:") || peekMatch(CLASS_ESCAPE) != null) {
+      throw Regex.createError("invalid collating element, character class or range");
+    }
+    return readCharacter();
+  }
+
+  private int readCharacter() {
+    return accept("\\") ? readEscape() : readCodePoint();
+  }
+
+  private int readEscape() {
     String hexadecimal = acceptMatch(HEXADECIMAL_CODE);
     if (hexadecimal != null) {
-      return Long.parseLong(hexadecimal.substring(1), 16);
+      long code = Long.parseLong(hexadecimal.substring(1), 16);
+      if (code >= Integer.MAX_VALUE) {
+        throw Regex.createError("invalid escape \\" + hexadecimal);
+      }
+      return (int) code;
     }
     String octal = acceptMatch(OCTAL_CODE);
     if (octal != null) {
-      return Long.parseLong(octal, 8);
+      return Integer.parseInt(octal, 8);
     }
     int character = readCodePoint();
     int index = "abBefnrtv".indexOf(character);

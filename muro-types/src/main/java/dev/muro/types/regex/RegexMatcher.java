@@ -69,7 +69,7 @@ public final class RegexMatcher {
     try {
       return search.getAsBoolean();
     } catch (StackOverflowError _) {
-      throw Regex.createError("it is too complex for a string of this length");
+      throw Regex.createUnsupportedError("a match with this many repetitions of a group");
     }
   }
 

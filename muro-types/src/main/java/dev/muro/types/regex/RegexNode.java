@@ -101,7 +101,6 @@ sealed interface RegexNode {
     private static final int ASCII_COUNT = 128;
 
     private final String source;
-    private final int flags;
     private final boolean isConstraint;
 
     /**
@@ -111,9 +110,8 @@ sealed interface RegexNode {
 
     private volatile @Nullable Pattern pattern;
 
-    Atom(String source, int flags, boolean isConstraint) {
+    Atom(String source,  boolean isConstraint) {
       this.source = source;
-      this.flags = flags;
       this.isConstraint = isConstraint;
     }
 
@@ -129,7 +127,7 @@ sealed interface RegexNode {
     Pattern getPattern() {
       Pattern compiled = pattern;
       if (compiled == null) {
-        compiled = Pattern.compile(source, flags);
+        compiled = Pattern.compile(source, Pattern.DOTALL);
         pattern = compiled;
       }
       return compiled;

@@ -1,5 +1,7 @@
 package dev.muro.types.regex;
 
+import java.util.Objects;
+import static dev.muro.types.regex.CharacterClasses.WORD;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.regex.RegexNode.Preference;
@@ -24,16 +26,27 @@ final class RegexParser {
   private static final Pattern LOOKAROUND = Pattern.compile("(\\(\\?<?[=!])");
   private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9][0-9]{0,8})");
   private static final Pattern COMMENT = Pattern.compile("(\\(\\?#[^)]*\\)?)");
-  private static final Pattern EXPANDED_SPACE = Pattern.compile("(\\s+|#[^\\n]*)");
-  private static final String WORD_START = "(?<!\\w)(?=\\w)";
-  private static final String WORD_END = "(?<=\\w)(?!\\w)";
+  private static final Pattern EXPANDED_SPACE = Pattern.compile("(" + CharacterClasses.SPACE + "+|#[^\\n]*)");
 
-  private final RegexLexer lexer;
+  /**
+   * Matches the empty text. The JDK's lookbehind steps back by UTF-16 units unless the pattern has
+   * an unescaped supplementary character after its start.
+   */
+  private static final String CODE_POINT_MODE = Character.toString(Character.MIN_SUPPLEMENTARY_CODE_POINT) + "{0}";
+
+  private static final String WORD_START = "(?=" + WORD + ")(?<!" + CODE_POINT_MODE + WORD + ")";
+  private static final String WORD_END = "(?!" + WORD + ")(?<=" + CODE_POINT_MODE + WORD + ")";
+
+  private static final int MAX_LOOKAROUND_REPETITIONS = 1 << 24;
+
+private final RegexLexer lexer;
   private final StringBuilder translation = new StringBuilder();
   private final Map<String, RegexNode> atoms = new HashMap<>();
   private final Map<Integer, RegexNode> closedGroups = new HashMap<>();
-  private int flags = Pattern.DOTALL;
-  private boolean isNewlineSensitive;
+  private boolean ignoresCase;
+  private boolean excludesNewline;
+  private boolean anchorsAtNewline;
+  private boolean isLiteral;
   private boolean isExpanded;
   private int groupCount;
   private int lookaroundDepth;
@@ -47,16 +60,18 @@ final class RegexParser {
   }
 
   RegexNode parsePattern() {
-    if (lexer.accept("***=")) {
+    isLiteral = isLiteral || lexer.accept("***=");
+    if (!isLiteral) {
+      lexer.accept("***:" );
+      applyOptions(Objects.requireNonNullElse(lexer.acceptMatch(EMBEDDED_OPTIONS), ""));
+    }
+    if (isLiteral) {
       List<RegexNode> characters = new ArrayList<>();
       while (!lexer.isAtEnd()) {
-        characters.add(addAtom(lexer.translateLiteral(), false));
+        characters.add(addAtom(lexer.translateLiteral(ignoresCase), false));
       }
       return Sequence.of(characters);
     }
-    lexer.accept("***:");
-    String options = lexer.acceptMatch(EMBEDDED_OPTIONS);
-    applyOptions(options == null ? "" : options);
     RegexNode root = parseAlternation();
     if (!lexer.isAtEnd()) {
       throw Regex.createError("parentheses () not balanced");
@@ -65,7 +80,7 @@ final class RegexParser {
   }
 
   Pattern compileTranslation() {
-    return Pattern.compile(translation.toString(), flags);
+    return Pattern.compile(translation.toString(), Pattern.DOTALL);
   }
 
   boolean needsPositionSearch() {
@@ -77,13 +92,16 @@ final class RegexParser {
       char option = options.charAt(index);
       switch (option) {
         case 'g' -> {}
-        case 'i' -> flags |= Pattern.CASE_INSENSITIVE;
-        case 'c' -> flags &= ~Pattern.CASE_INSENSITIVE;
-        case 'n', 'm', 's' -> isNewlineSensitive = option != 's';
-        case 'x' -> isExpanded = true;
+        case 'i', 'c' -> ignoresCase = option == 'i';
+        case 'n', 'm', 'p', 's', 'w' -> {
+          excludesNewline = option != 's' && option != 'w';
+          anchorsAtNewline = option != 's' && option != 'p';
+        }
+        case 'q' -> isLiteral = true;
+        case 'x', 't' -> isExpanded = option == 'x';
         default ->
             throw new MuroException(
-                "bepqtw".indexOf(option) >= 0
+                "be".indexOf(option) >= 0
                     ? SqlState.FEATURE_NOT_SUPPORTED
                     : SqlState.INVALID_PARAMETER_VALUE,
                 "regular expression option \"" + option + "\" is not supported");
@@ -145,8 +163,8 @@ final class RegexParser {
 
   private String translateConstraint(String constraint) {
     return switch (constraint) {
-      case "^" -> isNewlineSensitive ? "(?<![^\\n])" : "\\A";
-      case "$" -> isNewlineSensitive ? "(?![^\\n])" : "\\z";
+      case "^" -> anchorsAtNewline ? "(?<![^\\n])" : "\\A";
+      case "$" -> anchorsAtNewline ? "(?![^\\n])" : "\\z";
       case "\\A" -> "\\A";
       case "\\Z" -> "\\z";
       case "\\m", "[[:<:]]" -> WORD_START;
@@ -158,9 +176,9 @@ final class RegexParser {
   private RegexNode parseLookaround(String opening) {
     int start = translation.length();
     lookaroundDepth++;
-    parseParenthesized(opening);
+    parseParenthesized(opening.contains("<") ? opening + CODE_POINT_MODE : opening);
     lookaroundDepth--;
-    return new RegexNode.Atom(translation.substring(start), flags, true);
+    return new RegexNode.Atom(translation.substring(start), true);
   }
 
   private RegexNode parseAtom() {
@@ -178,12 +196,12 @@ final class RegexParser {
           number, body, new Traits(Preference.NONE, false, true, false).combine(body.traits()));
     }
     if (lexer.accept(".")) {
-      return addAtom(isNewlineSensitive ? "[^\\n]" : ".", false);
+      return addAtom(excludesNewline ? "[^\\n]" : ".", false);
     }
     return addAtom(
         lexer.accept("[")
-            ? lexer.translateBrackets(isNewlineSensitive)
-            : lexer.translateCharacter(),
+            ? lexer.translateBrackets(excludesNewline, ignoresCase)
+            : lexer.translateCharacter(ignoresCase),
         false);
   }
 
@@ -192,9 +210,9 @@ final class RegexParser {
     if (lookaroundDepth > 0 || body == null) {
       throw Regex.createError("invalid backreference number");
     }
-    translation.append('\\').append(lexer.acceptMatch(BACK_REFERENCE));
+    translation.append(ignoresCase ? "(?iu:\\" : "(?:\\").append(lexer.acceptMatch(BACK_REFERENCE)).append(')');
     RegexNode copy = new Sequence(List.of(body), new Traits(Preference.NONE, false, false, true));
-    boolean ignoresCase = (flags & Pattern.CASE_INSENSITIVE) != 0;
+    
     Repetition oneCopy = new Repetition(copy, 1, 1, copy.traits());
     needsPositionSearch |=
         nestedRepeatedGroups.get(number)
@@ -231,7 +249,6 @@ final class RegexParser {
     }
     String text = quantifier.group();
     lexer.accept(text);
-    translation.append(text);
     Preference preference = quantifier.group(3) == null ? Preference.LONGEST : Preference.SHORTEST;
     int minCount = text.startsWith("+") ? 1 : 0;
     int maxCount = text.startsWith("?") ? 1 : Repetition.UNBOUNDED;
@@ -245,6 +262,8 @@ final class RegexParser {
         maxCount = Integer.parseInt(upperBound.substring(1));
       }
     }
+    // The JDK adds the maximum lengths in a lookbehind, and overflows with unbounded ones.
+    translation.append(lookaroundDepth > 0 && maxCount == Repetition.UNBOUNDED ? "{" + minCount + "," + MAX_LOOKAROUND_REPETITIONS + "}" : text);
     return maxCount == 0
         ? Sequence.of(List.of())
         : new Repetition(atom, minCount, maxCount, Traits.of(preference).combine(atom.traits()));
@@ -252,6 +271,6 @@ final class RegexParser {
 
   private RegexNode addAtom(String source, boolean isConstraint) {
     translation.append(source);
-    return atoms.computeIfAbsent(source, _ -> new RegexNode.Atom(source, flags, isConstraint));
+    return atoms.computeIfAbsent(source, _ -> new RegexNode.Atom(source, isConstraint));
   }
 }

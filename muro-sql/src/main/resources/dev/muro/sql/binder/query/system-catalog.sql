@@ -74,7 +74,7 @@ CREATE VIEW pg_catalog.pg_tablespace (oid, spcname) AS VALUES (1663::oid, 'pg_de
 
 CREATE VIEW pg_catalog.pg_database AS
   SELECT 13002::oid oid, current_database() datname, 10::oid datdba, 6 AS encoding, 'c'::"char" datlocprovider, false datistemplate,
-    true datallowconn, -1 datconnlimit, 'C' datcollate, 'C' datctype, NULL::text daticulocale, NULL::text[] datacl;
+    true datallowconn, -1 datconnlimit, 'C.UTF-8' datcollate, 'C.UTF-8' datctype, NULL::text daticulocale, NULL::text[] datacl;
 
 CREATE VIEW pg_catalog.pg_roles AS
   SELECT 10::oid oid, current_user rolname, false rolsuper, true rolinherit, false rolcreaterole, false rolcreatedb, true rolcanlogin,
