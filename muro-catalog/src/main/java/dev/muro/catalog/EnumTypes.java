@@ -69,8 +69,8 @@ public final class EnumTypes {
   }
 
   /**
-   * Removes a type, or fails with 2BP01 if a table, a view's result or a routine's signature uses
-   * it.
+   * Removes a type, or fails with 2BP01 if a table, a view's result or a routine's signature or
+   * default uses it.
    */
   public static Catalog dropEnum(Catalog catalog, EnumDescriptor descriptor) {
     EnumType type = descriptor.toEnumType();
@@ -83,7 +83,10 @@ public final class EnumTypes {
                         Stream.concat(
                             routine.parameters().stream().map(RoutineDescriptor.Parameter::type),
                             routine.resultColumns().stream().map(RoutineDescriptor.Column::type))));
-    if (!listTablesUsing(catalog, type).isEmpty() || otherTypes.anyMatch(type::isUsedBy)) {
+    if (!listTablesUsing(catalog, type).isEmpty()
+        || otherTypes.anyMatch(type::isUsedBy)
+        || catalog.listObjects(RoutineDescriptor.class).stream()
+            .anyMatch(routine -> routine.containsDefaultNode(node -> type.isUsedBy(node.type())))) {
       throw new MuroException(
           SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
           "cannot drop type " + type.name() + " because other objects depend on it");

@@ -1,6 +1,5 @@
 package dev.muro.catalog;
 
-import java.util.function.Predicate;
 import dev.muro.common.AddedField;
 import dev.muro.common.Span;
 import dev.muro.types.expr.Expression;
@@ -9,6 +8,7 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.expr.Implications;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -178,10 +178,11 @@ public record IndexDescriptor(
 
   /** Returns whether a node of {@code expressions} or {@code predicate} meets {@code condition}. */
   boolean containsNode(Predicate<Expression> condition) {
-    return Stream.concat(expressions.stream(), Stream.ofNullable(predicate)).anyMatch(expression -> Expressions.containsNode(expression, condition));
+    return Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
+        .anyMatch(expression -> Expressions.containsNode(expression, condition));
   }
 
-private static boolean mayDifferFromEarlierRelease(Expression node) {
+  private static boolean mayDifferFromEarlierRelease(Expression node) {
     return switch (node) {
       case Expression.Call call ->
           !call.getName().equals("lower") && !call.getName().equals("upper");

@@ -1,13 +1,13 @@
 package dev.muro.catalog;
 
 import dev.muro.types.expr.Expression;
-import java.util.regex.Pattern;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Finds and replaces the indexes that are not {@link IndexDescriptor#isValid valid}. */
 public final class InvalidIndexes {
@@ -37,12 +37,16 @@ public final class InvalidIndexes {
 
   /** Makes the indexes invalid that call a function whose results have changed since 0.4.0. */
   public static Catalog invalidateIndexesOfChangedFunctions(Catalog catalog) {
-    return setValidity(catalog, index -> index.isValid() && !index.containsNode(InvalidIndexes::isChangedCall));
+    return setValidity(
+        catalog, index -> index.isValid() && !index.containsNode(InvalidIndexes::isChangedCall));
   }
 
   private static boolean isChangedCall(Expression node) {
-    return node instanceof Expression.Call call && (CHANGED_SIGNATURE.matcher(call.signature()).matches()
-      || (call.getName().equals("$any") && call.arguments().get(1) instanceof Expression.Constant operator && String.valueOf(operator.getValue()).matches("!?~\\*?")));
+    return node instanceof Expression.Call call
+        && (CHANGED_SIGNATURE.matcher(call.signature()).matches()
+            || (call.getName().equals("$any")
+                && call.arguments().get(1) instanceof Expression.Constant operator
+                && String.valueOf(operator.getValue()).matches("!?~\\*?")));
   }
 
   private static Catalog setValidity(Catalog catalog, Predicate<IndexDescriptor> validity) {

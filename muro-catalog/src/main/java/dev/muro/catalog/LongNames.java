@@ -59,7 +59,7 @@ public final class LongNames {
       table.foreignKeys().forEach(key -> names.add(key.name()));
       table.checks().forEach(check -> names.add(check.name()));
     }
-    for (ViewDescriptor view : catalog.views().values()) {
+    for (ViewDescriptor view : Views.listDefinitions(catalog)) {
       names.addAll(view.columnNames());
       for (ViewDescriptor.AlteredTable table : view.alteredTables()) {
         names.add(table.originalName());

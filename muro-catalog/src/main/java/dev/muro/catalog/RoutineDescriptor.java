@@ -7,8 +7,10 @@ import dev.muro.types.Identifiers;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.Volatility;
 import java.util.List;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -22,6 +24,8 @@ import org.jspecify.annotations.Nullable;
  * @param searchPath the value of its SET clause
  * @param truncatesByBytes false if a release up to 0.3.0 has stored {@code body}; see {@link
  *     LongNames}
+ * @param boundBody for a RETURN body, the names that {@code body} was bound to at its creation, as
+ *     a view that is named by the signature. {@link Views} maintains it
  */
 public record RoutineDescriptor(
     String name,
@@ -36,7 +40,8 @@ public record RoutineDescriptor(
     @AddedField @Nullable String resultTableName,
     @AddedField @Nullable String searchPath,
     @AddedField boolean isSecurityDefiner,
-    @AddedField boolean truncatesByBytes)
+    @AddedField boolean truncatesByBytes,
+    @AddedField @Nullable ViewDescriptor boundBody)
     implements SchemaObject {
   /** The result of a routine that returns nothing. */
   public static final List<Column> VOID_RESULT = List.of(new Column("", SqlType.of(TypeKind.VOID)));
@@ -76,7 +81,8 @@ public record RoutineDescriptor(
         null,
         null,
         false,
-        true);
+        true,
+        null);
   }
 
   /**
@@ -123,6 +129,32 @@ public record RoutineDescriptor(
     return resultColumns.equals(VOID_RESULT);
   }
 
+  /** Returns this routine with the text and the names of {@code definition}. */
+  public RoutineDescriptor withBoundBody(ViewDescriptor definition) {
+    return new RoutineDescriptor(
+        name,
+        isProcedure,
+        language,
+        parameters,
+        resultColumns,
+        returnsSet,
+        volatility,
+        strict,
+        definition.sql(),
+        resultTableName,
+        searchPath,
+        isSecurityDefiner,
+        truncatesByBytes,
+        definition);
+  }
+
+  /** Returns whether a node of a parameter's default meets {@code condition}. */
+  boolean containsDefaultNode(Predicate<Expression> condition) {
+    return parameters.stream()
+        .map(Parameter::defaultValue)
+        .anyMatch(value -> value != null && Expressions.containsNode(value, condition));
+  }
+
   RoutineDescriptor mapTypes(UnaryOperator<SqlType> mapper) {
     return new RoutineDescriptor(
         name,
@@ -136,7 +168,9 @@ public record RoutineDescriptor(
                         mapper.apply(old.type()),
                         old.isInput(),
                         old.isOutput(),
-                        old.defaultValue()))
+                        old.defaultValue() == null
+                            ? null
+                            : Expressions.mapTypes(old.defaultValue(), mapper)))
             .toList(),
         resultColumns.stream()
             .map(old -> new Column(old.name(), mapper.apply(old.type())))
@@ -148,7 +182,8 @@ public record RoutineDescriptor(
         resultTableName,
         searchPath,
         isSecurityDefiner,
-        truncatesByBytes);
+        truncatesByBytes,
+        boundBody);
   }
 
   RoutineDescriptor withResultTable(TableDescriptor table) {
@@ -165,6 +200,7 @@ public record RoutineDescriptor(
         table.name(),
         searchPath,
         isSecurityDefiner,
-        truncatesByBytes);
+        truncatesByBytes,
+        boundBody);
   }
 }

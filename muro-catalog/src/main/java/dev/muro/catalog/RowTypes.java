@@ -25,7 +25,7 @@ public final class RowTypes {
               "cannot drop table %s because function %s depends on it"
                   .formatted(table.name(), routine.getSignature()));
         }
-        result = SchemaObjects.dropRoutine(result, routine, true);
+        result = Views.dropDefinitions(result, List.of(routine.getSignature()), true);
       }
     }
     return result;

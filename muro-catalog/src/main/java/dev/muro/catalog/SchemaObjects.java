@@ -3,6 +3,7 @@ package dev.muro.catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.aggregate.AggregateBuilder;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.GatewayFunctions;
@@ -37,10 +38,19 @@ public final class SchemaObjects {
     return replaceObjects(catalog, _ -> false, List.of(sequence));
   }
 
-  /** Removes {@code sequence}, and with {@code cascade} the defaults and views that use it. */
+  /**
+   * Removes {@code sequence}, and with {@code cascade} the defaults, views and routines that use
+   * it.
+   */
   public static Catalog dropSequence(
       Catalog catalog, SequenceDescriptor sequence, boolean cascade) {
-    Catalog result = Views.dropViews(catalog, List.of(sequence.name()), cascade);
+    Catalog result = Views.dropDefinitions(catalog, List.of(sequence.name()), cascade);
+    for (RoutineDescriptor routine : listRoutinesUsing(catalog, sequence)) {
+      if (!cascade) {
+        throw Views.createDependencyError("sequence " + sequence.name(), routine.getSignature());
+      }
+      result = Views.dropDefinitions(result, List.of(routine.getSignature()), true);
+    }
     for (TableDescriptor user : listTablesUsing(catalog, sequence)) {
       if (!cascade) {
         throw new MuroException(
@@ -74,14 +84,6 @@ public final class SchemaObjects {
     return result;
   }
 
-  /** Removes {@code routine}, and with {@code cascade} the views that call it. */
-  public static Catalog dropRoutine(Catalog catalog, RoutineDescriptor routine, boolean cascade) {
-    return replaceObjects(
-        Views.dropViews(catalog, List.of(routine.getSignature()), cascade),
-        routine::equals,
-        List.of());
-  }
-
   /**
    * Restarts the sequences of the tables whose identifiers differ between {@code before} and {@code
    * truncated}.
@@ -100,7 +102,7 @@ public final class SchemaObjects {
 
   /**
    * Removes the sequences and comments whose owners no longer exist. A sequence that another
-   * default uses only loses its owner.
+   * default, a view or a routine uses only loses its owner.
    */
   public static Catalog removeOrphans(Catalog catalog) {
     Catalog result = catalog;
@@ -112,6 +114,10 @@ public final class SchemaObjects {
                 result,
                 sequence::equals,
                 listTablesUsing(catalog, sequence).isEmpty()
+                        && listRoutinesUsing(catalog, sequence).isEmpty()
+                        && Views.listDefinitions(catalog).stream()
+                            .noneMatch(
+                                definition -> definition.dependencies().contains(sequence.name()))
                     ? List.of()
                     : List.of(sequence.withOwner(null)));
       }
@@ -204,6 +210,21 @@ public final class SchemaObjects {
     return listTablesWithColumn(catalog, column -> usesSequence(column, sequence));
   }
 
+  private static List<RoutineDescriptor> listRoutinesUsing(
+      Catalog catalog, SequenceDescriptor sequence) {
+    List<Expression> nameArgument =
+        Expressions.getChildren(GatewayFunctions.buildNextValue(sequence.name()));
+    return catalog.listObjects(RoutineDescriptor.class).stream()
+        .filter(
+            routine ->
+                routine.containsDefaultNode(
+                    node ->
+                        node instanceof Expression.Call call
+                            && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(call.getName())
+                            && call.arguments().containsAll(nameArgument)))
+        .toList();
+  }
+
   private static boolean usesSequence(ColumnDescriptor column, SequenceDescriptor sequence) {
     return column.defaultValue() != null
         && Expressions.containsNode(
@@ -221,7 +242,7 @@ public final class SchemaObjects {
         .toList();
   }
 
-  static Catalog mapObjects(Catalog catalog, UnaryOperator<SchemaObject> mapper) {
+  public static Catalog mapObjects(Catalog catalog, UnaryOperator<SchemaObject> mapper) {
     return catalog.withObjects(catalog.objects().stream().map(mapper).toList());
   }
 }

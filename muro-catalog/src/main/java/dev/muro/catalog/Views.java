@@ -12,11 +12,14 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
-/** Creates and drops the views of a catalog, and keeps them valid when its tables change. */
+/**
+ * Creates and drops the views of a catalog, and keeps them and each {@link
+ * RoutineDescriptor#boundBody} valid when its tables change.
+ */
 public final class Views {
   private Views() {}
 
@@ -30,31 +33,57 @@ public final class Views {
     } else if (previous != null) {
       checkReplacement(catalog, previous, view);
     }
-    catalog.tables().values().stream()
-        .filter(table -> table.isBeingRewritten() && hasColumnsOf(catalog, view, table))
-        .forEach(Views::checkStableNames);
+    checkStableNames(catalog, view);
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     views.put(view.name(), view);
     return replaceViews(catalog, views);
   }
 
+  /** Returns the views and the bound bodies of routines. */
+  public static List<ViewDescriptor> listDefinitions(Catalog catalog) {
+    return Stream.concat(
+            catalog.views().values().stream(),
+            catalog.listObjects(RoutineDescriptor.class).stream()
+                .flatMap(routine -> Stream.ofNullable(routine.boundBody())))
+        .toList();
+  }
+
   /**
-   * Removes the views among {@code names}, and with {@code cascade} those that read any of them.
+   * Removes the views and routines among {@code names}, which has signatures for the latter. With
+   * {@code cascade} it also removes those that depend on any of them, and otherwise fails with
+   * 2BP01.
    */
-  public static Catalog dropViews(Catalog catalog, List<String> names, boolean cascade) {
-    Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
-    names.forEach(views::remove);
-    for (ViewDescriptor view : List.copyOf(views.values())) {
-      Optional<String> dropped =
-          listDependencies(catalog, view).stream().filter(names::contains).findFirst();
-      if (dropped.isPresent() && !cascade) {
-        throw new MuroException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop " + dropped.get() + " because view " + view.name() + " depends on it");
+  public static Catalog dropDefinitions(Catalog catalog, List<String> names, boolean cascade) {
+    List<ViewDescriptor> definitions = listDefinitions(catalog);
+    Set<String> dropped = new LinkedHashSet<>(names);
+    Deque<String> pending = new ArrayDeque<>(names);
+    while (!pending.isEmpty()) {
+      String name = pending.remove();
+      for (ViewDescriptor definition : definitions) {
+        if (definition.dependencies().contains(name) && dropped.add(definition.name())) {
+          if (!cascade) {
+            throw createDependencyError(name, definition.name());
+          }
+          pending.add(definition.name());
+        }
       }
-      dropped.ifPresent(_ -> views.remove(view.name()));
     }
-    return views.size() == catalog.views().size() ? catalog : replaceViews(catalog, views);
+    Catalog result =
+        SchemaObjects.replaceObjects(
+            catalog,
+            object ->
+                object instanceof RoutineDescriptor routine
+                    && dropped.contains(routine.getSignature()),
+            List.of());
+    Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
+    return views.keySet().removeAll(dropped) ? replaceViews(result, views) : result;
+  }
+
+  /** Creates the error 2BP01. */
+  public static MuroException createDependencyError(String droppedObject, String dependentName) {
+    return new MuroException(
+        SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+        "cannot drop " + droppedObject + " because " + dependentName + " depends on it");
   }
 
   /**
@@ -69,11 +98,16 @@ public final class Views {
 
   /** Keeps the meaning of all views while {@code table} gets {@code newName} or other columns. */
   static Catalog preserveNames(Catalog catalog, TableDescriptor table, String newName) {
+    UnaryOperator<ViewDescriptor> mapper =
+        view -> hasColumnsOf(catalog, view, table) ? preserveNames(view, table, newName) : view;
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
-    views.replaceAll(
-        (_, view) ->
-            hasColumnsOf(catalog, view, table) ? preserveNames(view, table, newName) : view);
-    return replaceViews(catalog, views);
+    views.replaceAll((_, view) -> mapper.apply(view));
+    return SchemaObjects.mapObjects(
+        replaceViews(catalog, views),
+        object ->
+            object instanceof RoutineDescriptor routine && routine.boundBody() != null
+                ? routine.withBoundBody(mapper.apply(routine.boundBody()))
+                : object);
   }
 
   private static ViewDescriptor preserveNames(
@@ -139,11 +173,15 @@ public final class Views {
     return names;
   }
 
-  /** Fails with 55006 if the end of a rewrite can change the name or columns of {@code table}. */
-  private static void checkStableNames(TableDescriptor table) {
-    Shadow shadow = table.shadow();
-    if (shadow != null && !table.hasSameNames(shadow.table())) {
-      throw new RewriteInProgressException(table.name(), shadow.rewriteId());
+  /** Fails with 55006 if the end of a rewrite can change a name that {@code view} was bound to. */
+  public static void checkStableNames(Catalog catalog, ViewDescriptor view) {
+    for (TableDescriptor table : catalog.tables().values()) {
+      Shadow shadow = table.shadow();
+      if (shadow != null
+          && !table.hasSameNames(shadow.table())
+          && hasColumnsOf(catalog, view, table)) {
+        throw new RewriteInProgressException(table.name(), shadow.rewriteId());
+      }
     }
   }
 
@@ -162,13 +200,13 @@ public final class Views {
           SqlState.INVALID_OBJECT_DEFINITION, "view " + view.name() + " would read itself");
     }
     if (view.columnNames().size() > columnCount
-        && catalog.views().values().stream()
+        && listDefinitions(catalog).stream()
             .anyMatch(other -> other.dependencies().contains(view.name()))) {
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED,
           "adding a column to view "
               + view.name()
-              + ", which another view reads, is not supported");
+              + ", which another view or a RETURN body reads, is not supported");
     }
   }
 

@@ -73,7 +73,7 @@ record CatalogEditor(
             resolveNames("table", drop.tableNames(), catalog::findTable, drop.ifExists());
         List<String> names = tables.stream().map(TableDescriptor::name).toList();
         Catalog result =
-            Views.dropViews(
+            Views.dropDefinitions(
                 RowTypes.dropRoutines(catalog, tables, drop.cascade()), names, drop.cascade());
         yield SchemaObjects.dropOwnedSequences(
             result.dropTables(tables, drop.cascade()), names, drop.cascade());
@@ -81,7 +81,7 @@ record CatalogEditor(
       case BoundStatement.CreateView(var view, var replace) ->
           Views.createView(catalog, view, replace);
       case BoundStatement.DropView drop ->
-          Views.dropViews(
+          Views.dropDefinitions(
               catalog,
               resolveNames(
                   "view",

@@ -140,7 +140,7 @@ class MigrationAgreementTest {
                 "");
         Connection muro = cluster.connect(0)) {
       List<String> applied = new ArrayList<>();
-      for (String sql : MigrationGenerator.generateScript(seed, 200)) {
+      for (String sql : MigrationGenerator.generateScript(seed, 300)) {
         if (sql.contains(" SET (")) {
           runStatement(muro, sql).ifPresent(_ -> applied.add(sql));
           continue;

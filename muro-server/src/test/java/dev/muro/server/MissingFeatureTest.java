@@ -60,7 +60,23 @@ class MissingFeatureTest extends ClusterTestBase {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"pg_advisory_xact_lock(1)", "float8(1)", "ARRAY[ARRAY[1]]"})
+  @ValueSource(
+      strings = {
+        "pg_advisory_xact_lock(1)",
+        "float8(1)",
+        "ARRAY[ARRAY[1]]",
+        "('NaN' || '')::numeric",
+        "('infinity' || '')::date",
+        "'24:00'::time",
+        "'{{1}}'::int[]",
+        "'[2:2]={1}'::int[]",
+        "xmax FROM fees",
+        "(SELECT f) FROM fees f",
+        "wait_event FROM pg_stat_activity",
+        "NULL::fees",
+        "current_time",
+        "hashtext('a')"
+      })
   void othersHandlerDoesNotHideMissingFeature(String value) throws Exception {
     executeSql("CREATE TABLE IF NOT EXISTS fees (id int PRIMARY KEY)", "DELETE FROM fees");
     String block =

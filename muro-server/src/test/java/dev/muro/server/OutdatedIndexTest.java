@@ -53,22 +53,32 @@ class OutdatedIndexTest {
   @Test
   void indexesOfChangedFunctionsAreRebuilt(@TempDir Path directory) throws Exception {
     ReleasedData.extractArchive("changed-functions", directory);
-    try (TestCluster cluster = new TestCluster(directory, 1, /* bootstrap= */ false);
+    try (TestCluster cluster = new TestCluster(directory, List.of("hq"), /* bootstrap= */ false);
         Connection opened = cluster.connect(0)) {
       connection = opened;
       long deadlineNanos = System.nanoTime() + REBUILD_TIMEOUT.toNanos();
       boolean isRebuilt;
       do {
         isRebuilt = executeSql(INVALID_INDEXES).isEmpty();
-        for (String condition : List.of("regexp_replace(name, '\\W', '', 'g') = 'BÄCKEREISÜD'", "name = 'BÄCKEREI SÜD' AND name ~* 'bäckerei'",
-            "(name SIMILAR TO '[[:alpha:] ]+') = true", "substring(name FROM '\\w+') = 'BÄCKEREI'", "(name ~* ANY (ARRAY['süd', 'nord'])) = true")) {
-          assertThat(executeSql("SELECT id FROM payees WHERE " + condition)).as(condition).containsExactly("1");
+        for (String condition :
+            List.of(
+                "regexp_replace(name, '\\W', '', 'g') = 'BÄCKEREISÜD'",
+                "name = 'BÄCKEREI SÜD' AND name ~* 'bäckerei'",
+                "(name SIMILAR TO '[[:alpha:] ]+') = true",
+                "substring(name FROM '\\w+') = 'BÄCKEREI'",
+                "(name ~* ANY (ARRAY['süd', 'nord'])) = true")) {
+          assertThat(executeSql("SELECT id FROM payees WHERE " + condition))
+              .as(condition)
+              .containsExactly("1");
         }
         assertUniqueViolation("INSERT INTO payees VALUES (3, 'BÄCKEREI-SÜD')");
         assertThat(System.nanoTime()).as("end of the rebuilds").isLessThan(deadlineNanos);
         Thread.sleep(100);
       } while (!isRebuilt);
-      assertThat(executeSql("SELECT DISTINCT table_name FROM muro.rewrites WHERE reason LIKE 'rebuild%'")).containsExactlyInAnyOrder("payees", "growth");
+      assertThat(
+              executeSql(
+                  "SELECT DISTINCT table_name FROM muro.rewrites WHERE reason LIKE 'rebuild%'"))
+          .containsExactlyInAnyOrder("payees", "growth");
     }
   }
 

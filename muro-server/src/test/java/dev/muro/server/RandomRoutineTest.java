@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
  */
 class RandomRoutineTest extends ClusterTestBase {
   private static final long FIRST_SEED = Long.getLong("muro.seed", 21);
-  private static final int SEED_COUNT = Integer.getInteger("muro.seedCount", 8);
+  private static final int SEED_COUNT = Integer.getInteger("muro.seedCount", 12);
   private static final int TRANSACTION_COUNT = 40;
   private static final List<String> LAYOUTS =
       List.of(

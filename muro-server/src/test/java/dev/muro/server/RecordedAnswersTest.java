@@ -32,6 +32,8 @@ class RecordedAnswersTest extends ClusterTestBase {
         "alter-table",
         "stored-literals",
         "rare-forms",
+        "return-bodies",
+        "rare-reports",
         "random-1",
         "random-2"
       })

@@ -117,6 +117,26 @@ class UpgradeTest {
     }
   }
 
+  @Test
+  void releasedReturnBodyKeepsItsColumns(@TempDir Path directory) throws Exception {
+    ReleasedData.extractArchive("changed-functions", directory);
+    try (TestCluster cluster = new TestCluster(directory, List.of("hq"), /* bootstrap= */ false)) {
+      try (Connection connection = cluster.connect(0)) {
+        executeSql(
+            connection,
+            "ALTER TABLE rates RENAME rate TO old_rate",
+            "ALTER TABLE rates RENAME next_rate TO rate");
+      }
+
+      cluster.restart();
+      try (Connection connection = cluster.connect(0)) {
+        assertThat(executeSql(connection, "SELECT get_rate(2), get_late_rate()"))
+            .containsExactly("3.0|9.9");
+        assertRefused(connection, "DROP TABLE rates", "2BP01");
+      }
+    }
+  }
+
   private static void assertRecordedAnswers(String release, Connection connection)
       throws IOException, SQLException {
     List<String> rows = new ArrayList<>();

@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * An empty PostgreSQL server on a loopback port, with the locale C.UTF-8, UTC, and a user and a database
- * named {@code muro} that need no password. Closing it deletes its data.
+ * An empty PostgreSQL server on a loopback port, with the locale C.UTF-8, UTC, and a user and a
+ * database named {@code muro} that need no password. Closing it deletes its data.
  */
 public final class PostgresServer implements AutoCloseable {
 
@@ -58,7 +58,12 @@ public final class PostgresServer implements AutoCloseable {
     }
     PostgresServer server = new PostgresServer(directory, findFreePort());
     server.runProgram(
-        "initdb", "--username=muro", "--auth=trust", "--locale=C.UTF-8", "--encoding=UTF8", "--no-sync");
+        "initdb",
+        "--username=muro",
+        "--auth=trust",
+        "--locale=C.UTF-8",
+        "--encoding=UTF8",
+        "--no-sync");
     String options =
         "-p %d -h %s -k '' -c fsync=off -c timezone=UTC -c jit=off".formatted(server.port, HOST);
     server.runProgram("pg_ctl", "start", "--wait", "--log=server.log", "--options=" + options);

@@ -61,7 +61,7 @@ public final class DateTimes {
   /** Converts microseconds since midnight, or fails with 0A000 for 24:00:00 and 22008 beyond. */
   public static LocalTime toTime(long micros) {
     if (micros == MICROS_PER_DAY) {
-      throw new UnsupportedValueException("the time 24:00:00 is not supported");
+      throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "the time 24:00:00 is not supported");
     }
     if (micros < 0 || micros > MICROS_PER_DAY) {
       throw new MuroException(SqlState.DATETIME_FIELD_OVERFLOW, "time out of range");
@@ -112,7 +112,8 @@ public final class DateTimes {
 
   /** Creates the error 0A000 for infinite dates and timestamps. */
   public static MuroException createInfinityError() {
-    return new UnsupportedValueException("infinite dates and timestamps are not supported");
+    return new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "infinite dates and timestamps are not supported");
   }
 
   private static void checkTimestampDay(long epochDay) {

@@ -94,7 +94,8 @@ public final class Numerics {
 
   /** Creates the error 0A000 for NaN and the infinities, which BigDecimal cannot represent. */
   public static MuroException createNonFiniteError() {
-    return new UnsupportedValueException("NaN and infinite numeric values are not supported");
+    return new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "NaN and infinite numeric values are not supported");
   }
 
   private static int getLeadingGroup(BigDecimal value) {

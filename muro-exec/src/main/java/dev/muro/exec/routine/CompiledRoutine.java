@@ -137,12 +137,11 @@ public final class CompiledRoutine {
             sql.statement(),
             new NameResolver(catalog, systemViews, path),
             slotTypes,
+            descriptor.boundBody(),
             new VariableScope() {
               @Override
               public @Nullable Expression findVariable(Expr.Column name) {
-                Integer slot =
-                    sql.slots()
-                        .get(name.table() == null ? name.name() : name.table() + "." + name.name());
+                Integer slot = sql.findSlot(name);
                 if (slot != null && isRecord(slot)) {
                   throw SqlErrors.createUnsupported(
                       "the whole record \"" + name.name() + "\" in an expression");
@@ -172,7 +171,8 @@ public final class CompiledRoutine {
       throw SqlErrors.createUnsupported(
           "writing or locking rows in the non-volatile function " + descriptor.name());
     }
-    EmbeddedStatement statement = new EmbeddedStatement(bound, path, fieldsBySlot);
+    EmbeddedStatement statement =
+        new EmbeddedStatement(bound, path, fieldsBySlot, sql.setsRowCount());
     variants.add(statement);
     return statement;
   }

@@ -20,10 +20,15 @@ public final class EmbeddedStatement {
   private final SearchPath searchPath;
   private final Map<Integer, List<ResultColumn>> fieldsBySlot;
   private final @Nullable Evaluator evaluator;
+  private final boolean setsRowCount;
 
   EmbeddedStatement(
-      BoundStatement bound, SearchPath searchPath, Map<Integer, List<ResultColumn>> fieldsBySlot) {
+      BoundStatement bound,
+      SearchPath searchPath,
+      Map<Integer, List<ResultColumn>> fieldsBySlot,
+      boolean setsRowCount) {
     this.bound = bound;
+    this.setsRowCount = setsRowCount;
     this.searchPath = searchPath;
     this.fieldsBySlot = fieldsBySlot;
     List<Expression> outputs =
@@ -44,6 +49,11 @@ public final class EmbeddedStatement {
   /** Returns the evaluator of a statement that is one expression, and so needs no plan. */
   @Nullable Evaluator getEvaluator() {
     return evaluator;
+  }
+
+  /** Returns whether its evaluation as an expression sets ROW_COUNT. */
+  boolean setsRowCount() {
+    return setsRowCount;
   }
 
   boolean isValidFor(Frame frame, SearchPath currentPath) {

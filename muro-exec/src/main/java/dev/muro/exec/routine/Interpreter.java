@@ -22,7 +22,7 @@ import dev.muro.types.PendingRowAccess;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
-import dev.muro.types.UnsupportedValueException;
+import dev.muro.types.UnsupportedUnitException;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.CastContext;
@@ -165,7 +165,7 @@ final class Interpreter {
     // PostgreSQL would complete the block, so OTHERS would turn the error into a wrong result.
     boolean isMissingFeature =
         error.getSqlState() == SqlState.FEATURE_NOT_SUPPORTED
-            && !(error instanceof UnsupportedValueException);
+            && !(error instanceof UnsupportedUnitException);
     String code = RaisedException.getCode(error);
     return block.handlers().stream()
         .filter(
@@ -506,7 +506,11 @@ final class Interpreter {
   private @Nullable Object evaluate(EmbeddedStatement statement) {
     Evaluator evaluator = statement.getEvaluator();
     if (evaluator != null) {
-      return evaluator.evaluate(Rows.EMPTY, host.createEvaluation(frame.copyValues()));
+      Object value = evaluator.evaluate(Rows.EMPTY, host.createEvaluation(frame.copyValues()));
+      if (statement.setsRowCount()) {
+        lastRowCount = 1;
+      }
+      return value;
     }
     int columnCount = statement.getBound().resultColumns().size();
     if (columnCount != 1) {
@@ -515,6 +519,9 @@ final class Interpreter {
     List<@Nullable Object[]> rows = host.runStatement(statement, frame.copyValues(), 2).rows();
     if (rows.size() > 1) {
       throw new MuroException(SqlState.CARDINALITY_VIOLATION, "query returned more than one row");
+    }
+    if (statement.setsRowCount()) {
+      lastRowCount = rows.size();
     }
     return rows.isEmpty() ? null : rows.getFirst()[0];
   }

@@ -13,6 +13,7 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.binder.ddl.ReturnBodyBinder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -42,7 +43,7 @@ public record StoredCatalog(
   private static final int MAX_FINISHED_REWRITES = 32;
 
   private static final int FORMAT_VERSION = 4;
-  private static final int FIRST_UNICODE_REGEX_VERSION = 4;
+  private static final int RELEASE_0_4_FORMAT_VERSION = 3;
   private static final Codec<StoredCatalog> CODEC = Codec.ofStored(StoredCatalog.class);
 
   static StoredCatalog decode(Bytes bytes) {
@@ -62,10 +63,13 @@ public record StoredCatalog(
         stored.handledLosses().isEmpty()
             ? InvalidIndexes.validateReleaseIndependentIndexes(stored.catalog())
             : stored.catalog();
-    if (formatVersion < FIRST_UNICODE_REGEX_VERSION) {
-      catalog = InvalidIndexes.invalidateIndexesOfChangedFunctions(catalog);
+    catalog = StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(catalog));
+    if (formatVersion <= RELEASE_0_4_FORMAT_VERSION) {
+      catalog =
+          ReturnBodyBinder.bindStoredBodies(
+              InvalidIndexes.invalidateIndexesOfChangedFunctions(catalog));
     }
-    return stored.withCatalog(StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(catalog)));
+    return stored.withCatalog(catalog);
   }
 
   Bytes encode() {

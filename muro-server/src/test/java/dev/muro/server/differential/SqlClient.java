@@ -30,13 +30,14 @@ import org.postgresql.util.ServerErrorMessage;
  * A pgjdbc session that describes the whole answer to a request in one line.
  *
  * <p>A request is sent as a simple query, unless it has parameters, which are written {@code
- * {{value}}} and have no declared type. The data of a COPY follows {@code " <<< "}, with {@code
- * <LF>} and {@code <TAB>}. Rows are sorted unless the request contains {@link #ORDERED}.
+ * {{value}}} and have no declared type. Braces directly after a quote start an array literal
+ * instead. The data of a COPY follows {@code " <<< "}, with {@code <LF>} and {@code <TAB>}. Rows
+ * are sorted unless the request contains {@link #ORDERED}.
  */
 public final class SqlClient implements AutoCloseable {
   static final String ORDERED = "/* ordered */";
 
-  private static final Pattern PARAMETER = Pattern.compile("\\{\\{(.*?)}}");
+  private static final Pattern PARAMETER = Pattern.compile("(?<!')\\{\\{(.*?)}}");
   private static final int MAX_ROWS_TEXT_LENGTH = 400;
 
   private final BaseConnection connection;
@@ -105,6 +106,11 @@ public final class SqlClient implements AutoCloseable {
   }
 
   private static String formatError(SQLException error) {
+    if (!(error instanceof PSQLException reported && reported.getServerErrorMessage() != null)
+        && !error.getSQLState().startsWith("08")) {
+      throw new IllegalStateException(
+          "the driver refused the request before the server saw it", error);
+    }
     String text = "error " + error.getSQLState();
     if (error instanceof PSQLException failure && error.getSQLState().startsWith("23")) {
       ServerErrorMessage fields = failure.getServerErrorMessage();

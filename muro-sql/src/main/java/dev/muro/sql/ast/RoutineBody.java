@@ -28,7 +28,24 @@ public record RoutineBody(List<Variable> variables, int foundSlot, List<Step> st
    * @param slots the visible variables, by name and by {@code label.name}
    */
   public record Sql(
-      int index, Statement statement, Map<String, Integer> slots, NameConflict nameConflict) {}
+      int index,
+      Statement statement,
+      Map<String, Integer> slots,
+      NameConflict nameConflict,
+      boolean hasSubquery) {
+    /** Returns the slot of the variable {@code name}, or null. */
+    public @Nullable Integer findSlot(Expr.Column name) {
+      return slots.get(name.table() == null ? name.name() : name.table() + "." + name.name());
+    }
+
+    /** Returns whether PostgreSQL runs this expression as a query, which sets ROW_COUNT. */
+    public boolean setsRowCount() {
+      return hasSubquery
+          || (statement instanceof Statement.Select(Query query)
+              && query.body() instanceof Query.SelectBlock select
+              && (!select.from().isEmpty() || select.where() != null));
+    }
+  }
 
   /** A variable that is assigned, or a field of one. */
   public record Target(int slot, @Nullable String field) {}

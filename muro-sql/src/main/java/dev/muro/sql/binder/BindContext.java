@@ -15,6 +15,7 @@ import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.sql.binder.ddl.ViewDefinition;
 import dev.muro.sql.binder.expression.DeferredValue;
+import dev.muro.sql.binder.expression.OuterAggregates;
 import dev.muro.sql.binder.expression.OuterReferences;
 import dev.muro.sql.binder.expression.TimeLiterals;
 import dev.muro.sql.binder.query.LockedRows;
@@ -94,6 +95,8 @@ public final class BindContext {
   private boolean locksRows;
   private boolean isCursor;
   private final ColumnSources columnSources = new ColumnSources();
+  private final OuterAggregates outerAggregates = new OuterAggregates();
+  private final UnsupportedColumns unsupportedColumns = new UnsupportedColumns();
   private final LockedRows lockedRows;
   private final RoutineUsage routineUsage;
   private @Nullable VariableScope variables;
@@ -296,6 +299,15 @@ public final class BindContext {
 
   /** Runs {@code binder}, which binds the text of a referenced view. */
   public <T> T bindViewText(ViewDescriptor referenced, Supplier<T> binder) {
+    VariableScope outerVariables = variables;
+    variables = null;
+    T result = bindRoutineBody(referenced, binder);
+    variables = outerVariables;
+    return result;
+  }
+
+  /** As {@link #bindViewText}, but the text sees the variables of the enclosing routine. */
+  public <T> T bindRoutineBody(ViewDescriptor referenced, Supplier<T> binder) {
     ViewDescriptor outer = view;
     NameResolver outerResolver = resolver;
     view = referenced;
@@ -329,7 +341,7 @@ public final class BindContext {
     editViewDefinition(definition -> definition.recordItem(item, alias, table));
   }
 
-  public void setColumnUsage(ViewColumnUsage usage) {
+  public void setColumnUsage(@Nullable ViewColumnUsage usage) {
     columnUsage = usage;
   }
 
@@ -457,6 +469,14 @@ public final class BindContext {
     return columnSources;
   }
 
+  public OuterAggregates getOuterAggregates() {
+    return outerAggregates;
+  }
+
+  public UnsupportedColumns getUnsupportedColumns() {
+    return unsupportedColumns;
+  }
+
   public LockedRows getLockedRows() {
     return lockedRows;
   }
@@ -478,12 +498,12 @@ public final class BindContext {
     return routineUsage;
   }
 
-  void setVariables(VariableScope variables) {
+  public void setVariables(VariableScope variables) {
     this.variables = variables;
   }
 
   /** Returns the variables of the enclosing routine, which the text of a view does not see. */
   public @Nullable VariableScope getVariables() {
-    return view == null ? variables : null;
+    return variables;
   }
 }

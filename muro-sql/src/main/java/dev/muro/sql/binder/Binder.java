@@ -1,6 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.BindException;
@@ -20,6 +21,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The binder's entry point. Binding reads only its arguments and is thread-safe. */
 public final class Binder {
@@ -95,10 +97,14 @@ public final class Binder {
       Statement statement,
       NameResolver resolver,
       List<SqlType> slotTypes,
+      @Nullable ViewDescriptor boundBody,
       VariableScope variables) {
     BindContext context = new BindContext(resolver, slotTypes, null);
     context.setVariables(variables);
-    BoundStatement bound = bindStatement(statement, context);
+    BoundStatement bound =
+        boundBody == null
+            ? bindStatement(statement, context)
+            : context.bindRoutineBody(boundBody, () -> bindStatement(statement, context));
     return new BoundStatement(
         bound.action(),
         slotTypes,

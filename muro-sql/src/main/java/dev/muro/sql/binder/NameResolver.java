@@ -197,7 +197,8 @@ public final class NameResolver {
     if (SearchPath.SYSTEM_SCHEMA.equals(resolved.schema())) {
       return SqlType.resolveName(type.name(), type.modifiers());
     }
-    if (SearchPath.INFORMATION_SCHEMA.equals(resolved.schema())) {
+    if (SearchPath.INFORMATION_SCHEMA.equals(resolved.schema())
+        || (EnumTypes.findEnum(catalog, type.name()).isEmpty() && isRowType(name))) {
       throw SqlErrors.createUnsupported("type " + resolved);
     }
     return EnumTypes.findEnum(catalog, type.name())
@@ -205,6 +206,13 @@ public final class NameResolver {
         .orElseThrow(
             () -> ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, name.toString()))
         .toSqlType();
+  }
+
+  private boolean isRowType(QualifiedName name) {
+    QualifiedName relation = resolveRelation(name);
+    return isSystemRelation(relation)
+        || findView(relation) != null
+        || (isUserObject(relation) && catalog.findTable(relation.name()).isPresent());
   }
 
   /** Returns the table whose row type {@code type} denotes, if any. */

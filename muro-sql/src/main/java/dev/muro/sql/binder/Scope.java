@@ -106,8 +106,10 @@ public record Scope(
         return tableColumns.getFirst().value();
       }
     }
-    if (tables.containsKey(name)) {
-      throw SqlErrors.createUnsupported("whole-row reference in an expression");
+    for (Scope level = this; level != null; level = level.parent) {
+      if (level.tables.containsKey(name)) {
+        throw SqlErrors.createUnsupported("whole-row reference in an expression");
+      }
     }
     throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
   }

@@ -199,11 +199,12 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     }
     String language = null;
     String body = null;
+    boolean hasReturnBody = false;
     Volatility volatility = Volatility.VOLATILE;
     boolean strict = false;
     String searchPath = null;
     boolean isSecurityDefiner = false;
-    while (!tokens.isAtStatementEnd()) {
+    while (!hasReturnBody && !tokens.isAtStatementEnd()) {
       Volatility declared = tokens.acceptConstant(Volatility.values());
       if (declared != null) {
         volatility = declared;
@@ -214,7 +215,8 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
       } else if (tokens.accept("return")) {
         int start = tokens.getPosition();
         expressions.parseExpression();
-        body = "SELECT " + tokens.getTextSince(start).sql();
+        hasReturnBody = true;
+        body = RoutineSpecification.RETURN_BODY_PREFIX + tokens.getTextSince(start).sql();
         language = "sql";
       } else if (tokens.accept("strict")
           || tokens.accept("returns", "null", "on", "null", "input")) {
@@ -253,7 +255,8 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
         strict,
         body,
         searchPath,
-        isSecurityDefiner);
+        isSecurityDefiner,
+        hasReturnBody);
   }
 
   /** Skips a planner hint, or an attribute that restates a default. */

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -146,7 +148,7 @@ final class RoutineNames {
           Statement.Update _,
           Statement.Delete _,
           Statement.Call _ ->
-          createSql(statement);
+          createSql(statement, hasSubquery(selected));
       default ->
           throw SqlErrors.createUnsupported(
               selected.getFirst().text().toUpperCase(Locale.ROOT)
@@ -156,7 +158,7 @@ final class RoutineNames {
 
   Sql createExpression(Expr expression) {
     return createSql(
-        new Statement.Select(Query.of(new Query.Values(List.of(List.of(expression))))));
+        new Statement.Select(Query.of(new Query.Values(List.of(List.of(expression))))), false);
   }
 
   /**
@@ -182,7 +184,16 @@ final class RoutineNames {
     return selected;
   }
 
-  private Sql createSql(Statement statement) {
-    return new Sql(statementCount++, statement, visibleSlots, nameConflict);
+  private static boolean hasSubquery(List<Token> selected) {
+    return IntStream.range(1, selected.size())
+        .anyMatch(
+            index ->
+                selected.get(index - 1).is("(")
+                    && Stream.of("select", "table", "values", "with")
+                        .anyMatch(selected.get(index)::is));
+  }
+
+  private Sql createSql(Statement statement, boolean hasSubquery) {
+    return new Sql(statementCount++, statement, visibleSlots, nameConflict, hasSubquery);
   }
 }

@@ -110,7 +110,7 @@ class BinderTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "SELECT (SELECT max(team_id) FROM pairs) FROM teams",
+        "SELECT (SELECT sum(n + random())) FROM generate_series(1, 2) n",
         "DELETE FROM pairs RETURNING (SELECT 1)",
         "SELECT * FROM pg_catalog.pg_largeobject"
       })

@@ -22,8 +22,8 @@ final class ScalarGenerator {
     TIME_FIELD,
     INTERVAL,
     REGEX,
-UNICODE_TEXT,
-ARITHMETIC,
+    UNICODE_TEXT,
+    ARITHMETIC,
     MIXED_TYPES
   }
 
@@ -60,7 +60,7 @@ ARITHMETIC,
       case INTERVAL -> "'%s'::interval".formatted(generateInterval());
       case REGEX -> generateRegexCall();
       case UNICODE_TEXT -> generateUnicodeCall();
-case ARITHMETIC -> generateArithmetic();
+      case ARITHMETIC -> generateArithmetic();
       case MIXED_TYPES -> generateMixedTypes();
     };
   }
@@ -211,20 +211,39 @@ case ARITHMETIC -> generateArithmetic();
             "string_to_array('%1$s', NULL) || '{%4$s, %4$sa%4$s}'::text[]",
             "'{}%4$s'::text[]",
             "'%4$s1'::" + pickWord("int numeric float8 bool"))
-        .formatted(text, pattern, pick("", "i", "i", "i", "ix", "p", "w"), generateUnicodeCharacter());
+        .formatted(
+            text, pattern, pick("", "i", "i", "i", "ix", "p", "w"), generateUnicodeCharacter());
   }
 
   private String generateUnicodeItem() {
-    String namedClass = "[:" + pickWord("alnum alpha blank cntrl digit graph lower print punct space upper word xdigit") + ":]";
+    String namedClass =
+        "[:"
+            + pickWord(
+                "alnum alpha blank cntrl digit graph lower print punct space upper word xdigit")
+            + ":]";
     String classEscape = pickWord("\\w \\W \\s \\S \\d \\D");
-    Supplier<String> bracketElement = () -> pick(namedClass, classEscape, generateUnicodeCharacter(), generateUnicodeCharacter() + "-" + generateUnicodeCharacter());
+    Supplier<String> bracketElement =
+        () ->
+            pick(
+                namedClass,
+                classEscape,
+                generateUnicodeCharacter(),
+                generateUnicodeCharacter() + "-" + generateUnicodeCharacter());
     return random.nextInt(5) == 0
-        ? pickWord("^ $ \\y \\Y \\m \\M (?<=\\w) (?<!\\W.) (?=\\w) (?<=𐐀) (?<=\\w+) (?<!a.*\\s*) (?<=\\w\\W?)")
-        : pick(generateUnicodeCharacter(), classEscape, pick("[", "[^") + bracketElement.get() + repeat(1, "", bracketElement) + "]") + pick("", "", "+", "?");
+        ? pickWord(
+            "^ $ \\y \\Y \\m \\M (?<=\\w) (?<!\\W.) (?=\\w) (?<=𐐀) (?<=\\w+) (?<!a.*\\s*) (?<=\\w\\W?)")
+        : pick(
+                generateUnicodeCharacter(),
+                classEscape,
+                pick("[", "[^") + bracketElement.get() + repeat(1, "", bracketElement) + "]")
+            + pick("", "", "+", "?");
   }
 
   private String generateUnicodeCharacter() {
-    int[] codePoints = "aAiIıİkKKsSſßẞäÄÿŸµσςΣǄǅǆᾈᾀжЖ中٣7²Ⅷⓐ𐐀𐐨😀€_ \n\u0085\u00a0\u2003\u2028\u0301\u093e".codePoints().toArray();
+    int[] codePoints =
+        "aAiIıİkKKsSſßẞäÄÿŸµσςΣǄǅǆᾈᾀжЖ中٣7²Ⅷⓐ𐐀𐐨😀€_ \n\u0085\u00a0\u2003\u2028\u0301\u093e"
+            .codePoints()
+            .toArray();
     return Character.toString(codePoints[random.nextInt(codePoints.length)]);
   }
 

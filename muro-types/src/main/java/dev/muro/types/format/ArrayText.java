@@ -7,7 +7,6 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
-import dev.muro.types.UnsupportedValueException;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,8 +20,15 @@ final class ArrayText {
   private static final String WHITESPACE = " \t\n\r\f\013";
   private static final Pattern BOUNDS = Pattern.compile("\\s*+\\[([01]):([0-9]{1,9})]\\s*+=");
 
+  private static final Pattern ANY_BOUNDS =
+      Pattern.compile("(?:\\s*+\\[[+-]?[0-9]++(?::[+-]?[0-9]++)?]){1,6}\\s*+=");
+  private static final int MAX_DIMENSION_COUNT = 6;
+
   private final String text;
   private int position;
+
+  /** Whether the text has several dimensions, or bounds that {@link #BOUNDS} does not match. */
+  private boolean isUnsupported;
 
   private ArrayText(String text) {
     this.text = text;
@@ -41,9 +47,10 @@ final class ArrayText {
 
   static SqlArray parse(String text, TypeKind kind, EvaluationContext context) {
     List<@Nullable String> fields = new ArrayList<>();
+    ArrayText parser = new ArrayText(text);
     int lowerBound = 0;
     if (!kind.isVector()) {
-      lowerBound = new ArrayText(text).readArray(fields);
+      lowerBound = parser.readArray(fields);
     } else if (!text.isBlank()) {
       Pattern.compile("\\s+")
           .splitAsStream(text.strip())
@@ -54,6 +61,10 @@ final class ArrayText {
             .mapElements(
                 field ->
                     TextFormat.parse((String) field, SqlType.of(kind.getElementKind()), context));
+    // An invalid element takes precedence, since a handler may catch its error.
+    if (parser.isUnsupported) {
+      throw SqlArray.createMultidimensionalError();
+    }
     return kind.isVector() ? SqlArray.of(elements.getElements(), true) : elements;
   }
 
@@ -85,20 +96,40 @@ final class ArrayText {
   }
 
   private void readFields(List<@Nullable String> fields) {
-    if (accept('[')) {
-      throw new UnsupportedValueException(SqlArray.createMultidimensionalError().getMessage());
-    }
+    Matcher bounds = ANY_BOUNDS.matcher(text);
+    boolean hasOtherBounds = position == 0 && bounds.lookingAt();
+    position = hasOtherBounds ? bounds.end() : position;
     require(accept('{'));
-    if (accept('{')) {
-      throw new UnsupportedValueException(SqlArray.createMultidimensionalError().getMessage());
+    isUnsupported = readDimensions(fields, 1).size() > 1 || hasOtherBounds;
+    require(
+        text.substring(position).chars().allMatch(character -> WHITESPACE.indexOf(character) >= 0));
+  }
+
+  /** Reads an array after its opening brace, and returns the length of each dimension. */
+  private List<Integer> readDimensions(List<@Nullable String> fields, int depth) {
+    if (depth > MAX_DIMENSION_COUNT) {
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "an array can have at most " + MAX_DIMENSION_COUNT + " dimensions");
     }
+    List<Integer> innerLengths = List.of();
+    int length = 0;
     if (!accept('}')) {
       do {
-        SqlArray.addElement(fields, accept('"') ? readQuotedField() : readPlainField());
+        List<Integer> lengths = List.of();
+        if (accept('{')) {
+          lengths = readDimensions(fields, depth + 1);
+        } else {
+          SqlArray.addElement(fields, accept('"') ? readQuotedField() : readPlainField());
+        }
+        require(length++ == 0 || lengths.equals(innerLengths));
+        innerLengths = lengths;
       } while (accept(','));
       require(accept('}'));
     }
-    require(text.substring(position).chars().allMatch(character -> WHITESPACE.indexOf(character) >= 0));
+    List<Integer> result = new ArrayList<>(innerLengths);
+    result.addFirst(length);
+    return result;
   }
 
   private String readQuotedField() {

@@ -51,7 +51,9 @@ final class NumberText {
       return Numerics.normalize(new BigDecimal(trimmed));
     } catch (NumberFormatException _) {
       if (NON_FINITE.matcher(trimmed).matches()) {
-        throw Numerics.createNonFiniteError();
+        throw trimmed.matches("(?i)[+-]nan")
+            ? TextFormat.createSyntaxError(text, TypeKind.NUMERIC)
+            : Numerics.createNonFiniteError();
       }
       throw DECIMAL.matcher(trimmed).matches()
           ? Numerics.createOverflowError()

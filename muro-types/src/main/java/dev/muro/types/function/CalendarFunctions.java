@@ -17,7 +17,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.Interval;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
-import dev.muro.types.UnsupportedValueException;
+import dev.muro.types.UnsupportedUnitException;
 import dev.muro.types.format.TextFormat;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -237,7 +237,7 @@ final class CalendarFunctions {
 
   private static Object findBin(Interval stride, Object value, Object origin) {
     if (stride.months() != 0) {
-      throw new UnsupportedValueException(
+      throw new UnsupportedUnitException(
           "timestamps cannot be binned into intervals containing months or years");
     }
     if (stride.compareTo(Interval.ZERO) <= 0) {

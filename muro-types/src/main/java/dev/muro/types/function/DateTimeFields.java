@@ -6,7 +6,7 @@ import dev.muro.types.DateTimeField;
 import dev.muro.types.DateTimes;
 import dev.muro.types.Interval;
 import dev.muro.types.Numerics;
-import dev.muro.types.UnsupportedValueException;
+import dev.muro.types.UnsupportedUnitException;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.time.Instant;
@@ -209,6 +209,6 @@ final class DateTimeFields {
   }
 
   private static MuroException createUnsupportedError(String unit) {
-    return new UnsupportedValueException("unit \"" + unit + "\" is not supported for this type");
+    return new UnsupportedUnitException("unit \"" + unit + "\" is not supported for this type");
   }
 }

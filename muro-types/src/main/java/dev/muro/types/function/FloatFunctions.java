@@ -1,13 +1,13 @@
 package dev.muro.types.function;
 
-import dev.muro.types.math.Trigonometry;
-import dev.muro.types.math.Exponentials;
 import static dev.muro.types.TypeKind.FLOAT4;
 import static dev.muro.types.TypeKind.FLOAT8;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.Numerics;
+import dev.muro.types.math.Exponentials;
+import dev.muro.types.math.Trigonometry;
 import java.util.List;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.DoubleBinaryOperator;
@@ -52,20 +52,31 @@ final class FloatFunctions {
   }
 
   private static void registerTranscendentalFunctions(FunctionList functions) {
-    registerUnary(functions, "exp", value -> checkUnderflow(Exponentials.computeExponential(value), value, 1));
-registerUnary(functions, "ln", value -> Exponentials.computeNaturalLogarithm(checkLogarithmArgument(value)));
-for (String name : List.of("log", "log10")) { registerUnary(functions, name, value -> Exponentials.computeDecimalLogarithm(checkLogarithmArgument(value))); }
-registerUnary(functions, "cbrt", Exponentials::computeCubeRoot);
-registerUnary(functions, "sin", value -> Trigonometry.computeSine(checkAngle(value)));
-registerUnary(functions, "cos", value -> Trigonometry.computeCosine(checkAngle(value)));
-registerUnary(functions, "tan", value -> Trigonometry.computeTangent(checkAngle(value)));
-registerUnary(functions, "asin", value -> Trigonometry.computeArcSine(checkUnitRange(value)));
-registerUnary(functions, "acos", value -> Trigonometry.computeArcCosine(checkUnitRange(value)));
-registerUnary(functions, "atan", value -> Trigonometry.computeArcTangent(value, 1));
-registerBinary(functions, "atan2", Trigonometry::computeArcTangent);
-}
+    registerUnary(
+        functions,
+        "exp",
+        value -> checkUnderflow(Exponentials.computeExponential(value), value, 1));
+    registerUnary(
+        functions,
+        "ln",
+        value -> Exponentials.computeNaturalLogarithm(checkLogarithmArgument(value)));
+    for (String name : List.of("log", "log10")) {
+      registerUnary(
+          functions,
+          name,
+          value -> Exponentials.computeDecimalLogarithm(checkLogarithmArgument(value)));
+    }
+    registerUnary(functions, "cbrt", Exponentials::computeCubeRoot);
+    registerUnary(functions, "sin", value -> Trigonometry.computeSine(checkAngle(value)));
+    registerUnary(functions, "cos", value -> Trigonometry.computeCosine(checkAngle(value)));
+    registerUnary(functions, "tan", value -> Trigonometry.computeTangent(checkAngle(value)));
+    registerUnary(functions, "asin", value -> Trigonometry.computeArcSine(checkUnitRange(value)));
+    registerUnary(functions, "acos", value -> Trigonometry.computeArcCosine(checkUnitRange(value)));
+    registerUnary(functions, "atan", value -> Trigonometry.computeArcTangent(value, 1));
+    registerBinary(functions, "atan2", Trigonometry::computeArcTangent);
+  }
 
-private static void registerArithmetic(
+  private static void registerArithmetic(
       FunctionList functions, String name, DoubleBinaryOperator operator) {
     registerBinary(functions, name, operator);
     FunctionBody.Binary body =

@@ -180,7 +180,8 @@ final class MathFunctions {
       return distance.signum() == 0 ? 0 : distance.precision() - distance.scale() - 1;
     }
     return (int)
-        StrictMath.log10(Math.abs(computeNaturalLogarithm(value, MathContext.DECIMAL128).doubleValue()));
+        StrictMath.log10(
+            Math.abs(computeNaturalLogarithm(value, MathContext.DECIMAL128).doubleValue()));
   }
 
   /** Takes square roots until the value is near 1, and then sums the series of 2 artanh. */

@@ -113,7 +113,8 @@ final class NumericFunctions {
     }
     double weight =
         count.doubleValue()
-            * (baseWeight + StrictMath.log10(base.abs().scaleByPowerOfTen(-baseWeight).doubleValue()));
+            * (baseWeight
+                + StrictMath.log10(base.abs().scaleByPowerOfTen(-baseWeight).doubleValue()));
     if (weight > Numerics.MAX_INTEGER_DIGITS) {
       throw Numerics.createOverflowError();
     }

@@ -55,15 +55,22 @@ final class RegexPatterns {
     Matcher bracket = BRACKET_START.matcher(pattern);
     int bracketDepth = 0;
     int separatorCount = 0;
-    for (int index = 0; index < pattern.length(); index = pattern.offsetByCodePoints(index, 1)) { int character = pattern.codePointAt(index); int nextIndex = index + Character.charCount(character);
+    for (int index = 0; index < pattern.length(); index = pattern.offsetByCodePoints(index, 1)) {
+      int character = pattern.codePointAt(index);
+      int nextIndex = index + Character.charCount(character);
       boolean isEscape = escape.indexOf(character) >= 0;
       if (isEscape && bracketDepth == 0 && pattern.startsWith("\"", nextIndex)) {
         if (separatorCount == SEPARATORS.size()) {
           throw Regex.createError("it has more than two escaped double quotes");
         }
         result.append(SEPARATORS.get(separatorCount++));
-        index = nextIndex; } else if (isEscape) {
-        if (nextIndex < pattern.length()) { result.append('\\').appendCodePoint(pattern.codePointAt(nextIndex)); index = nextIndex; }} else if (bracketDepth > 0) {
+        index = nextIndex;
+      } else if (isEscape) {
+        if (nextIndex < pattern.length()) {
+          result.append('\\').appendCodePoint(pattern.codePointAt(nextIndex));
+          index = nextIndex;
+        }
+      } else if (bracketDepth > 0) {
         result.append(character == '\\' ? "\\" : "").appendCodePoint(character);
         bracketDepth += (character == '[' ? 1 : 0) - (character == ']' ? 1 : 0);
       } else if (bracket.region(index, pattern.length()).lookingAt()) {

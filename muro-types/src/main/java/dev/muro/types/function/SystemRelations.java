@@ -7,7 +7,14 @@ public final class SystemRelations {
   private static final Set<String> TABLES = UnsupportedBuiltIns.readTokens("system-tables.txt");
   private static final Set<String> VIEWS = UnsupportedBuiltIns.readTokens("system-views.txt");
 
+  /** The columns of the relations that Muro has, as {@code relation.column}. */
+  private static final Set<String> COLUMNS = UnsupportedBuiltIns.readTokens("system-columns.txt");
+
   private SystemRelations() {}
+
+  public static boolean containsColumn(String relationName, String columnName) {
+    return COLUMNS.contains(relationName + "." + columnName);
+  }
 
   public static boolean containsName(String schema, String name) {
     return TABLES.contains(schema + "." + name) || isView(schema, name);

@@ -1,11 +1,13 @@
 package dev.muro.types.math;
 
 import java.math.BigDecimal;
+
 /** A number of about 106 bits: the sum of {@code high}, its nearest double, and {@code low}. */
 record DoubleDouble(double high, double low) {
-  
 
-  static DoubleDouble of(double value) { return new DoubleDouble(value, 0); }
+  static DoubleDouble of(double value) {
+    return new DoubleDouble(value, 0);
+  }
 
   static DoubleDouble of(BigDecimal value) {
     double high = value.doubleValue();
@@ -26,13 +28,18 @@ record DoubleDouble(double high, double low) {
     return ofSum(sum.high, sum.low + lowSum.low);
   }
 
-  DoubleDouble negate() { return new DoubleDouble(-high, -low); }
+  DoubleDouble negate() {
+    return new DoubleDouble(-high, -low);
+  }
 
-  DoubleDouble multiply(double factor) { return multiply(of(factor)); }
+  DoubleDouble multiply(double factor) {
+    return multiply(of(factor));
+  }
 
   DoubleDouble multiply(DoubleDouble other) {
     double product = high * other.high;
-    return ofSum(product, Math.fma(high, other.high, -product) + (high * other.low + low * other.high));
+    return ofSum(
+        product, Math.fma(high, other.high, -product) + (high * other.low + low * other.high));
   }
 
   DoubleDouble divide(DoubleDouble divisor) {

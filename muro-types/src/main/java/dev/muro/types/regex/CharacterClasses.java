@@ -1,7 +1,8 @@
 package dev.muro.types.regex;
 
-import java.util.stream.IntStream;
 import java.util.BitSet;
+import java.util.stream.IntStream;
+
 /** The character classes and case variants of the locale C.UTF-8, in the JDK's pattern syntax. */
 final class CharacterClasses {
   static final String WORD = "[\\w\\p{IsAlphabetic}\\p{Nd}]";
@@ -53,7 +54,10 @@ final class CharacterClasses {
    */
   static String translateCharacter(int codePoint, boolean ignoresCase) {
     return ignoresCase && CASED_CODE_POINTS.get(codePoint)
-        ? "[" + quoteCharacter(Character.toLowerCase(codePoint)) + quoteCharacter(Character.toUpperCase(codePoint)) + "]"
+        ? "["
+            + quoteCharacter(Character.toLowerCase(codePoint))
+            + quoteCharacter(Character.toUpperCase(codePoint))
+            + "]"
         : quoteCharacter(codePoint);
   }
 
@@ -67,7 +71,9 @@ final class CharacterClasses {
       BitSet variants =
           CASED_CODE_POINTS.get(first, last + 1).stream()
               .map(offset -> first + offset)
-              .flatMap(member -> IntStream.of(Character.toLowerCase(member), Character.toUpperCase(member)))
+              .flatMap(
+                  member ->
+                      IntStream.of(Character.toLowerCase(member), Character.toUpperCase(member)))
               .filter(variant -> variant < first || variant > last)
               .collect(BitSet::new, BitSet::set, BitSet::or);
       int start = variants.nextSetBit(0);
@@ -88,6 +94,8 @@ final class CharacterClasses {
 
   /** Returns an empty class for a {@code codePoint} beyond Unicode, which an escape can denote. */
   private static String quoteCharacter(int codePoint) {
-    return codePoint > Character.MAX_CODE_POINT ? "[^\\d\\D]" : "\\x{" + Integer.toHexString(codePoint) + "}";
+    return codePoint > Character.MAX_CODE_POINT
+        ? "[^\\d\\D]"
+        : "\\x{" + Integer.toHexString(codePoint) + "}";
   }
 }

@@ -199,16 +199,19 @@ final class GroupAssigner {
         || copyCount > reference.copies().maxCount()) {
       return false;
     }
-    for (int offset = 0; offset < end - start; offset += Character.charCount(Character.codePointAt(text, start + offset))) {
+    for (int offset = 0;
+        offset < end - start;
+        offset += Character.charCount(Character.codePointAt(text, start + offset))) {
       int expected = Character.codePointAt(text, groupStart + offset % groupLength);
       int actual = Character.codePointAt(text, start + offset);
-      if (reference.ignoresCase() ? Character.toLowerCase(expected) != Character.toLowerCase(actual) : expected != actual) {
-return false;
+      if (reference.ignoresCase()
+          ? Character.toLowerCase(expected) != Character.toLowerCase(actual)
+          : expected != actual) {
+        return false;
       }
     }
     return true;
   }
-
 
   private void clearGroups(RegexNode node) {
     switch (node) {

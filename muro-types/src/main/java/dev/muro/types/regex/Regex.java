@@ -29,7 +29,9 @@ public final class Regex {
       jdkPattern = parser.compileTranslation();
       needsPositionSearch = parser.needsPositionSearch();
     } catch (PatternSyntaxException e) {
-      throw e.getDescription().startsWith("Look-behind") ? createUnsupportedError("a repeated group in a lookbehind constraint") : createError(e.getDescription());
+      throw e.getDescription().startsWith("Look-behind")
+          ? createUnsupportedError("a repeated group in a lookbehind constraint")
+          : createError(e.getDescription());
     } catch (StackOverflowError _) {
       throw createError("it is nested too deeply");
     }
@@ -41,7 +43,8 @@ public final class Regex {
         SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + reason);
   }
 
-static MuroException createUnsupportedError(String feature) {
-    return new MuroException(SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported in a regular expression");
+  static MuroException createUnsupportedError(String feature) {
+    return new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, feature + " is not supported in a regular expression");
   }
 }

@@ -110,7 +110,7 @@ sealed interface RegexNode {
 
     private volatile @Nullable Pattern pattern;
 
-    Atom(String source,  boolean isConstraint) {
+    Atom(String source, boolean isConstraint) {
       this.source = source;
       this.isConstraint = isConstraint;
     }

@@ -1,7 +1,7 @@
 package dev.muro.types.regex;
 
-import java.util.Objects;
 import static dev.muro.types.regex.CharacterClasses.WORD;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.regex.RegexNode.Preference;
@@ -13,6 +13,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -26,20 +27,22 @@ final class RegexParser {
   private static final Pattern LOOKAROUND = Pattern.compile("(\\(\\?<?[=!])");
   private static final Pattern BACK_REFERENCE = Pattern.compile("\\\\([1-9][0-9]{0,8})");
   private static final Pattern COMMENT = Pattern.compile("(\\(\\?#[^)]*\\)?)");
-  private static final Pattern EXPANDED_SPACE = Pattern.compile("(" + CharacterClasses.SPACE + "+|#[^\\n]*)");
+  private static final Pattern EXPANDED_SPACE =
+      Pattern.compile("(" + CharacterClasses.SPACE + "+|#[^\\n]*)");
 
   /**
    * Matches the empty text. The JDK's lookbehind steps back by UTF-16 units unless the pattern has
    * an unescaped supplementary character after its start.
    */
-  private static final String CODE_POINT_MODE = Character.toString(Character.MIN_SUPPLEMENTARY_CODE_POINT) + "{0}";
+  private static final String CODE_POINT_MODE =
+      Character.toString(Character.MIN_SUPPLEMENTARY_CODE_POINT) + "{0}";
 
   private static final String WORD_START = "(?=" + WORD + ")(?<!" + CODE_POINT_MODE + WORD + ")";
   private static final String WORD_END = "(?!" + WORD + ")(?<=" + CODE_POINT_MODE + WORD + ")";
 
   private static final int MAX_LOOKAROUND_REPETITIONS = 1 << 24;
 
-private final RegexLexer lexer;
+  private final RegexLexer lexer;
   private final StringBuilder translation = new StringBuilder();
   private final Map<String, RegexNode> atoms = new HashMap<>();
   private final Map<Integer, RegexNode> closedGroups = new HashMap<>();
@@ -62,7 +65,7 @@ private final RegexLexer lexer;
   RegexNode parsePattern() {
     isLiteral = isLiteral || lexer.accept("***=");
     if (!isLiteral) {
-      lexer.accept("***:" );
+      lexer.accept("***:");
       applyOptions(Objects.requireNonNullElse(lexer.acceptMatch(EMBEDDED_OPTIONS), ""));
     }
     if (isLiteral) {
@@ -210,9 +213,12 @@ private final RegexLexer lexer;
     if (lookaroundDepth > 0 || body == null) {
       throw Regex.createError("invalid backreference number");
     }
-    translation.append(ignoresCase ? "(?iu:\\" : "(?:\\").append(lexer.acceptMatch(BACK_REFERENCE)).append(')');
+    translation
+        .append(ignoresCase ? "(?iu:\\" : "(?:\\")
+        .append(lexer.acceptMatch(BACK_REFERENCE))
+        .append(')');
     RegexNode copy = new Sequence(List.of(body), new Traits(Preference.NONE, false, false, true));
-    
+
     Repetition oneCopy = new Repetition(copy, 1, 1, copy.traits());
     needsPositionSearch |=
         nestedRepeatedGroups.get(number)
@@ -263,7 +269,10 @@ private final RegexLexer lexer;
       }
     }
     // The JDK adds the maximum lengths in a lookbehind, and overflows with unbounded ones.
-    translation.append(lookaroundDepth > 0 && maxCount == Repetition.UNBOUNDED ? "{" + minCount + "," + MAX_LOOKAROUND_REPETITIONS + "}" : text);
+    translation.append(
+        lookaroundDepth > 0 && maxCount == Repetition.UNBOUNDED
+            ? "{" + minCount + "," + MAX_LOOKAROUND_REPETITIONS + "}"
+            : text);
     return maxCount == 0
         ? Sequence.of(List.of())
         : new Repetition(atom, minCount, maxCount, Traits.of(preference).combine(atom.traits()));

@@ -53,6 +53,10 @@ final class FrameBound {
                 * (kind == WindowFrame.BoundKind.PRECEDING ? -1 : 1);
       } else {
         Object limit = operands[2].evaluate(row, context);
+        if (isNaN(limit) && !isNaN(operands[1].evaluate(row, context))) {
+          // An infinite offset from an infinite key includes every number.
+          limit = isEnd == descending ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+        }
         if (limit != null) {
           return searchRange(partition, rowIndex, previous, limit, context);
         }
@@ -78,6 +82,10 @@ final class FrameBound {
       }
     }
     return position;
+  }
+
+  private static boolean isNaN(@Nullable Object value) {
+    return value instanceof Double number && number.isNaN();
   }
 
   private static Object checkOffset(@Nullable Object offset) {

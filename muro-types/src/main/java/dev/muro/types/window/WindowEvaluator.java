@@ -55,6 +55,9 @@ public final class WindowEvaluator {
     private int frameStart;
     private int frameEnd;
 
+    /** The first row in which the argument of ntile is not NULL, or a row after those seen. */
+    private int firstBucketRow;
+
     private Cursor(Partition partition, EvaluationContext context) {
       this.partition = partition;
       this.context = context;
@@ -81,8 +84,7 @@ public final class WindowEvaluator {
         case DENSE_RANK -> groupIndex + 1;
         case PERCENT_RANK -> groupStart / Math.max(1.0, partition.size() - 1.0);
         case CUME_DIST -> groupEnd / (double) partition.size();
-        case NTILE ->
-            evaluateArgument(0, 0) instanceof Long bucketCount ? findBucket(bucketCount) : null;
+        case NTILE -> findBucket();
         case LAG, LEAD ->
             evaluateArgument(1, rowIndex) instanceof Long offset
                 ? readNeighbor(call.function() == WindowFunction.LAG ? -offset : offset)
@@ -115,15 +117,20 @@ public final class WindowEvaluator {
       return (index >= frameStart && index < frameEnd) ? evaluateArgument(0, index) : null;
     }
 
-    /** The first buckets take one row more than the others. */
-    private Long findBucket(long bucketCount) {
+    /** Returns the bucket of ntile. The first buckets take one row more than the others. */
+    private @Nullable Long findBucket() {
+      if (!(evaluateArgument(0, firstBucketRow) instanceof Long bucketCount)) {
+        firstBucketRow++;
+        return null;
+      }
+      int offset = rowIndex - firstBucketRow;
       long smallSize =
           partition.size() / requirePositive(bucketCount, SqlState.INVALID_ARGUMENT_FOR_NTILE);
       long largeCount = partition.size() % bucketCount;
       return 1
-          + (rowIndex < largeCount * (smallSize + 1)
-              ? rowIndex / (smallSize + 1)
-              : (rowIndex - largeCount) / smallSize);
+          + (offset < largeCount * (smallSize + 1)
+              ? offset / (smallSize + 1)
+              : (offset - largeCount) / smallSize);
     }
 
     private long requirePositive(long value, SqlState state) {

@@ -219,10 +219,12 @@ final class AlterTableBinder {
       if (!drop.cascade()) {
         throw new MuroException(
             SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop %s because view %s depends on it"
+            "cannot drop %s because %s depends on it"
                 .formatted(describeColumn(drop.name()), readers.getFirst()));
       }
-      definitions.getSequenceEdits().add((current, _) -> Views.dropViews(current, readers, true));
+      definitions
+          .getSequenceEdits()
+          .add((current, _) -> Views.dropDefinitions(current, readers, true));
     }
     // Transactions that still see the column need its default in new rows.
     ColumnDescriptor column = columns.get(index);

@@ -7,6 +7,7 @@ import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -131,7 +132,7 @@ public record ObjectBinder(BindContext context) {
   BoundStatement.SchemaChange bindCreateRoutine(Statement.CreateRoutine create) {
     RoutineSpecification specification = create.routine();
     List<RoutineDescriptor.Parameter> parameters = bindParameters(specification.parameters());
-    RoutineDescriptor routine =
+    RoutineDescriptor unbound =
         new RoutineDescriptor(
             createTargetResolver().resolveNewName(specification.name()),
             specification.isProcedure(),
@@ -148,14 +149,20 @@ public record ObjectBinder(BindContext context) {
                 : null,
             resolveSearchPath(specification),
             specification.isSecurityDefiner(),
-            true);
-    RoutineParser.parseBody(routine, context.getNames().getCatalog());
+            true,
+            null);
+    RoutineParser.parseBody(unbound, context.getNames().getCatalog());
+    RoutineDescriptor routine =
+        specification.hasReturnBody() ? ReturnBodyBinder.bindCreation(unbound, context) : unbound;
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",
         (catalog, _) -> {
           RoutineDescriptor previous = catalog.findRoutine(routine.getSignature()).orElse(null);
           if (previous != null) {
             checkReplacement(previous, routine, create.replace());
+          }
+          if (routine.boundBody() != null) {
+            Views.checkStableNames(catalog, routine.boundBody());
           }
           return SchemaObjects.replaceObjects(
               catalog, object -> object.equals(previous), List.of(routine));
@@ -265,9 +272,16 @@ public record ObjectBinder(BindContext context) {
         return result;
       }
     } else {
-      RoutineDescriptor routine = findRoutine(catalog, drop.kind(), objectName).orElse(null);
-      if (routine != null) {
-        return SchemaObjects.dropRoutine(catalog, routine, drop.cascade());
+      // The routines of one statement may depend on each other, so the first edit drops them all.
+      Catalog original = context.getNames().getCatalog();
+      if (findRoutine(original, drop.kind(), objectName).isPresent()) {
+        return Views.dropDefinitions(
+            catalog,
+            drop.names().stream()
+                .flatMap(each -> findRoutine(original, drop.kind(), each).stream())
+                .map(RoutineDescriptor::getSignature)
+                .toList(),
+            drop.cascade());
       }
     }
     MuroException error = createUndefinedError(drop.kind(), name);

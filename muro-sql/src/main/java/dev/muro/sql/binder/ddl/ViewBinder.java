@@ -1,7 +1,9 @@
 package dev.muro.sql.binder.ddl;
 
 import dev.muro.catalog.LongNames;
+import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -22,6 +24,7 @@ import dev.muro.types.expr.Expression;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the definitions of views, and inlines their queries where a statement reads them. */
 public final class ViewBinder {
@@ -73,31 +76,52 @@ public final class ViewBinder {
     context.countViewReference();
     Set<String> outerNames = Set.copyOf(context.getNamedRelations());
 
-    Relation relation =
-        context.bindViewText(
-            view,
-            () ->
-                new BlockPlanner(context)
-                    .planBlock(new QueryBinder(context).bindQuery(query, Scope.EMPTY)));
+    Relation relation = context.bindViewText(view, () -> planQuery(query));
     context.getNamedRelations().retainAll(outerNames);
     context.getColumnSources().addRelation(view.name(), relation.columns());
     return relation;
   }
 
+  Relation planQuery(Query query) {
+    return new BlockPlanner(context)
+        .planBlock(new QueryBinder(context).bindQuery(query, Scope.EMPTY));
+  }
+
   /**
-   * Fails with 2BP01 if the text of a view needs the type {@code droppedName}, which {@code
-   * resolver} lacks.
+   * Binds {@code definition}, a view or a RETURN body, and reports its columns to {@code usage}.
+   */
+  static void bindDefinition(
+      NameResolver resolver, ViewDescriptor definition, @Nullable ViewColumnUsage usage) {
+    RoutineDescriptor routine =
+        resolver
+            .getCatalog()
+            .findRoutine(definition.name())
+            .filter(found -> definition.equals(found.boundBody()))
+            .orElse(null);
+    BindContext context =
+        new BindContext(
+            resolver, routine == null ? List.of() : ReturnBodyBinder.listInputTypes(routine), null);
+    context.setColumnUsage(usage);
+    if (routine == null) {
+      new ViewBinder(context).bindReference(definition);
+    } else {
+      context.bindRoutineBody(definition, () -> ReturnBodyBinder.bindBody(routine, context));
+    }
+  }
+
+  /**
+   * Fails with 2BP01 if a RETURN body or the text of a view needs the type {@code droppedName},
+   * which {@code resolver} lacks.
    */
   static void checkTypesExist(NameResolver resolver, String droppedName) {
-    for (ViewDescriptor view : resolver.getCatalog().views().values()) {
+    for (ViewDescriptor view : Views.listDefinitions(resolver.getCatalog())) {
       try {
-        new ViewBinder(new BindContext(resolver, List.of(), null)).bindReference(view);
+        bindDefinition(resolver, view, null);
       } catch (MuroException e) {
         if (e.getSqlState() == SqlState.UNDEFINED_OBJECT) {
           throw new MuroException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-              "cannot drop type %s because view %s depends on it"
-                  .formatted(droppedName, view.name()),
+              "cannot drop type %s because %s depends on it".formatted(droppedName, view.name()),
               e);
         }
       }

@@ -3,7 +3,6 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
-import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
@@ -23,16 +22,17 @@ public final class ViewColumnUsage {
     this.columnIndex = columnIndex;
   }
 
-  /** Returns the names of the views that read the column {@code columnIndex} of {@code table}. */
+  /**
+   * Returns the names of the views and RETURN bodies that read the column {@code columnIndex} of
+   * {@code table}.
+   */
   static List<String> listReadingViews(
       NameResolver resolver, TableDescriptor table, int columnIndex) {
     List<String> names = new ArrayList<>();
-    for (ViewDescriptor view : resolver.getCatalog().views().values()) {
+    for (ViewDescriptor view : Views.listDefinitions(resolver.getCatalog())) {
       if (Views.hasColumnsOf(resolver.getCatalog(), view, table)) {
         ViewColumnUsage usage = new ViewColumnUsage(table.name(), columnIndex);
-        BindContext context = new BindContext(resolver, List.of(), null);
-        context.setColumnUsage(usage);
-        new ViewBinder(context).bindReference(view);
+        ViewBinder.bindDefinition(resolver, view, usage);
         if (usage.isUsed) {
           names.add(view.name());
         }

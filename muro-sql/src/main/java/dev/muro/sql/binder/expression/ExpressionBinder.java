@@ -179,7 +179,7 @@ public final class ExpressionBinder {
         return variable;
       }
     }
-    return scope.resolveColumn(name.table(), name.name());
+    return context.getUnsupportedColumns().resolveColumn(scope, name);
   }
 
   /** Returns {@code left IS NOT DISTINCT FROM right}. */
@@ -373,11 +373,12 @@ public final class ExpressionBinder {
 
   private QueryBlock bindSubquery(Query query) {
     QueryBinder queries = new QueryBinder(context);
-    // The ids of its WITH clause belong to the subquery too.
-    int firstColumnId = context.getNextColumnId();
-    return queries
-        .resolveUnknownOutputs(queries.bindQuery(query, scope))
-        .withFirstColumnId(firstColumnId);
+    return context
+        .getOuterAggregates()
+        .bindSubquery(
+            context,
+            call -> requireGrouping().addAggregate(call),
+            () -> queries.resolveUnknownOutputs(queries.bindQuery(query, scope)));
   }
 
   private Expression bindScalarSubquery(Query query) {
@@ -462,10 +463,14 @@ public final class ExpressionBinder {
               "window function " + call.name() + " requires an OVER clause");
     }
     if (AggregateBuilder.isAggregate(call.name())) {
-      GroupingBinder groups = requireGrouping();
       AggregateBuilder.Aggregate aggregate =
           buildAggregate(call, new ExpressionBinder(context, scope, AGGREGATE_ARGUMENTS));
-      return aggregate.finisher().apply(groups.addAggregate(aggregate.call()));
+      Expression outerValue =
+          context.getOuterAggregates().tryAddAggregate(context, aggregate.call());
+      return aggregate
+          .finisher()
+          .apply(
+              outerValue == null ? requireGrouping().addAggregate(aggregate.call()) : outerValue);
     }
     if (SetFunctions.isSetFunction(call.name())) {
       return bindSetFunction(call);

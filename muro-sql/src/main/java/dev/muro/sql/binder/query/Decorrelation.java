@@ -127,6 +127,11 @@ record Decorrelation(
     List<ColumnReference> keyColumns = context.createColumnsFor(keys);
     List<Expression> conditions = new ArrayList<>();
     for (int i = 0; i < keyColumns.size(); i++) {
+      TypeKind kind = keys.get(i).type().kind();
+      if ((kind.isArray() ? kind.getElementKind() : kind) == TypeKind.JSON) {
+        // The type has no equality operator, and its text is another key.
+        continue;
+      }
       conditions.add(
           ExpressionBinder.buildNullSafeEquality(
               context.getBuilder(), keys.get(i), keyColumns.get(i)));

@@ -12,6 +12,7 @@ import dev.muro.sql.ast.FromItem.JoinKind;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.ddl.ViewBinder;
@@ -111,6 +112,7 @@ public final class FromBinder {
       return createSource(common.createReference(context), alias, common.getColumnNames());
     }
     QualifiedName name = context.getNames().resolveRelation(item.name());
+    context.getUnsupportedColumns().recordRelation(name);
     SystemView view = context.getNames().findSystemView(name);
     if (view != null) {
       List<String> names = view.columns().stream().map(ResultColumn::name).toList();
@@ -135,6 +137,10 @@ public final class FromBinder {
       return createSource(
           new ViewBinder(context).bindReference(userView), alias, userView.columnNames());
     }
+    if (NameResolver.isUserObject(name)
+        && context.getNames().getCatalog().findSequence(name.name()).isPresent()) {
+      throw SqlErrors.createUnsupported("reading the sequence " + name.name() + " as a table");
+    }
     TableDescriptor table = context.getNames().resolveTable(item.name());
     context.recordFromItem(item, alias, table);
     Source source = bindTable(table, alias, lock != null && lock.exclusive());
@@ -152,6 +158,7 @@ public final class FromBinder {
   public Source bindTable(
       TableDescriptor table, FromItem.@Nullable Alias tableAlias, boolean forUpdate) {
     context.getNamedRelations().add(table.name());
+    context.getUnsupportedColumns().recordTable();
     FromItem.Alias alias = getAlias(tableAlias, table.name());
     Relation scan = context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate));
     context.getColumnSources().addRelation(table.name(), scan.columns());

@@ -225,10 +225,9 @@ public final class GroupingBinder {
       return;
     }
     BindContext.ColumnOrigin origin = context.findOrigin(column);
-    if (sets != null
-        || origin == null
+    if (origin == null
         || origin.primaryKey().isEmpty()
-        || !keys.containsAll(origin.primaryKey())) {
+        || !origin.primaryKey().stream().allMatch(this::isInEverySet)) {
       throw new MuroException(
           SqlState.GROUPING_ERROR,
           "column \"%s\" must appear in the GROUP BY clause or be used in an aggregate function"
@@ -236,6 +235,23 @@ public final class GroupingBinder {
     }
     dependentColumns.add(origin);
     addKey(column);
+    if (sets != null) {
+      sets =
+          new QueryBlock.GroupingSets(
+              sets.keyIndexes().stream()
+                  .map(
+                      set ->
+                          Stream.concat(set.stream(), Stream.of(keys.size() - 1))
+                              .collect(Collectors.toSet()))
+                  .toList(),
+              sets.numberColumn());
+    }
+  }
+
+  private boolean isInEverySet(Expression key) {
+    return keys.contains(key)
+        && (sets == null
+            || sets.keyIndexes().stream().allMatch(set -> set.contains(keys.indexOf(key))));
   }
 
   /** Returns the columns that count as grouped only because their table's primary key is. */

@@ -97,10 +97,12 @@ public final class RoutineUsage {
       for (String word : RoutineParser.collectWords(next, catalog)) {
         addName(word, words, pending);
       }
-      SearchPath path =
-          next.searchPath() == null
-              ? resolver.getSearchPath()
-              : SearchPath.parse(next.searchPath());
+      ViewDescriptor boundBody = next.boundBody();
+      if (boundBody != null) {
+        addDependencyNames(boundBody, words, pending);
+      }
+      String pathText = boundBody == null ? next.searchPath() : boundBody.searchPath();
+      SearchPath path = pathText == null ? resolver.getSearchPath() : SearchPath.parse(pathText);
       if (path.schemas().contains(SearchPath.INFORMATION_SCHEMA)) {
         words.add(SearchPath.INFORMATION_SCHEMA);
       }
@@ -175,13 +177,19 @@ public final class RoutineUsage {
       pending.addAll(catalog.listRoutines(name));
       ViewDescriptor view = catalog.views().get(name);
       if (view != null) {
-        for (String dependency : view.dependencies()) {
-          addName(
-              catalog.findRoutine(dependency).map(RoutineDescriptor::name).orElse(dependency),
-              names,
-              pending);
-        }
+        addDependencyNames(view, names, pending);
       }
+    }
+  }
+
+  private void addDependencyNames(
+      ViewDescriptor view, Set<String> names, Deque<RoutineDescriptor> pending) {
+    Catalog catalog = resolver.getCatalog();
+    for (String dependency : view.dependencies()) {
+      addName(
+          catalog.findRoutine(dependency).map(RoutineDescriptor::name).orElse(dependency),
+          names,
+          pending);
     }
   }
 }
