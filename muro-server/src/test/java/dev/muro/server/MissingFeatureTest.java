@@ -13,6 +13,10 @@ class MissingFeatureTest extends ClusterTestBase {
       strings = {
         "SET work_mem = '1GB'",
         "SHOW enable_seqscan",
+        "SET TIME ZONE 'CET-1CEST'",
+        "SELECT now() AT TIME ZONE 'CET-1CEST,M3.5.0,M10.5.0/3'",
+        "SELECT 'P0001-02-03T04:05:06'::interval",
+        "SELECT '0x10'::float8",
         "SELECT current_setting('Work_Mem')",
         "SELECT float8(1)",
         "SELECT @ 1",

@@ -53,7 +53,7 @@ class OutdatedIndexTest {
   @Test
   void indexesOfChangedFunctionsAreRebuilt(@TempDir Path directory) throws Exception {
     ReleasedData.extractArchive("changed-functions", directory);
-    try (TestCluster cluster = new TestCluster(directory, List.of("hq"), /* bootstrap= */ false);
+    try (TestCluster cluster = TestCluster.upgradeRelease(directory, List.of("hq"));
         Connection opened = cluster.connect(0)) {
       connection = opened;
       long deadlineNanos = System.nanoTime() + REBUILD_TIMEOUT.toNanos();

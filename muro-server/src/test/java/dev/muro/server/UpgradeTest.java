@@ -120,7 +120,7 @@ class UpgradeTest {
   @Test
   void releasedReturnBodyKeepsItsColumns(@TempDir Path directory) throws Exception {
     ReleasedData.extractArchive("changed-functions", directory);
-    try (TestCluster cluster = new TestCluster(directory, List.of("hq"), /* bootstrap= */ false)) {
+    try (TestCluster cluster = TestCluster.upgradeRelease(directory, List.of("hq"))) {
       try (Connection connection = cluster.connect(0)) {
         executeSql(
             connection,

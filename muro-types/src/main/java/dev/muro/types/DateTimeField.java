@@ -7,8 +7,8 @@ import java.util.Optional;
 
 /** The units of interval literals, {@code date_trunc} and {@code extract}, with their synonyms. */
 public enum DateTimeField {
-  MICROSECOND("microsecond", "microseconds", "usec", "usecs", "us"),
-  MILLISECOND("millisecond", "milliseconds", "msec", "msecs", "ms"),
+  MICROSECOND("microsecond", "microseconds", "usec", "usecs", "usecond", "useconds", "us"),
+  MILLISECOND("millisecond", "milliseconds", "msec", "msecs", "msecond", "mseconds", "ms"),
   SECOND("second", "seconds", "sec", "secs", "s"),
   MINUTE("minute", "minutes", "min", "mins", "m"),
   HOUR("hour", "hours", "hr", "hrs", "h"),
@@ -17,9 +17,9 @@ public enum DateTimeField {
   MONTH("month", "months", "mon", "mons"),
   QUARTER("quarter", "qtr"),
   YEAR("year", "years", "yr", "yrs", "y"),
-  DECADE("decade", "decades"),
-  CENTURY("century", "centuries"),
-  MILLENNIUM("millennium", "millennia"),
+  DECADE("decade", "decades", "dec", "decs"),
+  CENTURY("century", "centuries", "c", "cent"),
+  MILLENNIUM("millennium", "millennia", "millenniums", "mil", "mils"),
   DAY_OF_WEEK("dow"),
   ISO_DAY_OF_WEEK("isodow"),
   DAY_OF_YEAR("doy"),
@@ -28,7 +28,7 @@ public enum DateTimeField {
   TIME_ZONE("timezone"),
   TIME_ZONE_HOUR("timezone_hour"),
   TIME_ZONE_MINUTE("timezone_minute"),
-  JULIAN("julian");
+  JULIAN("julian", "j", "jd");
 
   private static final Map<String, DateTimeField> UNITS_BY_NAME = new HashMap<>();
 

@@ -22,6 +22,13 @@ import java.util.stream.Collectors;
 public final class TimeZones {
   private static final Pattern POSIX_OFFSET =
       Pattern.compile("(?:[a-z]{3,}|<[^>]*>)?([+-]?)(\\d{1,2})(?::(\\d{2}))?");
+
+  /** Also has seconds, any name, and the name, offset and rules of summer time. */
+  private static final Pattern POSIX_ZONE =
+      Pattern.compile(
+          "(?:<[^>]*>|[^\\d,+-]*+)OFFSET(?:(?:<[^>]*>|[^\\d,+:-][^\\d,+-]*+)(?:OFFSET)?(?:(?:,[jm]?\\d[\\d.]*+(?:/OFFSET)?){2})?)?"
+              .replace("OFFSET", "[+-]?0*(?:16[0-7]|1[0-5]\\d|\\d\\d?)(?::[0-5]?\\d){0,2}"));
+
   private static final ResourceBundle ABBREVIATIONS =
       ResourceBundle.getBundle("dev.muro.types.zone-abbreviations", Locale.ROOT);
   private static final int MOSCOW_OFFSET_SECONDS = 3 * 3600;
@@ -30,6 +37,10 @@ public final class TimeZones {
           .collect(Collectors.toMap(id -> id.toLowerCase(Locale.ROOT), Function.identity()));
 
   private TimeZones() {}
+
+  public static boolean isAbbreviation(String name) {
+    return ABBREVIATIONS.containsKey(name.toLowerCase(Locale.ROOT));
+  }
 
   /**
    * Resolves a zone in a literal or in AT TIME ZONE, where an abbreviation takes precedence.
@@ -51,6 +62,7 @@ public final class TimeZones {
 
   /**
    * Finds an IANA name in any case, or a POSIX offset such as UTC+3, which is west of Greenwich.
+   * Fails with 0A000 for another POSIX zone, such as CET-1CEST.
    */
   public static Optional<ZoneId> findByName(String name) {
     String lowerCaseName = name.toLowerCase(Locale.ROOT);
@@ -63,6 +75,15 @@ public final class TimeZones {
       // The JDK omits these IANA names.
       return Optional.of(ZoneId.of(ABBREVIATIONS.getString(lowerCaseName)));
     }
+    Optional<ZoneId> offset = findPosixOffset(lowerCaseName);
+    if (offset.isEmpty() && POSIX_ZONE.matcher(lowerCaseName).matches()) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED, "the POSIX time zone \"" + name + "\" is not supported");
+    }
+    return offset;
+  }
+
+  private static Optional<ZoneId> findPosixOffset(String lowerCaseName) {
     Matcher matcher = POSIX_OFFSET.matcher(lowerCaseName);
     if (!matcher.matches()) {
       return Optional.empty();

@@ -17,7 +17,8 @@ final class TypeNames {
                   + "aclitem,pg_lsn,pg_snapshot,txid_snapshot,refcursor,regprocedure,regoper,"
                   + "regoperator,regcollation,regrole,regconfig,regdictionary,cstring,event_trigger,"
                   + "anyarray,anyelement,anynonarray,anyenum,anyrange,anycompatible,"
-                  + "anycompatiblearray")
+                  + "anycompatiblearray,record,unknown,gtsvector,pg_brin_bloom_summary,pg_ddl_command,"
+                  + "pg_brin_minmax_multi_summary,pg_dependencies,pg_mcv_list,pg_ndistinct,pg_node_tree")
               .split(",", -1));
 
   private TypeNames() {}

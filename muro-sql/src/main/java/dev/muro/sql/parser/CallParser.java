@@ -53,8 +53,10 @@ final class CallParser {
   Expr.Call parseCall() {
     boolean isBuiltIn =
         tokens.peek().kind() == Kind.WORD && KEYWORD_FUNCTIONS.contains(tokens.peek().text());
+    boolean isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
     String name = tokens.parseLabel();
     if (tokens.accept(".")) {
+      isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
       isBuiltIn = name.equals(SearchPath.SYSTEM_SCHEMA);
       name = (isBuiltIn ? "" : name + ".") + tokens.parseLabel();
     }
@@ -63,7 +65,7 @@ final class CallParser {
     }
     int start = tokens.getPosition();
     Expr.Call call =
-        switch (name) {
+        switch (isQuoted ? "" : name) {
           case "extract" -> parseExtract();
           case "position" -> parsePosition();
           case "substring" -> parseSubstring();

@@ -95,6 +95,8 @@ final class TypeParser {
       name = "float8";
     } else if (tokens.accept("character", "varying") || tokens.accept("char", "varying")) {
       name = "varchar";
+    } else if (tokens.accept("bit", "varying")) {
+      name = "varbit";
     } else {
       name = tokens.parseIdentifier();
     }

@@ -20,6 +20,7 @@ final class ScalarGenerator {
     TIME_OUTPUT,
     TIME_INPUT,
     TIME_FIELD,
+    TIME_LITERAL,
     INTERVAL,
     REGEX,
     UNICODE_TEXT,
@@ -57,6 +58,7 @@ final class ScalarGenerator {
                   pickWord(
                       "microseconds milliseconds second minute hour day week month quarter year decade century millennium dow isodow doy isoyear epoch julian timezone timezone_hour timezone_minute"),
                   generateTime());
+      case TIME_LITERAL -> generateTimeLiteral();
       case INTERVAL -> "'%s'::interval".formatted(generateInterval());
       case REGEX -> generateRegexCall();
       case UNICODE_TEXT -> generateUnicodeCall();
@@ -161,6 +163,55 @@ final class ScalarGenerator {
     }
     return "%s('%s', '%s')"
         .formatted(pickWord("to_timestamp to_timestamp to_date"), text, template);
+  }
+
+  private String generateTimeLiteral() {
+    String type = pickWord("date time timestamp timestamptz timestamptz");
+    String delimiter = pick("-", "/", ".", " ", " ", ", ");
+    String date =
+        random.nextBoolean()
+            ? pickWord(
+                "2026-02-01 20260201 260201 2026.031 2026-366 31JAN2026 01feb26 J2461073 J2461073.25 y2026m2d1 2026-02-30")
+            : String.join(
+                delimiter,
+                pickWord("1 02 13 2026 Feb"),
+                pickWord("1 02 12 30 sept"),
+                pickWord("00 3 26 99 2026"));
+    String time =
+        pickWord(
+            "10:30 1:2:3 10:30:00.25 30:15.5 101500 1015 101500.5 23:59:59.999999 25:00 10:61 allballs h10mm30s5");
+    String zone =
+        pick(
+            "",
+            "",
+            "Z",
+            "-03",
+            "+0530",
+            " +5:30:15",
+            " - 8",
+            "+16",
+            " CET",
+            " MET DST",
+            " Europe/Zurich",
+            " UTC+3",
+            " Japan",
+            " No/Zone",
+            " nozone");
+    return "'%s%s'::%s"
+        .formatted(
+            (type.equals("time")
+                    ? pick("%2$s%3$s", "%2$s%3$s", "T%2$s", "2026-02-01 %2$s%3$s")
+                    : pick(
+                        "%s",
+                        "%s %s%s",
+                        "%s %s%s",
+                        "%sT%s%s",
+                        "Sunday, %s at %s",
+                        "%2$s %1$s",
+                        "Sun Feb 01 %2$s%3$s 2026"))
+                .formatted(date, time, zone),
+            pick("", "", "", "", " BC", " PM"),
+            type);
   }
 
   private String generateInterval() {

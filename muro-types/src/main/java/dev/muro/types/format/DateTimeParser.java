@@ -4,9 +4,11 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SessionValues;
 import dev.muro.types.TimeZones;
 import dev.muro.types.TypeKind;
-import java.time.DateTimeException;
+import dev.muro.types.format.DateTimeToken.Kind;
+import dev.muro.types.format.LiteralFields.Field;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
@@ -16,175 +18,265 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
-import java.util.Locale;
+import java.util.List;
+import java.util.function.Function;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
-/** Parses dates and timestamps, and the special values such as {@code now}. */
+/** Parses dates, times and timestamps token by token, as PostgreSQL does. */
 final class DateTimeParser {
-  private static final Pattern SYNTAX =
-      Pattern.compile(
-          "(?:(\\d{4,7})[-/](\\d{1,2})[-/](\\d{1,7})|(\\d{4})(\\d{2})(\\d{2}))"
-              + "(?:(?:T| +)(\\d{1,2}):(\\d{1,2})(?::(\\d{1,2})(?:\\.(\\d{0,30}))?)?)?"
-              + "(?: *(AM|PM)\\b)?(?: +(BC|AD)\\b)?"
-              + "(?: *([+-])(\\d{1,2})(?::?(\\d{2})(?::(\\d{2}))?)?| *(?!T\\d)([A-Z][\\w/+:-]*))??"
-              + "(?: +(BC|AD))?",
-          Pattern.CASE_INSENSITIVE);
-
-  // Capturing groups of SYNTAX.
-  private static final int DELIMITED_YEAR = 1;
-  private static final int COMPACT_YEAR = 4;
-  private static final int HOUR = 7;
-  private static final int MINUTE = 8;
-  private static final int SECOND = 9;
-  private static final int FRACTION = 10;
-  private static final int MERIDIEM = 11;
-  private static final int ERA_BEFORE_ZONE = 12;
-  private static final int OFFSET_SIGN = 13;
-  private static final int OFFSET_HOURS = 14;
-  private static final int OFFSET_MINUTES = 15;
-  private static final int OFFSET_SECONDS = 16;
-  private static final int ZONE_NAME = 17;
-  private static final int ERA_AFTER_ZONE = 18;
-
   static final int MAX_OFFSET_HOURS = 15;
 
-  private DateTimeParser() {}
+  private static final Pattern OFFSET = Pattern.compile("[+-](\\d++)(?::(\\d*+)(?::(\\d*+))?)?");
+
+  private final String text;
+  private final TypeKind kind;
+  private final EvaluationContext context;
+  private final LiteralFields fields;
+
+  /** The word that gives the unit of the next number, or an empty string. */
+  private String label = "";
+
+  /** The word {@code epoch} or that of an infinity, which overrides the fields. */
+  private @Nullable String specialValue;
+
+  /** Gives the literal's zone for its local time. */
+  private @Nullable Function<Temporal, ZoneId> zoneResolver;
+
+  private boolean needsDateForZone;
+  private boolean dependsOnContext;
+
+  private DateTimeParser(String text, TypeKind kind, EvaluationContext context) {
+    this.text = text;
+    this.kind = kind;
+    this.context = context;
+    fields =
+        new LiteralFields(
+            text,
+            kind,
+            () -> useContext().getSettings().getOrDefault(SessionValues.DATE_STYLE, ""));
+  }
 
   static Object parse(String text, TypeKind kind, EvaluationContext context) {
     Instant canonical =
         kind == TypeKind.TIMESTAMPTZ ? CanonicalTimestamps.parseInstant(text) : null;
-    if (canonical != null) {
-      return canonical;
-    }
-    Matcher matcher = SYNTAX.matcher(text.trim());
-    if (!matcher.matches()
-        && !matcher.reset(DateSpellings.rewriteYearFirst(text.trim(), context)).matches()) {
-      ZonedDateTime value = parseSpecialValue(text, kind, context);
-      return switch (kind) {
-        case DATE -> value.toLocalDate();
-        case TIMESTAMP -> value.toLocalDateTime();
-        default -> value.toInstant();
-      };
-    }
-    try {
-      LocalDate date = readDate(matcher);
-      LocalDateTime timestamp = date.atStartOfDay().plus(readMicros(matcher), ChronoUnit.MICROS);
-      ZoneId zone = readZone(matcher, timestamp, text, kind, context);
-      return switch (kind) {
-        case DATE -> DateTimes.toDate(date.toEpochDay());
-        case TIMESTAMP -> DateTimes.checkRange(timestamp);
-        default -> DateTimes.toInstant(timestamp, zone);
-      };
-    } catch (DateTimeException _) {
-      throw createRangeError(text);
-    }
+    return canonical != null ? canonical : new DateTimeParser(text, kind, context).parseDateTime();
   }
 
-  /** Parses a time of day. A date before it and a zone after it are ignored. */
+  /** Parses a time of day. A date before it and a zone after it are only validated. */
   static LocalTime parseTime(String text, EvaluationContext context) {
-    String trimmed = text.trim();
-    if (trimmed.equalsIgnoreCase("now")) {
-      return LocalTime.ofInstant(context.getTransactionTime(), context.getTimeZone());
+    DateTimeParser parser = new DateTimeParser(text, TypeKind.TIME, context);
+    parser.readTokens();
+    long micros = parser.fields.toMicros();
+    if (parser.fields.hasDateField() || parser.needsDateForZone) {
+      var _ = parser.fields.toDate();
     }
-    Matcher matcher =
-        SYNTAX.matcher(trimmed.matches("\\d{1,2}:.*") ? "2000-01-01 " + trimmed : trimmed);
-    if (!matcher.matches() || matcher.start(HOUR) < 0) {
-      throw TextFormat.createSyntaxError(text, TypeKind.TIME);
-    }
-    try {
-      var _ = readZone(matcher, Instant.EPOCH, text, TypeKind.TIME, context);
-      return DateTimes.toTime(readMicros(matcher));
-    } catch (DateTimeException _) {
-      throw createRangeError(text);
-    }
+    parser.fields.checkSyntax(parser.fields.hasTime());
+    return DateTimes.toTime(micros);
   }
 
+  /** Returns whether {@code text} has the same value, or the same error, in every session. */
   static boolean isContextIndependent(String text, TypeKind kind) {
-    Matcher matcher = SYNTAX.matcher(text.trim());
-    return matcher.matches()
-        && (kind != TypeKind.TIMESTAMPTZ
-            || matcher.start(OFFSET_SIGN) >= 0
-            || matcher.start(ZONE_NAME) >= 0);
+    DateTimeParser parser = new DateTimeParser(text, kind, EvaluationContext.EMPTY);
+    try {
+      var _ = parser.parseDateTime();
+    } catch (MuroException _) {
+      // The caller gets the error when it parses the text.
+    }
+    return !parser.dependsOnContext;
   }
 
-  private static ZonedDateTime parseSpecialValue(
-      String text, TypeKind kind, EvaluationContext context) {
-    ZonedDateTime now = context.getTransactionTime().atZone(context.getTimeZone());
-    return switch (text.trim().toLowerCase(Locale.ROOT)) {
-      case "now" -> now;
-      case "today" -> now.truncatedTo(ChronoUnit.DAYS);
-      case "tomorrow" -> now.plusDays(1).truncatedTo(ChronoUnit.DAYS);
-      case "yesterday" -> now.minusDays(1).truncatedTo(ChronoUnit.DAYS);
-      case "epoch" -> Instant.EPOCH.atZone(ZoneOffset.UTC);
-      case "infinity", "-infinity" -> throw DateTimes.createInfinityError();
-      default -> throw TextFormat.createSyntaxError(text, kind);
+  private EvaluationContext useContext() {
+    dependsOnContext = true;
+    return context;
+  }
+
+  private Object parseDateTime() {
+    readTokens();
+    if (specialValue != null) {
+      if (!specialValue.equals("epoch")) {
+        throw DateTimes.createInfinityError();
+      }
+      return parse("1970-01-01 UTC", kind, context);
+    }
+    long micros = fields.toMicros();
+    LocalDate date = fields.toDate();
+    LocalDateTime timestamp = date.atStartOfDay().plus(micros, ChronoUnit.MICROS);
+    return switch (kind) {
+      case DATE -> DateTimes.toDate(date.toEpochDay());
+      case TIMESTAMP -> DateTimes.checkRange(timestamp);
+      default ->
+          DateTimes.toInstant(
+              timestamp.minusHours(fields.hasField(Field.SUMMER_TIME) ? 1 : 0),
+              zoneResolver == null ? useContext().getTimeZone() : zoneResolver.apply(timestamp));
     };
   }
 
-  private static LocalDate readDate(Matcher matcher) {
-    int yearGroup = matcher.start(DELIMITED_YEAR) >= 0 ? DELIMITED_YEAR : COMPACT_YEAR;
-    int year = readInt(matcher, yearGroup);
-    if (year == 0) {
-      throw new DateTimeException("year 0 does not exist");
-    }
-    boolean isBeforeCommonEra =
-        "BC".equalsIgnoreCase(matcher.group(ERA_BEFORE_ZONE))
-            || "BC".equalsIgnoreCase(matcher.group(ERA_AFTER_ZONE));
-    return LocalDate.of(
-        isBeforeCommonEra ? 1 - year : year,
-        readInt(matcher, yearGroup + 1),
-        readInt(matcher, yearGroup + 2));
-  }
-
-  private static long readMicros(Matcher matcher) {
-    int hour = readInt(matcher, HOUR);
-    int minute = readInt(matcher, MINUTE);
-    int second = readInt(matcher, SECOND);
-    String meridiem = matcher.group(MERIDIEM);
-    if (minute > 59 || second > 60 || (meridiem != null && hour > 12)) {
-      throw new DateTimeException("time field out of range");
-    }
-    if (meridiem != null) {
-      hour = hour % 12 + (meridiem.equalsIgnoreCase("PM") ? 12 : 0);
-    }
-    long micros = ((hour * 60L + minute) * 60 + second) * DateTimes.MICROS_PER_SECOND;
-    String fraction = matcher.group(FRACTION);
-    if (fraction != null) {
-      micros += (long) Math.rint(Double.parseDouble("0." + fraction) * 1e6);
-    }
-    if (micros > DateTimes.MICROS_PER_DAY) {
-      throw new DateTimeException("time is after 24:00:00");
-    }
-    return micros;
-  }
-
-  private static ZoneId readZone(
-      Matcher matcher, Temporal time, String text, TypeKind kind, EvaluationContext context) {
-    String zoneName = matcher.group(ZONE_NAME);
-    if (zoneName != null) {
-      try {
-        return TimeZones.resolveAbbreviationOrName(zoneName, time);
-      } catch (MuroException unknownZone) {
-        throw zoneName.contains("/") ? unknownZone : TextFormat.createSyntaxError(text, kind);
+  private void readTokens() {
+    List<DateTimeToken> tokens = DateTimeToken.splitLiteral(text);
+    for (int index = 0; index < tokens.size(); index++) {
+      String token = tokens.get(index).text();
+      boolean allowsDate =
+          kind != TypeKind.TIME
+              || (index == 0
+                  && tokens.size() > 1
+                  && (tokens.get(1).kind() == Kind.TIME
+                      || tokens.getLast().kind() == Kind.COMPOUND));
+      switch (tokens.get(index).kind()) {
+        case TIME -> {
+          consumeTimeLabel();
+          fields.readDelimitedTime(token);
+        }
+        case COMPOUND -> readCompound(token, allowsDate);
+        case NUMBER -> {
+          if (kind == TypeKind.TIME && allowsDate && token.contains(".")) {
+            fields.readDelimitedDate(token);
+          } else {
+            readNumber(token);
+          }
+        }
+        case OFFSET -> readOffset(token);
+        case WORD -> {
+          if (token.equals("t")) {
+            fields.checkSyntax(
+                (kind == TypeKind.TIME || fields.hasDate())
+                    && index + 1 < tokens.size()
+                    && Character.isDigit(tokens.get(index + 1).text().charAt(0)));
+          }
+          readWord(token);
+        }
       }
     }
-    if (matcher.start(OFFSET_SIGN) < 0) {
-      return context.getTimeZone();
-    }
-    if (readInt(matcher, OFFSET_HOURS) > MAX_OFFSET_HOURS) {
-      throw createOffsetError(text);
-    }
-    int sign = matcher.group(OFFSET_SIGN).equals("-") ? -1 : 1;
-    return ZoneOffset.ofHoursMinutesSeconds(
-        sign * readInt(matcher, OFFSET_HOURS),
-        sign * readInt(matcher, OFFSET_MINUTES),
-        sign * readInt(matcher, OFFSET_SECONDS));
+    fields.checkSyntax(
+        !fields.hasField(Field.SUMMER_TIME) || (zoneResolver != null && !needsDateForZone));
   }
 
-  /** Returns 0 for a group that did not match. */
-  private static int readInt(Matcher matcher, int group) {
-    return matcher.start(group) < 0 ? 0 : Integer.parseInt(matcher.group(group));
+  private void consumeTimeLabel() {
+    fields.checkSyntax(label.isEmpty() || label.equals("t"));
+    label = "";
+  }
+
+  private void readNumber(String token) {
+    if (!label.isEmpty()) {
+      fields.readLabeledNumber(label, token);
+      label = "";
+    } else if (kind == TypeKind.TIME) {
+      fields.readCompactTime(token);
+    } else {
+      fields.readNumber(token);
+    }
+  }
+
+  /** Reads a date, the name of a zone, or a number with a negative offset. */
+  private void readCompound(String token, boolean allowsDate) {
+    if (allowsDate
+        && label.isEmpty()
+        && !(fields.hasField(Field.MONTH) && fields.hasField(Field.DAY))) {
+      fields.readDelimitedDate(token);
+    } else if (label.isEmpty() && !Character.isDigit(token.charAt(0))) {
+      readZoneName(token);
+    } else {
+      int signIndex = token.indexOf('-');
+      fields.checkSyntax(signIndex > 0);
+      readOffset(token.substring(signIndex));
+      if (label.isEmpty() && kind != TypeKind.TIME) {
+        fields.readCompactNumber(token.substring(0, signIndex));
+      } else {
+        fields.checkSyntax(label.isEmpty() || label.equals("t") || label.startsWith("j"));
+        readNumber(token.substring(0, signIndex));
+      }
+    }
+  }
+
+  private void readWord(String word) {
+    switch (word) {
+      case "at", "on" -> {}
+      case "am", "pm" -> fields.setField(Field.MERIDIEM_HOURS, word.equals("pm") ? 12 : 0);
+      case "ad", "bc" -> fields.setField(Field.ERA_SIGN, word.equals("bc") ? -1 : 1);
+      case "dst" -> fields.setField(Field.SUMMER_TIME, 1);
+      case "allballs" -> setTime(Instant.EPOCH.atZone(ZoneOffset.UTC));
+      case "now" -> {
+        if (kind == TypeKind.TIME) {
+          fields.setTime(getCurrentTime().toLocalTime());
+        } else {
+          setTime(getCurrentTime());
+          fields.setDate(getCurrentTime().toLocalDate());
+        }
+      }
+      default -> {
+        if (DateTimeKeywords.LABELS.contains(word)) {
+          label = word;
+        } else if (kind == TypeKind.TIME || !tryReadDateWord(word)) {
+          fields.checkSyntax(
+              TimeZones.isAbbreviation(word) || TimeZones.findByName(word).isPresent());
+          readZoneName(word);
+        }
+      }
+    }
+  }
+
+  private boolean tryReadDateWord(String word) {
+    int dayIndex = List.of("yesterday", "today", "tomorrow").indexOf(word);
+    if (dayIndex >= 0) {
+      fields.setDate(getCurrentTime().toLocalDate().plusDays(dayIndex - 1L));
+    } else if (List.of("epoch", "infinity", "-infinity").contains(word)) {
+      fields.checkSyntax(specialValue == null);
+      specialValue = word;
+    } else if (DateTimeKeywords.WEEKDAYS.contains(word)) {
+      fields.setField(Field.WEEKDAY, 0);
+    } else if (DateTimeKeywords.findMonth(word) > 0) {
+      fields.setNamedMonth(DateTimeKeywords.findMonth(word));
+    } else {
+      return false;
+    }
+    return true;
+  }
+
+  private ZonedDateTime getCurrentTime() {
+    return useContext().getTransactionTime().atZone(context.getTimeZone());
+  }
+
+  private void setTime(ZonedDateTime time) {
+    fields.setTime(time.toLocalTime());
+    setZone(_ -> time.getOffset());
+  }
+
+  private void setZone(Function<Temporal, ZoneId> resolver) {
+    fields.checkSyntax(zoneResolver == null);
+    zoneResolver = resolver;
+  }
+
+  private void readZoneName(String name) {
+    needsDateForZone =
+        !TimeZones.isAbbreviation(name)
+            && !TimeZones.resolveAbbreviationOrName(name, Instant.EPOCH).getRules().isFixedOffset();
+    setZone(time -> TimeZones.resolveAbbreviationOrName(name, time));
+  }
+
+  private void readOffset(String token) {
+    Matcher matcher = OFFSET.matcher(token);
+    fields.checkSyntax(matcher.lookingAt());
+    int hours = parseOffsetField(matcher.group(1));
+    int minutes = parseOffsetField(matcher.group(2));
+    int seconds = parseOffsetField(matcher.group(3));
+    if (matcher.end(1) == token.length() && token.length() > 3) {
+      minutes = hours % 100;
+      hours /= 100;
+    }
+    if (hours > MAX_OFFSET_HOURS || minutes > 59 || seconds > 59) {
+      throw createOffsetError(text);
+    }
+    fields.checkSyntax(matcher.end() == token.length());
+    ZoneOffset offset =
+        ZoneOffset.ofTotalSeconds(
+            ((hours * 60 + minutes) * 60 + seconds) * (token.startsWith("-") ? -1 : 1));
+    setZone(_ -> offset);
+  }
+
+  /** Returns 0 for absent {@code digits}, and saturates on overflow. */
+  private static int parseOffsetField(@Nullable String digits) {
+    return digits == null ? 0 : (int) Double.parseDouble("0" + digits);
   }
 
   static MuroException createOffsetError(String text) {

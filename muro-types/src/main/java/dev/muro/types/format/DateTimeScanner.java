@@ -214,6 +214,7 @@ public final class DateTimeScanner {
 
   /** Reads an integer, which has exactly {@code width} characters unless {@code isDelimited}. */
   private int readInteger(String keyword, int width, boolean isDelimited) {
+    boolean hasLeadingBlank = isAtBlank();
     while (isAtBlank()) {
       position++;
     }
@@ -222,6 +223,13 @@ public final class DateTimeScanner {
             .matcher(text)
             .region(
                 position, isDelimited ? text.length() : Math.min(text.length(), position + width));
+    if (hasLeadingBlank
+        && !isDelimited
+        && position + width <= text.length()
+        && !matcher.lookingAt()) {
+      // PostgreSQL takes the blanks for the field.
+      return 0;
+    }
     if (!matcher.lookingAt() || (!isDelimited && matcher.end() < position + width)) {
       throw createFieldError(keyword);
     }

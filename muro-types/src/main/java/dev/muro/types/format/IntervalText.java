@@ -27,6 +27,13 @@ final class IntervalText {
               + NUMBER
               + ")(?![\\d.-]) *(?<unit>[a-z]*))");
   private static final Pattern ISO_FIELD = Pattern.compile("\\G(T?)(-?" + NUMBER + ")([YMWDHS])");
+
+  /** The alternative format without units, an empty time part, or a number with an exponent. */
+  private static final Pattern OTHER_ISO_FORM =
+      Pattern.compile(
+          "P(?=.)(?:#[YMWD]){0,9}(?:#(?:-#){0,2})?(?:T(?:#[HMS]){0,9}(?:#(?::#){0,2})?)?"
+              .replace("#", "-?" + NUMBER + "(?:[eE][+-]?\\d{1,3})?"));
+
   private static final int MONTHS_PER_YEAR = 12;
 
   private IntervalText() {}
@@ -66,7 +73,7 @@ final class IntervalText {
   }
 
   private static Interval parseFields(String text) {
-    String body = text.toLowerCase(Locale.ROOT).replaceAll("[,@\\s]", " ");
+    String body = text.toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{Punct}&&[^-+.:/]]", " ");
     boolean isNegated = body.endsWith(" ago");
     body = body.substring(0, body.length() - (isNegated ? " ago".length() : 0)).trim();
     Matcher matcher = FIELD.matcher(body);
@@ -159,6 +166,11 @@ final class IntervalText {
       isInTimePart |= !matcher.group(1).isEmpty();
       String unit = matcher.group(3).equals("M") && !isInTimePart ? "month" : matcher.group(3);
       total = total.add(toInterval(matcher.group(2), unit, text));
+    }
+    if (end != text.length() && OTHER_ISO_FORM.matcher(text).matches()) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the ISO 8601 form of the interval \"" + text + "\" is not supported");
     }
     if (end != text.length()) {
       throw TextFormat.createSyntaxError(text, TypeKind.INTERVAL);

@@ -74,6 +74,11 @@ final class NumberText {
       }
       return value;
     }
+    if (trimmed.matches("(?i)[+-]?0x\\.?\\p{XDigit}++\\.?\\p{XDigit}*+(p[+-]?\\d++)?")) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "the hexadecimal float \"" + text + "\" is not supported");
+    }
     if (!NON_FINITE.matcher(trimmed).matches()) {
       throw TextFormat.createSyntaxError(text, kind);
     }

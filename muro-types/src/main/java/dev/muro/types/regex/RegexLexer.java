@@ -160,8 +160,4 @@ final class RegexLexer {
     position += Character.charCount(codePoint);
     return codePoint;
   }
-
-  private static String quoteCharacter(long codePoint) {
-    return "\\x{" + Long.toHexString(codePoint) + "}";
-  }
 }

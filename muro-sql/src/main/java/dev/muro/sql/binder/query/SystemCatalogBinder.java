@@ -175,6 +175,11 @@ public record SystemCatalogBinder(BindContext context) {
       }
       Expression value = binder.bindOnce(argument);
       SqlType type = types.resolveType(parameter.type());
+      if (call.name().equals("pg_get_viewdef")
+          && arguments.size() == 1
+          && value.type().kind().isInteger()) {
+        throw SqlErrors.createUnsupported("the line width of pg_get_viewdef");
+      }
       arguments.add(
           new NamedValue(
               parameter.name(),

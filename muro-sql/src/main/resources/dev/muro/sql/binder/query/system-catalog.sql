@@ -91,11 +91,14 @@ CREATE VIEW pg_catalog.pg_indexes AS
   SELECT 'public'::name schemaname, t.relname tablename, i.relname indexname, NULL::name tablespace, i.definition indexdef
   FROM muro_catalog.indexes JOIN muro_catalog.relations t ON t.oid = indrelid JOIN muro_catalog.relations i ON i.oid = indexrelid;
 
+CREATE VIEW pg_catalog.pg_extension AS
+  SELECT 13003::oid oid, 'plpgsql'::name extname, 10::oid extowner, 11::oid extnamespace, false extrelocatable, '1.0' extversion,
+    NULL::oid[] extconfig, NULL::text[] extcondition;
+
 -- The catalogs of features that Muro lacks are empty.
 
 CREATE VIEW pg_catalog.pg_auth_members AS SELECT 0::oid roleid, 0::oid member WHERE false;
 CREATE VIEW pg_catalog.pg_collation AS SELECT 0::oid oid, ''::name collname, 0::oid collnamespace WHERE false;
-CREATE VIEW pg_catalog.pg_extension AS SELECT 0::oid oid, ''::name extname, 0::oid extnamespace, '' extversion WHERE false;
 CREATE VIEW pg_catalog.pg_inherits AS SELECT 0::oid inhrelid, 0::oid inhparent, 0 inhseqno, false inhdetachpending WHERE false;
 CREATE VIEW pg_catalog.pg_opclass AS SELECT 0::oid oid, ''::name opcname, true opcdefault WHERE false;
 CREATE VIEW pg_catalog.pg_partitioned_table AS SELECT 0::oid partrelid, ''::"char" partstrat WHERE false;
@@ -142,7 +145,9 @@ CREATE VIEW information_schema.table_constraints AS
   SELECT current_database() constraint_catalog, 'public'::name constraint_schema, conname constraint_name,
     current_database() table_catalog, 'public'::name table_schema, relname table_name,
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type
-  FROM muro_catalog.constraints JOIN muro_catalog.relations r ON r.oid = conrelid;
+  FROM (SELECT conname, contype, conrelid FROM muro_catalog.constraints
+    UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid FROM muro_catalog.columns WHERE attnotnull) c
+  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind = 'r';
 
 CREATE VIEW information_schema.key_column_usage AS
   SELECT current_database() constraint_catalog, 'public'::name constraint_schema, conname constraint_name,
@@ -153,7 +158,8 @@ CREATE VIEW information_schema.key_column_usage AS
 
 CREATE VIEW information_schema.sequences AS
   SELECT current_database() sequence_catalog, 'public'::name sequence_schema, relname sequence_name,
-    format_type(seqtypid, NULL)::varchar data_type, seqstart::varchar start_value, seqmin::varchar minimum_value,
+    format_type(seqtypid, NULL)::varchar data_type, CASE seqtypid WHEN 21 THEN 16 WHEN 23 THEN 32 ELSE 64 END numeric_precision,
+    2 numeric_precision_radix, 0 numeric_scale, seqstart::varchar start_value, seqmin::varchar minimum_value,
     seqmax::varchar maximum_value, seqincrement::varchar increment, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar(3) cycle_option
   FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid WHERE NOT is_identity;
 
