@@ -16,5 +16,15 @@ Each kind of object without keys had needed its own fixes, and [two](bug-writer-
 | The dependencies of a routine, which is bound when it runs | Collecting them during the call, at a cost to each. | Every word of its body, in all namespaces. |
 | A binding error before the first statement | Beginning the transaction at the error. The next statement could then not be replayed. | The session keeps the dependencies for each attempt. No replay resolves their conflict, so it tries 3, not 64. |
 
+**Cost.** None that could be measured. Server CPU time per transaction on one node, with 8 pgbench clients on 4 shared cores and Zipfian keys; median and range of 14 alternating runs of 2 s:
+
+| | Before (28b722d7) | With this and the search path (8509afc2) |
+|---|---|---|
+| Read by key | 20.4 µs (16.6 to 36.3) | 20.8 µs (16.8 to 23.5) |
+| Pipelined transfer | 235 µs (134 to 318) | 229 µs (115 to 550) |
+
+**Check.** Nine clients at three sites read a constant view or outlasted an error, and then read a row, while 33 migrations changed both and one site was cut off for 5 s.
+None of 482 commits mixed two sides of a migration. After an error, 99 writers saw the migration's row, and none of them committed.
+
 **Limits.** Drop and creation of an equal definition count as no change. A transaction that only reads validates nothing, so after a binding error in its
 first statement its snapshot can include the missing object, as in PostgreSQL. The catalog is still one stored value.

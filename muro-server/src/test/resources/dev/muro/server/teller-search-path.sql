@@ -1,5 +1,5 @@
 CREATE TYPE hue AS ENUM ('red'); CREATE SEQUENCE numbers; CREATE TABLE fees (id serial PRIMARY KEY, amount int DEFAULT nextval('numbers'), hue hue DEFAULT 'red'::hue CHECK (hue = 'red'::hue))
-CREATE INDEX amounts ON fees (amount); CREATE FUNCTION twice(x int) RETURNS int RETURN 2 * x; CREATE PROCEDURE add_fee() LANGUAGE sql AS 'INSERT INTO fees (id, amount) VALUES (0, 0)'
+CREATE INDEX amounts ON fees (amount); CREATE FUNCTION twice(x int) RETURNS int RETURN 2 * x; CREATE PROCEDURE insert_zero_fee() LANGUAGE sql AS 'INSERT INTO fees (id, amount) VALUES (0, 0)'
 CREATE VIEW doubled AS SELECT twice(amount), 'red'::hue::text, 'fees'::regclass::text AS relation, 'hue'::regtype::text AS type, pg_typeof(hue)::text FROM fees
 CREATE FUNCTION count_fees() RETURNS bigint LANGUAGE plpgsql AS 'BEGIN RETURN (SELECT count(*) FROM fees); END'
 CREATE FUNCTION count_own() RETURNS bigint LANGUAGE plpgsql SET search_path = public AS 'DECLARE fee fees; h hue; a fees.amount%TYPE; BEGIN RETURN count_fees(); END'
@@ -22,8 +22,8 @@ UPDATE fees SET amount = 0
 DELETE FROM fees
 SELECT twice(1)
 SELECT * FROM twice(1)
-CALL add_fee()
-CALL public.add_fee()
+CALL insert_zero_fee()
+CALL public.insert_zero_fee()
 SELECT 'red'::hue
 SELECT '{red}'::hue[]
 SELECT 1::public.int4
@@ -50,9 +50,9 @@ DROP INDEX amounts
 DROP SEQUENCE numbers
 DROP TYPE hue
 DROP FUNCTION twice
-DROP PROCEDURE add_fee()
+DROP PROCEDURE insert_zero_fee()
 DROP VIEW IF EXISTS doubled; DROP INDEX IF EXISTS amounts; DROP TABLE IF EXISTS fees CASCADE; DROP SEQUENCE IF EXISTS numbers CASCADE
-DROP TYPE IF EXISTS hue; DROP FUNCTION IF EXISTS twice(int) CASCADE; DROP PROCEDURE IF EXISTS add_fee; ALTER TABLE IF EXISTS fees DROP hue
+DROP TYPE IF EXISTS hue; DROP FUNCTION IF EXISTS twice(int) CASCADE; DROP PROCEDURE IF EXISTS insert_zero_fee; ALTER TABLE IF EXISTS fees DROP hue
 TRUNCATE fees
 ANALYZE fees
 ALTER TABLE fees DROP hue
@@ -87,7 +87,7 @@ SET search_path = pg_catalog, public
 CREATE TABLE notes (id int)
 RESET search_path; SELECT count(*) FROM fees; SET LOCAL search_path = ''; SELECT count(*) FROM fees
 RESET search_path
-DROP VIEW doubled; DROP TABLE fees; DROP TYPE hue; DROP PROCEDURE add_fee; DROP FUNCTION twice, count_fees, count_own, count_current, count_hidden, count_after_undo
+DROP VIEW doubled; DROP TABLE fees; DROP TYPE hue; DROP PROCEDURE insert_zero_fee; DROP FUNCTION twice, count_fees, count_own, count_current, count_hidden, count_after_undo
 CREATE TABLE pg_tables (tablename text); CREATE TABLE pg_class (relname text); CREATE TABLE date (day int); CREATE TABLE calls (id int); INSERT INTO public.pg_tables VALUES ('own')
 CREATE FUNCTION md5(text) RETURNS text RETURN 'own'; CREATE FUNCTION sum(int) RETURNS bigint RETURN -1; CREATE FUNCTION rank() RETURNS bigint RETURN -2
 CREATE FUNCTION count() RETURNS bigint RETURN -3; CREATE FUNCTION "coalesce"(int, int) RETURNS int RETURN -4; CREATE FUNCTION pg_type_is_visible(oid) RETURNS bool RETURN false
