@@ -162,13 +162,14 @@ final class FaultRun {
    * has a replica.
    */
   private void changeVoters(RaftGroup leader, List<NodeId> voters) {
-    List<NodeId> absentLearners =
-        leader.getConfiguration().learners().stream()
+    // As in the replica layer, a majority of the new voters must have caught up.
+    boolean areVotersCaughtUp = leader.getFollowers().stream().allMatch(follower -> follower.caughtUp() || !voters.contains(follower.node()));
+    List<NodeId> absentLearners = leader.getConfiguration().learners().stream()
             .filter(
                 node ->
                     !voters.contains(node)
                         && !cluster.getHistory(leader.getGroupId()).hasBeenVoter(node))
-            .limit(random.nextInt(2))
+            .limit(areVotersCaughtUp ? random.nextInt(2) : 0)
             .toList();
     absentLearners.forEach(node -> voters.set(0, node));
     if (leader.preparePromotion(absentLearners) instanceof Proposal.Accepted accepted) {

@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.core.Leader;
 import static dev.muro.raft.host.TestCluster.ROOT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
@@ -42,7 +43,24 @@ final class SlowLinkTest {
   }
 
   @Test
-  void leaseShortensOnceTheLinksAreFastAgain() {
+  void followersKeepALongPromiseAlthoughTheirOwnLinkHasBecomeFast() {
+    setRoundTrip(1200);
+    cluster.commitWrite(ROOT, TIMEOUT);
+    cluster.runFor(ofSeconds(10));
+    NodeId leader = cluster.findLeaseHolder(ROOT);
+    Leader role = ((HostedGroup) cluster.findGroup(leader, ROOT)).getReplica().getLeaderRole();
+    long changeNanos = cluster.getSimulation().getNode(leader).getClock().getMonotonicNanos();
+    setRoundTrip(20);
+    cluster.runUntil(() -> role.getLeaseStartNanos() > changeNanos, TIMEOUT);
+    assertThat(getLeaseMillis()).isGreaterThan(1600);
+
+    cluster.getNetwork().partition(List.of(leader));
+    cluster.runFor(ofSeconds(3));
+
+    assertThat(cluster.findLeaseHolder(ROOT)).isNotNull().isNotEqualTo(leader);
+  }
+
+@Test void leaseShortensOnceTheLinksAreFastAgain() {
     setRoundTrip(1000);
     cluster.commitWrite(ROOT, TIMEOUT);
 
