@@ -12,4 +12,5 @@
 - **Before the merge,** the loss of A still blocked the group, since C could have received its replica, committed with A and been rolled back. But a rollback
   needs a restart. So the entry before the promotion names C's last known process. If that process has no log of the group, it copies B's replica and skips recovery.
   Only learners of a group's first move are named: they were no voters of the parent at the split, so no token of theirs covers the group.
+  A loss within the promotion's own two round trips still waits for A, since no route lists C yet.
 - **Tests:** `ReturnedAbsentVoterTest` and `AllowedSiteOutageTest`.

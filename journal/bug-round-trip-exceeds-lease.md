@@ -15,6 +15,7 @@ acknowledgement names the lease that its sender has promised. A candidate measur
 before the first voter could recover from the leaseholder. A leader of five now takes the longest lease while a voter recovers beside a bare majority.
 No failover is possible then anyway.
 
+Requests over such links get longer timeouts too. On three real nodes with emulated round trips of 1 s, an update took 1.5 s at the leader's site and 2.1 s at another.
 No lease covers round trips above 1.5 s, since a cut-off site must stop serving within 2 s.
 
 **Tests.** `SlowLinkTest`, `BlockedMajorityTest.roundTripsTakeOneSecond` and `RaftSimulationTest.staysSafeAndResumesOnSlowLinks`.

@@ -17,8 +17,9 @@ A read at a fixed timestamp needs no confirmation: no leader serves above its re
 queries keep their nearest copies.
 
 One path relied on the clock without a lease. A read ignores a prepare that, by the leader's clock, was decided after the read arrived. A suspension of
-130 ms, in which the leader keeps its term, makes that wrong. A confirmed read never ignores one.
+350 ms, in which the leader keeps its term, makes that wrong. A confirmed read never ignores one.
 
-In the simulator, a confirmed read at the leader takes 20 ms at a round trip of 20 ms. Over SQL, the catalog's version adds one confirmed read per batch.
+In the simulator, a confirmed read at the leader takes 20 ms at a round trip of 20 ms. Over SQL, the catalog's version adds one confirmed read per batch:
+on four emulated sites, a read by key took 72 to 77 ms instead of 1.5 ms.
 
 **Tests.** `ConfirmedReadTest` and `ConfirmedQueryTest`.

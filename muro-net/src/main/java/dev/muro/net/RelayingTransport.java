@@ -113,12 +113,12 @@ public final class RelayingTransport implements Transport {
             .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
-  /** The round trip of a relayed peer remains that of the direct link. */
   @Override
   public long findProcessId(NodeId node) {
     return direct.findProcessId(node);
   }
 
+  /** The round trip of a relayed peer remains that of the direct link. */
   @Override
   public long getRttNanos(NodeId node) {
     return direct.getRttNanos(node);

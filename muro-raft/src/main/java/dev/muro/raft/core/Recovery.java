@@ -24,13 +24,12 @@ import org.jspecify.annotations.Nullable;
  *   <li>Wait until every vote and acknowledgement of the previous process has expired. Whatever
  *       they elected or committed is then stored on the rest of that quorum.
  *   <li>Probe the voters until the replies intersect every such quorum in an intact log: enough
- *       intact voters, or else all voters, since fewer than half of the disks are bad. A removed
- *       node counts as a voter that has answered with a lost disk. That holds only for the current
- *       voters, so in that case the nodes outside the group are asked whether it has moved, and any
- *       voters that they name must answer too. A bare majority suffices if the previous process
- *       left a {@link RecoveryToken}, and a leaseholder makes up for voters that are not intact. If
- *       most of the disks are known to be lost, all voters do not suffice, and an operator must
- *       decide.
+ *       intact voters, or else all voters, since fewer than half of the disks are bad. That holds
+ *       only for the current voters, so in that case the nodes outside the group are asked whether
+ *       it has moved, and any voters that they name must answer too. A removed node counts as
+ *       having answered with a lost disk. A bare majority suffices if the previous process left a
+ *       {@link RecoveryToken}, and a leaseholder makes up for voters that are not intact. If most
+ *       of the disks are known to be lost, all voters do not suffice, and an operator must decide.
  *   <li>Adopt their highest term, and take their highest log position as the <em>floor</em>. The
  *       replica now counts in quorums, and votes only for logs at or above the floor.
  *   <li>Once its own log reaches the floor, the replica is intact and may campaign.

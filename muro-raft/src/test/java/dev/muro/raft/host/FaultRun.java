@@ -163,8 +163,11 @@ final class FaultRun {
    */
   private void changeVoters(RaftGroup leader, List<NodeId> voters) {
     // As in the replica layer, a majority of the new voters must have caught up.
-    boolean areVotersCaughtUp = leader.getFollowers().stream().allMatch(follower -> follower.caughtUp() || !voters.contains(follower.node()));
-    List<NodeId> absentLearners = leader.getConfiguration().learners().stream()
+    boolean areVotersCaughtUp =
+        leader.getFollowers().stream()
+            .allMatch(follower -> follower.caughtUp() || !voters.contains(follower.node()));
+    List<NodeId> absentLearners =
+        leader.getConfiguration().learners().stream()
             .filter(
                 node ->
                     !voters.contains(node)

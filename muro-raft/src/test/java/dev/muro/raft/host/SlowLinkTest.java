@@ -1,12 +1,12 @@
 package dev.muro.raft.host;
 
-import dev.muro.raft.core.Leader;
 import static dev.muro.raft.host.TestCluster.ROOT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
+import dev.muro.raft.core.Leader;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -60,7 +60,8 @@ final class SlowLinkTest {
     assertThat(cluster.findLeaseHolder(ROOT)).isNotNull().isNotEqualTo(leader);
   }
 
-@Test void leaseShortensOnceTheLinksAreFastAgain() {
+  @Test
+  void leaseShortensOnceTheLinksAreFastAgain() {
     setRoundTrip(1000);
     cluster.commitWrite(ROOT, TIMEOUT);
 

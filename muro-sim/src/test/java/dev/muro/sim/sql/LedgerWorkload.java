@@ -170,7 +170,17 @@ final class LedgerWorkload {
   private CompletableFuture<?> readOwner(int site) {
     String sql =
         "SELECT c.region_id FROM accounts a JOIN customers c ON c.id = a.customer_id WHERE a.id = "
-            + random.nextInt(ACCOUNT_COUNT); boolean isConfirmed = random.nextInt(4) == 0; return countResult("read owner", Set.of(), cluster.submitTask(site, node -> isConfirmed ? SqlSession.runConfirmed(node, true, sql) : SqlSession.runTransaction(node, true, sql)))
+            + random.nextInt(ACCOUNT_COUNT);
+    boolean isConfirmed = random.nextInt(4) == 0;
+    return countResult(
+            "read owner",
+            Set.of(),
+            cluster.submitTask(
+                site,
+                node ->
+                    isConfirmed
+                        ? SqlSession.runConfirmed(node, true, sql)
+                        : SqlSession.runTransaction(node, true, sql)))
         .thenAccept(result -> assertThat(result.rows()).as(sql).hasSize(1));
   }
 
