@@ -21,3 +21,5 @@ A permit inside the data directory was rejected. It would be copied again too, a
 **Cost.** To create an empty cluster in the place of an earlier one, the operator deletes the files that the node's log names.
 
 **Tests.** `LostDataCommandTest`, `SeparateHostsTest.newConfigurationBootstrapsOnlyOnceThePreviousDataIsDeleted`.
+
+**Replaced.** The markers failed where they could not be written. Now an empty node never bootstraps, and only `cluster init` creates a cluster; see [the member record](member-record.md).

@@ -9,3 +9,5 @@
 **Fix.** A node that has it refuses those requests too. `bootstrap` false alone does not, since one node may start a cluster for all.
 
 **Test.** `LostDataCommandTest.nodesThatHaveJoinedAClusterBootstrapNoOther`.
+
+**Replaced.** The markers failed where they could not be written. Now an empty node never bootstraps, and only `cluster init` creates a cluster; see [the member record](member-record.md).

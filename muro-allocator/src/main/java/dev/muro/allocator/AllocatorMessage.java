@@ -37,7 +37,8 @@ sealed interface AllocatorMessage {
   /**
    * From a site's agent to the global allocator: its nodes' reports, merged.
    *
-   * @param roundTripMicros to each site in topology order; 0 if unmeasured
+   * @param roundTripMicros to each site in the order of {@code ClusterTopology.getAllSites}; 0 if
+   *     unmeasured
    */
   record SiteReport(
       List<OperationSample> samples,

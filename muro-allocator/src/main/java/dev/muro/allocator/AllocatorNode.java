@@ -60,7 +60,7 @@ public final class AllocatorNode {
 
   /** Creates an allocator that assumes default link capacities. */
   public AllocatorNode(Environment environment, ClusterTopology topology, Transport transport) {
-    this(environment, topology, transport, NetworkModel.builder(topology.getSites()).build());
+    this(environment, topology, transport, NetworkModel.builder(topology.getAllSites()).build());
   }
 
   /** Creates an allocator with the capacities of {@code configuredNetwork}. */
@@ -74,7 +74,7 @@ public final class AllocatorNode {
     this.transport = transport;
     this.configuredNetwork = configuredNetwork;
     this.costModel = CostModel.of(configuredNetwork);
-    this.roundTrips = RoundTripTable.createUnmeasured(topology.getSites().size());
+    this.roundTrips = RoundTripTable.createUnmeasured(topology.getAllSites().size());
     int siteBudget = SampleWindow.computeSiteBudget(topology.getSites().size());
     int siteNodeCount = topology.getNodesOf(topology.getSiteOf(environment.nodeId())).size();
     // A node takes twice its share, since clients need not use all nodes of a site.
@@ -113,6 +113,7 @@ public final class AllocatorNode {
             global == null
                 ? CompletableFuture.completedFuture(new ControlProtocol.Retry())
                 : global.handleRequest(request));
+    topology.addListener(() -> setRoundTrips(roundTrips));
     transport.register(Service.ALLOCATOR, (source, _, message) -> handleMessage(source, message));
     environment
         .loop()
@@ -181,7 +182,7 @@ public final class AllocatorNode {
       case SiteReport report -> {
         if (global != null) {
           global.addReport(topology.getSiteOf(source), report);
-          int siteIndex = topology.getSites().indexOf(topology.getSiteOf(source));
+          int siteIndex = topology.getAllSites().indexOf(topology.getSiteOf(source));
           setRoundTrips(
               roundTrips.updateRow(siteIndex, report.roundTripMicros(), global::isSiteSaturated));
           updatePeer(source, report.roundTripsHash());
@@ -201,10 +202,11 @@ public final class AllocatorNode {
     }
   }
 
-  private void setRoundTrips(RoundTripTable table) {
+  private void setRoundTrips(RoundTripTable received) {
+    RoundTripTable table = received.resize(topology.getAllSites().size());
     if (!table.equals(roundTrips)) {
       roundTrips = table;
-      costModel = CostModel.of(table.applyTo(configuredNetwork, topology.getSites()));
+      costModel = CostModel.of(table.applyTo(configuredNetwork, topology.getAllSites()));
     }
   }
 

@@ -24,6 +24,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
+import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.WorkClass;
@@ -41,6 +42,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -161,7 +163,7 @@ final class GlobalAllocator {
   }
 
   boolean isSiteSaturated(int siteIndex) {
-    return topology.getNodesOf(topology.getSites().get(siteIndex)).stream()
+    return topology.getNodesOf(topology.getAllSites().get(siteIndex)).stream()
         .anyMatch(node -> resources.getOrDefault(node, NodeResources.DEFAULT).isSaturated());
   }
 
@@ -276,7 +278,7 @@ final class GlobalAllocator {
     Map<GroupId, Action> pendingMoves = executor.getPendingActions();
     return Optional.of(
         new ClusterState(
-            topology,
+            topology.getSnapshot(),
             design.applyCapacities(costModel),
             Families.of(
                 dependencies.catalog().get(), policy.constraints(), design.expectsRewrite()),
@@ -426,11 +428,19 @@ final class GlobalAllocator {
         .collect(Collectors.toUnmodifiableSet());
   }
 
-  /** A node that has never reported counts as last heard at {@code defaultReportSeconds}. */
+  /**
+   * Includes the removed nodes that are still voters. A node that has never reported counts as last
+   * heard at {@code defaultReportSeconds}.
+   */
   private Set<NodeId> findSilentNodes(double silenceSeconds, double defaultReportSeconds) {
     double cutoffSeconds = getNowSeconds() - silenceSeconds;
-    return topology.getNodeIds().stream()
-        .filter(node -> lastReportSeconds.getOrDefault(node, defaultReportSeconds) < cutoffSeconds)
+    return Stream.concat(
+            topology.getNodeIds().stream()
+                .filter(node -> !topology.hasState(node, MemberState.JOINING))
+                .filter(
+                    node ->
+                        lastReportSeconds.getOrDefault(node, defaultReportSeconds) < cutoffSeconds),
+            dependencies.directory().getLayout().getVoters().stream().filter(topology::isRemoved))
         .collect(Collectors.toUnmodifiableSet());
   }
 

@@ -10,11 +10,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /**
  * The round trips that each site has measured to every other.
  *
- * @param micros rows and columns in topology order; 0 if unmeasured
+ * @param micros rows and columns in the order of {@code ClusterTopology.getAllSites}; 0 if
+ *     unmeasured
  */
 record RoundTripTable(List<List<Integer>> micros) {
   /** A higher measurement replaces an entry only if it differs by this fraction. */
@@ -30,6 +32,19 @@ record RoundTripTable(List<List<Integer>> micros) {
     return new RoundTripTable(Collections.nCopies(siteCount, Collections.nCopies(siteCount, 0)));
   }
 
+  /** Returns this table with unmeasured entries for the sites up to {@code siteCount}. */
+  RoundTripTable resize(int siteCount) {
+    return new RoundTripTable(
+        IntStream.range(0, siteCount)
+            .mapToObj(
+                from ->
+                    IntStream.range(0, siteCount)
+                        .mapToObj(
+                            to -> Math.max(from, to) < micros.size() ? micros.get(from).get(to) : 0)
+                        .toList())
+            .toList());
+  }
+
   /**
    * Returns this table with the significant changes in {@code measuredMicros} applied.
    *
@@ -37,7 +52,7 @@ record RoundTripTable(List<List<Integer>> micros) {
    */
   RoundTripTable updateRow(int siteIndex, List<Integer> measuredMicros, IntPredicate isSaturated) {
     List<Integer> row = new ArrayList<>(micros.get(siteIndex));
-    for (int i = 0; i < row.size(); i++) {
+    for (int i = 0; i < measuredMicros.size(); i++) {
       int measured = measuredMicros.get(i);
       double minChange = measured < row.get(i) ? MIN_RELATIVE_DECREASE : MIN_RELATIVE_INCREASE;
       boolean isQueueing =

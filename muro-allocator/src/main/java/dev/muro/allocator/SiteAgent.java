@@ -83,6 +83,6 @@ final class SiteAgent {
         microsBySite.merge(topology.getSiteOf(node), micros, Math::min);
       }
     }
-    return topology.getSites().stream().map(site -> microsBySite.getOrDefault(site, 0)).toList();
+    return topology.getAllSites().stream().map(site -> microsBySite.getOrDefault(site, 0)).toList();
   }
 }

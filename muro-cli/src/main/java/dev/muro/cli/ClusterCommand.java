@@ -13,7 +13,11 @@ import picocli.CommandLine.Mixin;
       ClusterUpgradeCommand.class,
       ClusterStatusCommand.class,
       ClusterStopCommand.class,
-      ClusterFaultCommand.class
+      ClusterFaultCommand.class,
+      ClusterAddNodeCommand.class,
+      ClusterTokenCommand.class,
+      ClusterDecommissionCommand.class,
+      ClusterRemoveCommand.class
     })
 final class ClusterCommand {
 

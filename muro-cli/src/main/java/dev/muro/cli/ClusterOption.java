@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.JsonFiles;
+import dev.muro.cli.cluster.LocalMembers;
+import dev.muro.common.Membership;
 import dev.muro.net.operator.OperatorSession;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -27,6 +29,13 @@ final class ClusterOption {
     return clusterFile == null
         ? ClusterDirectory.of(requireNonNull(directory)).readDescription()
         : JsonFiles.read(clusterFile, ClusterDescription.class);
+  }
+
+  /** Stops the local processes of removed members, and drops them from cluster.json. */
+  void forgetRemovedNodes(Membership membership) throws IOException, InterruptedException {
+    if (directory != null) {
+      new LocalMembers(ClusterDirectory.of(directory)).forgetRemovedNodes(membership);
+    }
   }
 
   OperatorSession openSession() throws IOException {

@@ -1,5 +1,6 @@
 package dev.muro.cli;
 
+import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.JvmOptions;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
@@ -7,9 +8,11 @@ import dev.muro.server.AsyncLogStream;
 import dev.muro.server.MuroNode;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.ProcessRestarter;
+import dev.muro.server.membership.ClusterJoin;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.concurrent.Callable;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
@@ -28,11 +31,25 @@ final class NodeCommand implements Callable<Integer> {
       description = "Node's JSON file.")
   Path configFile = Path.of("");
 
+  @Option(
+      names = "--join",
+      paramLabel = "TOKEN",
+      description =
+          "Join the cluster with a token of 'muro cluster token'. Ignored once the node has joined.")
+  @Nullable String token;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     MemoryPages.populateHeap();
 
     NodeConfig config = NodeConfig.read(configFile);
+    if (token != null) {
+      NodeConfig joined = ClusterJoin.joinCluster(config, token);
+      if (!joined.equals(config)) {
+        JsonFiles.write(configFile, joined);
+        config = joined;
+      }
+    }
     MuroNode node = MuroNode.open(config, ProcessRestarter.prepareRestart());
     node.start();
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {

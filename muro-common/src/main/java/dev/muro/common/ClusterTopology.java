@@ -32,6 +32,7 @@ public final class ClusterTopology {
     final List<NodeInfo> nodes;
     final List<NodeId> nodeIds;
     final List<SiteId> sites;
+    final List<SiteId> allSites;
     final ClusterTopology snapshot;
 
     Index(Membership membership) {
@@ -49,6 +50,7 @@ public final class ClusterTopology {
       nodes = membership.listCurrentMembers().stream().map(Member::toNodeInfo).toList();
       nodeIds = nodes.stream().map(NodeInfo::id).toList();
       sites = nodes.stream().map(NodeInfo::site).distinct().sorted().toList();
+      allSites = siteNames.keySet().stream().sorted().toList();
       snapshot = new ClusterTopology(this);
     }
   }
@@ -130,6 +132,13 @@ public final class ClusterTopology {
     return index.sites;
   }
 
+  /**
+   * Returns every site that has ever had a node. It only grows at its end, so indexes are stable.
+   */
+  public List<SiteId> getAllSites() {
+    return index.allSites;
+  }
+
   public @Nullable Member findMember(NodeId node) {
     return index.membersById.get(node);
   }
@@ -150,7 +159,7 @@ public final class ClusterTopology {
     return member != null && !member.state().isRevoked();
   }
 
-  private boolean hasState(NodeId node, MemberState state) {
+  public boolean hasState(NodeId node, MemberState state) {
     Member member = findMember(node);
     return member != null && member.state() == state;
   }

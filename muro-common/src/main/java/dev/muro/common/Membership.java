@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +36,9 @@ public record Membership(
     int activeVersion,
     int founderCount,
     List<Member> members) {
+
+  /** Current members have different identifiers modulo this, which session identifiers contain. */
+  public static final int MAX_MEMBER_COUNT = 2000;
 
   public Membership {
     predecessorIds = List.copyOf(predecessorIds);
@@ -134,7 +138,7 @@ public record Membership(
         .forEach(member -> usedSlots.set(member.slot()));
     return withMember(
         new Member(
-            new NodeId(members.getLast().id().value() + 1),
+            allocateNodeId(),
             name,
             site,
             siteName,
@@ -144,6 +148,24 @@ public record Membership(
             versions,
             MemberState.JOINING,
             0));
+  }
+
+  private NodeId allocateNodeId() {
+    BitSet usedIndexes = new BitSet();
+    listCurrentMembers().forEach(member -> usedIndexes.set(getReusableIndex(member.id())));
+    return IntStream.rangeClosed(1, MAX_MEMBER_COUNT)
+        .mapToObj(offset -> new NodeId(members.getLast().id().value() + offset))
+        .filter(id -> !usedIndexes.get(getReusableIndex(id)))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "a cluster has at most " + MAX_MEMBER_COUNT + " members"));
+  }
+
+  /** Returns a number below {@link #MAX_MEMBER_COUNT} that no other current member has. */
+  public static int getReusableIndex(NodeId id) {
+    return id.value() % MAX_MEMBER_COUNT;
   }
 
   /** Returns all that this copy and {@code other}, of the same cluster, know. */

@@ -25,6 +25,21 @@ class MembershipTest {
   }
 
   @Test
+  void currentMembersKeepDistinctReusableIndexes() {
+    Membership membership =
+        Membership.createInitial(
+            1,
+            0,
+            List.of(
+                new NodeInfo(new NodeId(0), "hq-1", new SiteId(0), "hq"),
+                new NodeInfo(
+                    new NodeId(Membership.MAX_MEMBER_COUNT - 1), "hq-2", new SiteId(0), "hq")));
+
+    assertThat(addMember(membership, "hq-3", "hq").members().getLast().id().value())
+        .isEqualTo(Membership.MAX_MEMBER_COUNT + 1);
+  }
+
+  @Test
   void removalSurvivesALaterEpochThatLacksIt() {
     Membership removed = INITIAL.withState(FIRST, MemberState.REMOVED);
 

@@ -37,6 +37,10 @@ public final class NetworkModel {
 
   /** Returns the link from {@code source} to {@code destination}; {@link Link#LOCAL} if equal. */
   public Link getLink(SiteId source, SiteId destination) {
+    if (source.value() >= stride || destination.value() >= stride) {
+      // The site has opened since this model was built.
+      return source.equals(destination) ? Link.LOCAL : UNMEASURED_LINK;
+    }
     return links[source.value() * stride + destination.value()];
   }
 
@@ -46,7 +50,7 @@ public final class NetworkModel {
 
   /** Returns the cores that each node of {@code site} offers to queries. */
   public Processors getProcessors(SiteId site) {
-    return processors[site.value()];
+    return site.value() < stride ? processors[site.value()] : Processors.ONE_IDLE_CORE;
   }
 
   /** Returns the most that one site receives over all its links together. */

@@ -351,7 +351,7 @@ public final class QueryEngine implements AutoCloseable {
         catalog,
         statistics,
         layouts.get(),
-        node.topology(),
+        node.topology().getSnapshot(),
         node.nodeId(),
         costModels.get(),
         limits.memoryBytes());

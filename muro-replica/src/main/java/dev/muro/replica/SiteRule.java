@@ -13,8 +13,9 @@ import org.jspecify.annotations.Nullable;
  * of any one site must leave it a majority.
  */
 public final class SiteRule {
-  private static final int MIN_SITE_COUNT = 3;
+  public static final int MIN_SITE_COUNT = 3;
   private static final int MIN_VOTER_COUNT = 3;
+  private static final int SYSTEM_VOTER_COUNT = 5;
 
   /** From here on, a quarter of the members is at least two average sites. */
   private static final int MIN_QUARTER_SITE_COUNT = 8;
@@ -23,6 +24,13 @@ public final class SiteRule {
 
   public static int getMinVoterCount(ClusterTopology topology) {
     return Math.min(MIN_VOTER_COUNT, topology.getNodeIds().size());
+  }
+
+  /** Returns how many voters the system group should have. */
+  public static int getSystemVoterCount(ClusterTopology topology) {
+    return topology.getSites().size() >= SYSTEM_VOTER_COUNT
+        ? SYSTEM_VOTER_COUNT
+        : getMinVoterCount(topology);
   }
 
   /** Returns whether {@code nodes} are in one site, or are one node with fewer than three sites. */
@@ -64,7 +72,7 @@ public final class SiteRule {
   public static @Nullable String findViolation(ClusterTopology topology, List<NodeId> voters) {
     if (voters.size() < getMinVoterCount(topology)
         || voters.stream().distinct().count() != voters.size()
-        || !topology.getNodeIds().containsAll(voters)) {
+        || voters.stream().anyMatch(voter -> topology.findMember(voter) == null)) {
       return "voters %s must be at least %d distinct nodes of the cluster"
           .formatted(voters, getMinVoterCount(topology));
     }

@@ -103,7 +103,7 @@ public record DataServices(
         allocator,
         allocatorControl,
         moves,
-        new StatusService(environment, transport, replicas),
+        new StatusService(environment, topology, transport, replicas),
         catalogStore,
         leases,
         rewrites);

@@ -39,6 +39,7 @@ import dev.muro.server.http.PrometheusMetrics;
 import dev.muro.server.http.RecoveryEndpoint;
 import dev.muro.server.membership.MembershipService;
 import dev.muro.server.membership.NodeIdentity;
+import dev.muro.server.membership.PeerSilence;
 import dev.muro.server.membership.RunningNode;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.txn.api.StagingLimits;
@@ -268,9 +269,18 @@ public final class MuroNode implements AutoCloseable {
     SqlEngine engine = createEngine(environment, topology, transport, data, columns);
     HostIdentity host = new HostState(config).readIdentity(this::executeUnlessClosed);
     loop.execute(() -> data.replicas().setHostIdentity(host));
+    PeerSilence silence = new PeerSilence(environment, transport);
+    sockets.setAdmissionListener(silence::recordContact);
     base.membership()
         .attachServices(
-            new RunningNode(environment, topology, transport, data.replicas(), data.client()));
+            new RunningNode(
+                environment,
+                topology,
+                transport,
+                silence,
+                data.replicas(),
+                data.client(),
+                catalog::getCatalog));
     sockets.start(listPeers(topology));
     resources.push(
         () -> {

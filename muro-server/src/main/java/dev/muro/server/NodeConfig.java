@@ -21,6 +21,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * The JSON configuration file of one node. Keys are the snake-case names of the components, and all
@@ -84,6 +85,22 @@ public record NodeConfig(
   /** Returns the content of the configuration file. It contains the password. */
   public String toJson() throws IOException {
     return MAPPER.writerWithDefaultPrettyPrinter().writeValueAsString(this);
+  }
+
+  /** Returns this configuration with {@code addedNodes} at the end of {@code nodes}. */
+  public NodeConfig withAddedNodes(List<Member> addedNodes) {
+    return new NodeConfig(
+        name,
+        dataDirectory,
+        host,
+        sqlPort,
+        httpPort,
+        peerPort,
+        Stream.concat(nodes.stream(), addedNodes.stream()).toList(),
+        tls,
+        database,
+        user,
+        password);
   }
 
   /** Returns the address in this node's own entry of {@code nodes}. */

@@ -72,7 +72,8 @@ final class AnalyticWorkload {
   /** Returns the plan of the query {@code rate} at its origin, or empty if it is no valid query. */
   static Optional<PhysicalPlan> planStatement(
       PlanningEnvironment present, StatementRate rate, Catalog catalog, Layout layout) {
-    NodeId gateway = present.topology().getNodesOf(rate.origin()).getFirst();
+    NodeId gateway =
+        present.topology().getNodesOf(rate.origin()).stream().findFirst().orElse(present.gateway());
     PlanningEnvironment assumed =
         new PlanningEnvironment(
             catalog,

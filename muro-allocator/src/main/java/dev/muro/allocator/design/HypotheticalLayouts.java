@@ -53,7 +53,7 @@ final class HypotheticalLayouts {
     for (GroupRoute route : layout.getRoutes()) {
       GroupDescriptor group = route.descriptor();
       List<NodeId> voters = new ArrayList<>(group.voters());
-      if (voters.stream().noneMatch(nodes::contains)) {
+      if (!nodes.isEmpty() && voters.stream().noneMatch(nodes::contains)) {
         voters.add(nodes.get(routes.size() % nodes.size()));
       }
       addRoute(routes, route, SpanSets.subtract(group.spans(), copied), group.voters());

@@ -73,9 +73,13 @@ public record ClusterState(
     return resources.getOrDefault(node, NodeResources.DEFAULT);
   }
 
-  /** Returns the nodes of {@code site} that are not suspect. */
+  /**
+   * Returns the nodes of {@code site} that may get copies: the active ones that are not suspect.
+   */
   List<NodeId> listResponsiveNodes(SiteId site) {
-    return topology.getNodesOf(site).stream().filter(node -> !suspectNodes.contains(node)).toList();
+    return topology.getNodesOf(site).stream()
+        .filter(node -> topology.isActive(node) && !suspectNodes.contains(node))
+        .toList();
   }
 
   /** Returns whether any node of {@code site} is responsive. */

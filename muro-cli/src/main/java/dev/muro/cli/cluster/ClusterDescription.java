@@ -2,12 +2,16 @@ package dev.muro.cli.cluster;
 
 import dev.muro.cli.topology.Link;
 import dev.muro.cli.topology.Topology;
+import dev.muro.common.Member;
+import dev.muro.common.Membership;
 import dev.muro.common.NodeAddress;
 import dev.muro.net.operator.OperatorSession;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.ToLongFunction;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** The content of cluster.json, which outside tools read. */
@@ -102,6 +106,30 @@ public record ClusterDescription(
   public String formatPsqlCommand(Node node) {
     return "PGPASSWORD=%s psql -h %s -p %s -U %s %s"
         .formatted(password, node.host(), node.sqlPort(), user, database);
+  }
+
+  /**
+   * Returns this description without the removed members of {@code membership}, and their empty
+   * sites.
+   */
+  ClusterDescription withoutRemovedNodes(Membership membership) {
+    Set<String> names =
+        membership.listCurrentMembers().stream().map(Member::name).collect(Collectors.toSet());
+    List<Site> keptSites =
+        sites.stream()
+            .map(
+                site ->
+                    new Site(
+                        site.name(),
+                        site.nodes().stream().filter(node -> names.contains(node.name())).toList()))
+            .filter(site -> !site.nodes().isEmpty())
+            .toList();
+    List<String> siteNames = keptSites.stream().map(Site::name).toList();
+    List<Link> keptLinks =
+        links.stream()
+            .filter(link -> siteNames.containsAll(List.of(link.from(), link.to())))
+            .toList();
+    return new ClusterDescription(keptSites, keptLinks, database, user, password);
   }
 
   ClusterDescription withPids(ToLongFunction<Node> pids) {

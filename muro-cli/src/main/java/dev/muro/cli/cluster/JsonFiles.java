@@ -30,7 +30,7 @@ public final class JsonFiles {
   }
 
   /** Replaces {@code file} atomically, with mode 0600 because it may contain a password. */
-  static void write(Path file, Object value) throws IOException {
+  public static void write(Path file, Object value) throws IOException {
     Path temporaryFile = file.resolveSibling(file.getFileName() + ".tmp");
     Files.deleteIfExists(temporaryFile);
     Files.createFile(

@@ -249,7 +249,16 @@ public final class LocalCluster {
     }
     requireEmulator();
     for (WanControlClient client : createEmulatorClients()) {
-      client.partition(sites);
+      // An emulator knows only the sites that existed when it was configured.
+      List<String> knownSites =
+          client.getStatus().stream()
+              .map(LinkStatus::from)
+              .filter(sites::contains)
+              .distinct()
+              .toList();
+      if (!knownSites.isEmpty()) {
+        client.partition(knownSites);
+      }
     }
   }
 

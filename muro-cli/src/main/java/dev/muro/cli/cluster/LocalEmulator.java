@@ -51,7 +51,7 @@ final class LocalEmulator implements EmulatorProbe {
     return !processes.isEmpty();
   }
 
-  private void startProcess(ManagedProcess process, boolean detached, Deadline deadline)
+  void startProcess(ManagedProcess process, boolean detached, Deadline deadline)
       throws IOException, InterruptedException {
     WanConfig config = WanConfig.read(process.getConfigFile());
     Ports.requireFree(List.of(config.controlPort()));

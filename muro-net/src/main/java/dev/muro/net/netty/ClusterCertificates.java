@@ -1,5 +1,7 @@
 package dev.muro.net.netty;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.NodeId;
 import java.io.IOException;
 import java.math.BigInteger;
@@ -27,6 +29,7 @@ import org.bouncycastle.operator.jcajce.JcaContentSignerBuilder;
 /** Generates a cluster's certificate authority and one certificate per node. */
 public final class ClusterCertificates {
   private static final String AUTHORITY_SUBJECT = "CN=muro-cluster-authority";
+  private static final String MEMBER_SUBJECT = "CN=muro-member";
 
   /** The validity is unlimited, because a wrong wall clock must not disconnect a node. */
   private static final Instant NOT_AFTER = Instant.parse("9999-12-31T23:59:59Z");
@@ -37,19 +40,18 @@ public final class ClusterCertificates {
 
   /**
    * Writes the files that {@link TlsFiles#resolve} names, with mode 0600. Existing files are
-   * replaced. The authority's key is discarded: the set of nodes is fixed, and it could certify any
-   * process as a node.
+   * replaced. The authority's key is discarded: it could certify any process as a node.
    */
   public static void generate(Path directory, Collection<NodeId> nodes) throws IOException {
     Files.createDirectories(directory);
     try {
-      KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
-      generator.initialize(new ECGenParameterSpec("secp256r1"));
+      KeyPairGenerator generator = createKeyGenerator();
       KeyPair authority = generator.generateKeyPair();
       writePem(
           directory.resolve("ca.crt"),
           "CERTIFICATE",
-          issueCertificate(AUTHORITY_SUBJECT, authority.getPublic(), authority.getPrivate()));
+          issueCertificate(
+              AUTHORITY_SUBJECT, authority.getPublic(), AUTHORITY_SUBJECT, authority.getPrivate()));
       for (NodeId node : nodes) {
         KeyPair keys = generator.generateKeyPair();
         TlsFiles files = TlsFiles.resolve(directory, node);
@@ -57,7 +59,10 @@ public final class ClusterCertificates {
             files.certificate(),
             "CERTIFICATE",
             issueCertificate(
-                TlsFiles.formatSubject(node), keys.getPublic(), authority.getPrivate()));
+                TlsFiles.formatSubject(node),
+                keys.getPublic(),
+                AUTHORITY_SUBJECT,
+                authority.getPrivate()));
         writePem(files.privateKey(), "PRIVATE KEY", keys.getPrivate().getEncoded());
       }
     } catch (GeneralSecurityException | OperatorCreationException e) {
@@ -65,10 +70,31 @@ public final class ClusterCertificates {
     }
   }
 
-  private static byte[] issueCertificate(String subject, PublicKey key, PrivateKey authorityKey)
+  /** Writes a new key and its self-signed certificate to {@code files}, for a node that joins. */
+  public static void generateSelfSigned(TlsFiles files) throws IOException {
+    try {
+      KeyPair keys = createKeyGenerator().generateKeyPair();
+      writePem(files.privateKey(), "PRIVATE KEY", keys.getPrivate().getEncoded());
+      writePem(
+          files.certificate(),
+          "CERTIFICATE",
+          issueCertificate(MEMBER_SUBJECT, keys.getPublic(), MEMBER_SUBJECT, keys.getPrivate()));
+    } catch (GeneralSecurityException | OperatorCreationException e) {
+      throw new IOException("cannot generate the certificate " + files.certificate(), e);
+    }
+  }
+
+  private static KeyPairGenerator createKeyGenerator() throws GeneralSecurityException {
+    KeyPairGenerator generator = KeyPairGenerator.getInstance("EC");
+    generator.initialize(new ECGenParameterSpec("secp256r1"));
+    return generator;
+  }
+
+  private static byte[] issueCertificate(
+      String subject, PublicKey key, String issuer, PrivateKey authorityKey)
       throws IOException, OperatorCreationException {
     return new JcaX509v3CertificateBuilder(
-            new X500Principal(AUTHORITY_SUBJECT),
+            new X500Principal(issuer),
             new BigInteger(127, RANDOM),
             Date.from(Instant.EPOCH),
             Date.from(NOT_AFTER),
@@ -85,7 +111,11 @@ public final class ClusterCertificates {
   private static void writePem(Path path, String label, byte[] content) throws IOException {
     String body = Base64.getMimeEncoder(64, new byte[] {'\n'}).encodeToString(content);
     // A temporary file has mode 0600 from its creation.
-    Path temporaryPath = Files.createTempFile(path.toAbsolutePath().getParent(), "pem", ".tmp");
+    Path temporaryPath =
+        Files.createTempFile(
+            Files.createDirectories(requireNonNull(path.toAbsolutePath().getParent())),
+            "pem",
+            ".tmp");
     Files.writeString(
         temporaryPath, "-----BEGIN %s-----\n%s\n-----END %s-----\n".formatted(label, body, label));
     Files.move(temporaryPath, path, StandardCopyOption.ATOMIC_MOVE);

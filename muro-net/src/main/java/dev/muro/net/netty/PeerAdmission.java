@@ -16,6 +16,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Set;
 import java.util.UUID;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -32,6 +33,7 @@ final class PeerAdmission {
   private final ProcessRegistry processes =
       new ProcessRegistry(BootClock::readNanos, () -> System.currentTimeMillis() * 1_000_000);
   private long membershipDigest;
+  private Consumer<NodeId> admissionListener = _ -> {};
 
   /** {@code connections} is a view of the open connections. */
   PeerAdmission(
@@ -49,6 +51,10 @@ final class PeerAdmission {
   private static long computeDigest(Membership membership) {
     return UUID.nameUUIDFromBytes(Codec.of(Membership.class).encode(membership).unwrap())
         .getLeastSignificantBits();
+  }
+
+  void setAdmissionListener(Consumer<NodeId> listener) {
+    admissionListener = listener;
   }
 
   long getMembershipDigest() {
@@ -108,6 +114,7 @@ final class PeerAdmission {
     }
     processes.recordAlive(peer, hello.processId(), openedNanos);
     closeFencedConnections(Set.of(peer));
+    admissionListener.accept(peer);
     return null;
   }
 

@@ -49,8 +49,17 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
   }
 
   public PublicKey readPublicKey() throws IOException {
+    return readOwnCertificate().getPublicKey();
+  }
+
+  /** Returns whether the certificate has the subject of a founder. */
+  public boolean isFounderCertificate() throws IOException {
+    return readOwnCertificate().getSubjectX500Principal().getName().matches("CN=node-[0-9]+");
+  }
+
+  private X509Certificate readOwnCertificate() throws IOException {
     try {
-      return readCertificates(certificate)[0].getPublicKey();
+      return readCertificates(certificate)[0];
     } catch (GeneralSecurityException e) {
       throw createInvalidCredentialsException(e);
     }

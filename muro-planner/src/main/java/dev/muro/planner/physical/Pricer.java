@@ -95,9 +95,11 @@ final class Pricer {
         _ -> locator.listLocalities(table, keySpaceIds, readers.getNodes()));
   }
 
+  /** A site whose nodes were all removed runs its stages at the gateway. */
   Footprint locateSite(SiteId site) {
+    List<NodeId> nodes = environment.topology().getNodesOf(site);
     return footprintsBySite.computeIfAbsent(
-        site, _ -> divideEvenly(environment.topology().getNodesOf(site)));
+        site, _ -> divideEvenly(nodes.isEmpty() ? List.of(environment.gateway()) : nodes));
   }
 
   /** Returns equal shares for all nodes of both footprints. */

@@ -1,9 +1,10 @@
 package dev.muro.planner.statistics;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToLongBiFunction;
 
@@ -30,39 +31,45 @@ final class LinkProber {
     int count;
   }
 
-  private final List<NodeId> peers;
+  private final ClusterTopology topology;
   private final ToLongBiFunction<NodeId, Bytes> roundTripTimer;
   private final List<Samples> samples = new ArrayList<>();
-  private final long[] capacities;
+  private final List<Long> capacities = new ArrayList<>();
   private long roundCount;
   private int nextIndex;
 
   /**
-   * Creates a prober of the links to {@code peers}, one per site.
+   * Creates a prober of the links to the first node of each site.
    *
    * @param roundTripTimer sends padding and returns the nanoseconds to the response, or 0 for none
    */
-  LinkProber(List<NodeId> peers, ToLongBiFunction<NodeId, Bytes> roundTripTimer) {
-    this.peers = peers;
+  LinkProber(ClusterTopology topology, ToLongBiFunction<NodeId, Bytes> roundTripTimer) {
+    this.topology = topology;
     this.roundTripTimer = roundTripTimer;
-    this.capacities = new long[peers.size()];
-    peers.forEach(_ -> samples.add(new Samples()));
   }
 
-  /** Probes the next link other than the one at {@code ownIndex}, if it is due. */
-  void probeNextLink(int ownIndex) {
-    boolean isFirstPass = roundCount++ < (long) SAMPLES_PER_ESTIMATE * peers.size();
+  /** Probes the next link other than the one to {@code ownSite}, if it is due. */
+  void probeNextLink(SiteId ownSite) {
+    List<SiteId> sites = topology.getAllSites();
+    while (samples.size() < sites.size()) {
+      samples.add(new Samples());
+      capacities.add(0L);
+    }
+    boolean isFirstPass = roundCount++ < (long) SAMPLES_PER_ESTIMATE * sites.size();
     if (!isFirstPass && roundCount % REFRESH_ROUND_INTERVAL != 0) {
       return;
     }
     int index = nextIndex;
-    nextIndex = (nextIndex + 1) % peers.size();
+    nextIndex = (nextIndex + 1) % sites.size();
+    List<NodeId> nodes = topology.getNodesOf(sites.get(index));
     long emptyNanos =
-        index == ownIndex ? 0 : roundTripTimer.applyAsLong(peers.get(index), Bytes.EMPTY);
+        nodes.isEmpty() || sites.get(index).equals(ownSite)
+            ? 0
+            : roundTripTimer.applyAsLong(nodes.getFirst(), Bytes.EMPTY);
     long paddedNanos =
         emptyNanos == 0
             ? 0
-            : roundTripTimer.applyAsLong(peers.get(index), Bytes.wrap(new byte[PADDING_BYTES]));
+            : roundTripTimer.applyAsLong(nodes.getFirst(), Bytes.wrap(new byte[PADDING_BYTES]));
     if (paddedNanos == 0) {
       return;
     }
@@ -74,7 +81,7 @@ final class LinkProber {
           Math.max(MIN_TRANSMISSION_NANOS, link.minPaddedNanos - link.minEmptyNanos);
       // A delay of about a round trip comes from TCP's congestion window, not from the link.
       if (transmissionNanos < link.minEmptyNanos / 2) {
-        capacities[index] = (long) (PADDING_BYTES * 1e9 / transmissionNanos);
+        capacities.set(index, (long) (PADDING_BYTES * 1e9 / transmissionNanos));
       }
     }
     if (link.count == 4 * SAMPLES_PER_ESTIMATE) {
@@ -84,6 +91,6 @@ final class LinkProber {
 
   /** Returns the bytes per second to each site; 0 if unknown. */
   List<Long> getCapacities() {
-    return Arrays.stream(capacities).boxed().toList();
+    return List.copyOf(capacities);
   }
 }

@@ -2,9 +2,11 @@ package dev.muro.planner.statistics;
 
 import dev.muro.common.Clock;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.SiteId;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.function.DoubleSupplier;
@@ -37,16 +39,18 @@ public final class LoadMeter {
     this.clock = clock;
     this.queryCoreCount = queryCoreCount;
     this.busySeconds = busySeconds;
-    this.previousBytes = new long[topology.getSites().size()];
+    this.previousBytes = new long[0];
     this.previousNanos = clock.getMonotonicNanos();
     this.previousBusySeconds = busySeconds.getAsDouble();
   }
 
   /** Reports the time since the previous call. Call it on the node loop. */
   LoadReport measureLoad(List<Long> capacities) {
-    long[] bytes = new long[previousBytes.length];
+    List<SiteId> sites = topology.getAllSites();
+    long[] bytes = new long[sites.size()];
+    previousBytes = Arrays.copyOf(previousBytes, sites.size());
     for (LinkStatistics link : transport.getLinkStatistics()) {
-      int site = Collections.binarySearch(topology.getSites(), topology.getSiteOf(link.peer()));
+      int site = Collections.binarySearch(sites, topology.getSiteOf(link.peer()));
       link.bytesSent()
           .forEach((type, count) -> bytes[site] += type == TrafficClass.QUERY ? 0 : count);
     }

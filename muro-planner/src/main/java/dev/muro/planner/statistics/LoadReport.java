@@ -3,8 +3,8 @@ package dev.muro.planner.statistics;
 import java.util.List;
 
 /**
- * What one node has measured since its previous report. Lists have one entry per site, in topology
- * order.
+ * What one node has measured since its previous report. Lists have one entry per site, in the order
+ * of {@code ClusterTopology.getAllSites}, and can lack the newest sites.
  *
  * @param cpuUtilization the share of its cores that the process has used
  * @param sentBytesPerSecond its traffic to each site, without that of analytic queries

@@ -12,7 +12,7 @@ import java.util.List;
 /**
  * The load of all sites, rounded so that noise does not change it.
  *
- * @param sites one row per site, in topology order
+ * @param sites one row per site, in the order of {@code ClusterTopology.getAllSites}
  */
 record LoadTable(long version, List<Row> sites) {
   static final LoadTable EMPTY = new LoadTable(0, List.of());
@@ -32,7 +32,10 @@ record LoadTable(long version, List<Row> sites) {
     List<Row> rows = new ArrayList<>();
     List<Integer> zeros = Collections.nCopies(reportsBySite.size(), 0);
     for (List<LoadReport> reports : reportsBySite) {
-      Row previous = sites.isEmpty() ? new Row(1, 0, zeros, zeros) : sites.get(rows.size());
+      Row previous =
+          sites.size() != reportsBySite.size()
+              ? new Row(1, 0, zeros, zeros)
+              : sites.get(rows.size());
       rows.add(reports.isEmpty() ? previous : computeRow(reports, previous));
     }
     return rows;
@@ -73,8 +76,9 @@ record LoadTable(long version, List<Row> sites) {
     for (int site = 0; site < megabits.size(); site++) {
       double sentBytesPerSecond = 0;
       for (LoadReport report : reports) {
-        sentBytesPerSecond += report.sentBytesPerSecond().get(site);
-        if (!report.capacityBytesPerSecond().isEmpty()
+        sentBytesPerSecond +=
+            site < report.sentBytesPerSecond().size() ? report.sentBytesPerSecond().get(site) : 0;
+        if (site < report.capacityBytesPerSecond().size()
             && report.capacityBytesPerSecond().get(site) > 0) {
           megabits.set(
               site, (int) Math.max(1, report.capacityBytesPerSecond().get(site) * 8 / 1_000_000));

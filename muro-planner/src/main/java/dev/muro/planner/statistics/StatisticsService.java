@@ -98,10 +98,7 @@ public final class StatisticsService implements StatisticsSource {
             cache,
             (node, request) ->
                 rpc.call(node, request, TrafficClass.QUERY, COLLECTION_TIMEOUT_NANOS));
-    this.prober =
-        new LinkProber(
-            topology.getSites().stream().map(site -> topology.getNodesOf(site).getFirst()).toList(),
-            this::timeRoundTrip);
+    this.prober = new LinkProber(topology, this::timeRoundTrip);
     BlockSketcher sketcher = new BlockSketcher(client.withoutSampling());
     rpc.serve(
         (_, request) ->
@@ -159,7 +156,7 @@ public final class StatisticsService implements StatisticsSource {
       }
     }
     if (isRelay) {
-      prober.probeNextLink(topology.getSites().indexOf(topology.getSiteOf(self)));
+      prober.probeNextLink(topology.getSiteOf(self));
     }
     int intervalRounds = Math.ceilDiv(layouts.get().getRoutes().size(), GROUPS_PER_ROUND);
     if (self.equals(coordinator) && roundCount++ % intervalRounds == 0) {
@@ -242,7 +239,7 @@ public final class StatisticsService implements StatisticsSource {
   private void updateLoad(Map<NodeId, LoadReport> gathered) {
     List<LoadTable.Row> rows =
         load.computeRows(
-            topology.getSites().stream()
+            topology.getAllSites().stream()
                 .map(
                     site ->
                         topology.getNodesOf(site).stream()

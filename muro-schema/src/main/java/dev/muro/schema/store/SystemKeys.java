@@ -46,6 +46,11 @@ public final class SystemKeys {
     return StorageKeys.createKey(1, Bytes.ofUtf8("view " + (viewName.hashCode() & 0xffff)));
   }
 
+  /** Returns the key of the unspent join token whose secret has {@code secretHash}. */
+  public static Bytes createJoinTokenKey(Bytes secretHash) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("join ").concat(secretHash));
+  }
+
   /** Returns the key of the progress of a rewrite's pass. */
   public static Bytes createCheckpointKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));

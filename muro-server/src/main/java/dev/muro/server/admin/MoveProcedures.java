@@ -340,6 +340,7 @@ final class MoveProcedures {
     List<GroupRoute> routes = directory.getLayout().getRoutes();
     return topology.getNodeIds().stream()
         .filter(node -> hasName(node, name) && !chosen.contains(node))
+        .filter(node -> topology.isActive(node) || group.descriptor().voters().contains(node))
         .min(
             Comparator.comparing((NodeId node) -> !group.descriptor().voters().contains(node))
                 .thenComparingLong(

@@ -119,6 +119,8 @@ public final class HttpEndpoints implements AutoCloseable {
           exchange,
           HttpURLConnection.HTTP_UNAVAILABLE,
           "this node started without data, and has not caught up yet\n");
+    } else if (statusService.isDraining()) {
+      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "this node is being decommissioned\n");
     } else {
       sendResponse(exchange, status.map(_ -> "ready\n"));
     }

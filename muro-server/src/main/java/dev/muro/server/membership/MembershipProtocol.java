@@ -1,12 +1,18 @@
 package dev.muro.server.membership;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Codec;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeInfo;
 import dev.muro.net.operator.Operation;
 import dev.muro.net.operator.OperatorSession;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 
 /** The operations with which an operator's commands inspect nodes and create a cluster. */
 public final class MembershipProtocol {
@@ -15,6 +21,8 @@ public final class MembershipProtocol {
 
   /** For a request that flushes the store or commits a transaction. */
   public static final Duration WRITE_TIMEOUT = Duration.ofSeconds(60);
+
+  private static final int MAX_ATTEMPT_COUNT = 3;
 
   public static final Operation<NoContent, NodeDescription> DESCRIBE =
       new Operation<>("describe", Codec.of(NoContent.class), Codec.of(NodeDescription.class));
@@ -43,6 +51,55 @@ public final class MembershipProtocol {
   record Adoption(Membership membership, boolean createsGroups) {}
 
   private MembershipProtocol() {}
+
+  /**
+   * Returns all that the running nodes of {@code session} know of their cluster, and adds its
+   * further members to the session. Nodes that still run a predecessor are ignored.
+   */
+  public static Membership fetchMembership(OperatorSession session) throws IOException {
+    OperatorSession.Replies<NodeDescription> nodes = describeNodes(session);
+    List<Membership> records =
+        nodes.responses().values().stream()
+            .filter(NodeDescription::running)
+            .map(node -> requireNonNull(node.membership()))
+            .toList();
+    Set<Long> predecessorIds = new HashSet<>();
+    records.forEach(record -> predecessorIds.addAll(record.predecessorIds()));
+    Membership membership =
+        records.stream()
+            .filter(record -> !predecessorIds.contains(record.clusterId()))
+            .reduce(Membership::merge)
+            .orElseThrow(
+                () ->
+                    new IOException(
+                        "no node runs as a member of a cluster" + nodes.formatFailures()));
+    session.addMembers(membership);
+    return membership;
+  }
+
+  /**
+   * Sends {@code request} to one member after another until one accepts it. It must be repeatable.
+   */
+  static <Q, R> R callAnyMember(
+      OperatorSession session, Collection<String> nodeNames, Operation<Q, R> operation, Q request)
+      throws IOException {
+    OperatorSession.Replies<NodeDescription> nodes =
+        session.callAll(nodeNames, DESCRIBE, new NoContent(), READ_TIMEOUT);
+    IOException failure =
+        new IOException("no node that answers reaches most members" + nodes.formatFailures());
+    for (NodeDescription node :
+        nodes.responses().values().stream()
+            .filter(NodeDescription::reachesMajority)
+            .limit(MAX_ATTEMPT_COUNT)
+            .toList()) {
+      try {
+        return session.call(node.name(), operation, request, WRITE_TIMEOUT);
+      } catch (IOException e) {
+        failure = e;
+      }
+    }
+    throw failure;
+  }
 
   /** Asks all nodes of {@code session} for their descriptions. */
   public static OperatorSession.Replies<NodeDescription> describeNodes(OperatorSession session) {

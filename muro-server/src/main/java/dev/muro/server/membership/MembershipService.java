@@ -34,6 +34,7 @@ public final class MembershipService implements AutoCloseable {
 
   private final NodeConfig config;
   private final NodeIdentity identity;
+  private final OperatorService operators;
   private final NodeTermination termination;
   private final Executor executor;
   private final AtomicBoolean hasReportedAddress = new AtomicBoolean();
@@ -57,6 +58,7 @@ public final class MembershipService implements AutoCloseable {
       Executor executor) {
     this.config = config;
     this.identity = identity;
+    this.operators = operators;
     this.termination = termination;
     this.executor = executor;
     operators.register(MembershipProtocol.DESCRIBE, _ -> describeNode());
@@ -84,6 +86,8 @@ public final class MembershipService implements AutoCloseable {
       node.environment().loop().detach(node.replicas().bootstrap());
     }
     startLoop(() -> maintainRecord(node));
+    new DepartureHandler(node, identity, termination).registerOperations(operators);
+    new JoinHandler(node, config.tls().toFiles()).registerOperations(operators);
   }
 
   private synchronized void requestBootstrap() {

@@ -1,5 +1,6 @@
 package dev.muro.server.membership;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -17,8 +18,10 @@ public record RunningNode(
     Environment environment,
     ClusterTopology topology,
     Transport transport,
+    PeerSilence silence,
     ReplicaManager replicas,
-    KvClient client) {
+    KvClient client,
+    Supplier<Catalog> catalog) {
 
   /** Runs {@code task} on the node loop, and blocks until it returns. */
   <T> T callOnLoop(Supplier<T> task) {
@@ -36,10 +39,14 @@ public record RunningNode(
         });
   }
 
+  boolean reachesMostMembers() {
+    return isMajority(topology.getNodeIds(), transport::isReachable);
+  }
+
   /** Returns whether this node reaches most members, or most members of most sites. */
   boolean reachesMajority() {
     ClusterTopology snapshot = topology.getSnapshot();
-    return isMajority(snapshot.getNodeIds(), transport::isReachable)
+    return reachesMostMembers()
         || isMajority(
             snapshot.getSites(),
             site -> isMajority(snapshot.getNodesOf(site), transport::isReachable));

@@ -5,6 +5,7 @@ import static dev.muro.types.SqlType.FLOAT8;
 import static dev.muro.types.SqlType.INT4;
 import static dev.muro.types.SqlType.INT8;
 import static dev.muro.types.SqlType.TEXT;
+import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
@@ -53,7 +54,15 @@ final class NodeViews {
             TEXT,
             row -> row.getValue(s -> s.diskSpace().name().toLowerCase(Locale.ROOT)))
         .addColumn("heap_used_bytes", INT8, row -> row.getValue(NodeStatus::heapUsedBytes))
-        .addColumn("cpu_seconds", FLOAT8, row -> row.getValue(s -> s.cpuNanos() / 1e9));
+        .addColumn("cpu_seconds", FLOAT8, row -> row.getValue(s -> s.cpuNanos() / 1e9))
+        .addColumn(
+            "member_state",
+            TEXT,
+            row ->
+                requireNonNull(topology.findMember(row.node().id()))
+                    .state()
+                    .name()
+                    .toLowerCase(Locale.ROOT));
   }
 
   ViewDefinition<LinkRow> defineLinks() {

@@ -4,8 +4,10 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
+import dev.muro.common.Membership;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.NodeInfo;
 import dev.muro.common.SqlState;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -19,6 +21,7 @@ import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +46,7 @@ public final class SessionService implements SessionDirectory {
   public SessionService(
       Environment environment, ClusterTopology topology, Transport transport, Executor executor) {
     this.topology = topology;
-    local = new LocalSessionDirectory(environment.nodeId().value());
+    local = new LocalSessionDirectory(Membership.getReusableIndex(environment.nodeId()));
     rpc =
         new Rpc<>(
             environment,
@@ -72,8 +75,8 @@ public final class SessionService implements SessionDirectory {
 
   @Override
   public boolean signalSession(int processId, boolean terminates) {
-    NodeId node = getNodeId(processId);
-    return topology.getNodeIds().contains(node)
+    NodeId node = findNode(processId).map(NodeInfo::id).orElse(null);
+    return node != null
         && Futures.await(
                 rpc.call(
                         node,
@@ -107,7 +110,9 @@ public final class SessionService implements SessionDirectory {
         .addColumn("query", SqlType.TEXT, ClientSession.Activity::query)
         .addColumn("backend_type", SqlType.TEXT, _ -> "client backend")
         .addColumn(
-            "node_name", SqlType.TEXT, row -> topology.getNode(getNodeId(row.processId())).name());
+            "node_name",
+            SqlType.TEXT,
+            row -> findNode(row.processId()).map(NodeInfo::name).orElse(null));
   }
 
   private Response handleRequest(Request request) {
@@ -132,8 +137,11 @@ public final class SessionService implements SessionDirectory {
         .toList();
   }
 
-  private static NodeId getNodeId(int processId) {
-    return new NodeId(Math.max(0, LocalSessionDirectory.getNodeIndex(processId)));
+  private Optional<NodeInfo> findNode(int processId) {
+    int index = LocalSessionDirectory.getNodeIndex(processId);
+    return topology.getNodes().stream()
+        .filter(node -> Membership.getReusableIndex(node.id()) == index)
+        .findFirst();
   }
 
   private static @Nullable Instant toInstant(@Nullable Long epochMicros) {

@@ -4,6 +4,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
+import dev.muro.common.NodeId;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
@@ -97,15 +98,16 @@ public final class StatementView {
   /** Leaves out the nodes that do not answer. */
   private List<Row> listRows() {
     Map<Key, StatementSummary> merged = new LinkedHashMap<>();
+    List<NodeId> nodes = topology.getNodeIds();
     List<CompletableFuture<Response>> responses =
-        topology.getNodeIds().stream()
+        nodes.stream()
             .map(
                 node ->
                     rpc.call(node, new Request(), TrafficClass.QUERY, TIMEOUT_NANOS)
                         .exceptionally(_ -> new Response(List.of())))
             .toList();
     for (int index = 0; index < responses.size(); index++) {
-      String siteName = topology.getNodes().get(index).siteName();
+      String siteName = topology.getNode(nodes.get(index)).siteName();
       for (StatementSummary summary : Futures.await(responses.get(index)).summaries()) {
         merged.merge(new Key(siteName, summary.fingerprint()), summary, StatementSummary::merge);
       }

@@ -2,8 +2,10 @@ package dev.muro.server.status;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
+import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -22,6 +24,7 @@ public final class StatusService {
   public static final long TIMEOUT_NANOS = Duration.ofSeconds(1).toNanos();
 
   private final NodeId self;
+  private final ClusterTopology topology;
   private final Transport transport;
   private final ReplicaManager replicas;
   private final Rpc<StatusRequest, NodeStatus> rpc;
@@ -29,7 +32,12 @@ public final class StatusService {
   record StatusRequest(boolean includesLinks) {}
 
   /** Starts to answer. Call it on the node loop. */
-  public StatusService(Environment environment, Transport transport, ReplicaManager replicas) {
+  public StatusService(
+      Environment environment,
+      ClusterTopology topology,
+      Transport transport,
+      ReplicaManager replicas) {
+    this.topology = topology;
     this.self = environment.nodeId();
     this.transport = transport;
     this.replicas = replicas;
@@ -42,6 +50,10 @@ public final class StatusService {
             Codec.of(NodeStatus.class));
 
     rpc.serve((_, request) -> CompletableFuture.completedFuture(describeNode(request)));
+  }
+
+  public boolean isDraining() {
+    return topology.hasState(self, MemberState.DRAINING);
   }
 
   public NodeId getSelf() {

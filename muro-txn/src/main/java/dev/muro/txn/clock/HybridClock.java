@@ -2,6 +2,7 @@ package dev.muro.txn.clock;
 
 import dev.muro.common.NodeId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
@@ -18,7 +19,7 @@ public final class HybridClock {
   private static final long MAX_LEAD_NANOS = 300_000_000;
 
   private final LongSupplier monotonicNanos;
-  private final int majorityCount;
+  private int majorityCount;
   private final Map<NodeId, Long> wallOffsets = new LinkedHashMap<>();
   private long medianOffsetNanos;
 
@@ -35,6 +36,19 @@ public final class HybridClock {
   /** Records that the wall clock of {@code node} shows {@code epochNanos} now. */
   public void recordWallTime(NodeId node, long epochNanos) {
     wallOffsets.put(node, epochNanos - monotonicNanos.getAsLong());
+    updateMedian();
+  }
+
+  /** Takes the majority from {@code nodes} from now on. Timestamps stay monotonic. */
+  public void setSampledNodes(List<NodeId> nodes) {
+    majorityCount = nodes.size() / 2 + 1;
+    wallOffsets.keySet().retainAll(nodes);
+    if (!wallOffsets.isEmpty()) {
+      updateMedian();
+    }
+  }
+
+  private void updateMedian() {
     // A node that has not reported counts as the lowest: a timestamp that is too high can never be
     // taken back.
     long[] sorted = wallOffsets.values().stream().mapToLong(Long::longValue).sorted().toArray();

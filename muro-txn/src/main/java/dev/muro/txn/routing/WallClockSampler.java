@@ -35,7 +35,7 @@ public final class WallClockSampler {
     // A round is spread over its ticks, since each request costs the loop a system call.
     int roundSize = Math.min(nodes.size(), MAX_SAMPLES_PER_ROUND);
     for (long slot = tickCount++ % TICKS_PER_ROUND; slot < roundSize; slot += TICKS_PER_ROUND) {
-      dueNodes.add(nodes.get(nextNodeIndex));
+      dueNodes.add(nodes.get(nextNodeIndex % nodes.size()));
       nextNodeIndex = (nextNodeIndex + 1) % nodes.size();
     }
     for (NodeId peer : nodes) {

@@ -85,6 +85,13 @@ final class ChangeReplicasOperation implements GroupOperation {
     if (violation != null) {
       return new Failed(Reason.INVALID_REQUEST, violation);
     }
+    for (NodeId voter : voters) {
+      if (!configuration.isVoter(voter) && !context.topology().isActive(voter)) {
+        return new Failed(
+            Reason.INVALID_REQUEST,
+            "node " + context.topology().getNode(voter).name() + " is not an active member");
+      }
+    }
     Failed mismatch = GroupOperation.checkGeneration(descriptor, expectedGeneration);
     if (mismatch != null) {
       return mismatch;

@@ -20,7 +20,7 @@ public final class InitialLayout {
     ClusterTopology topology = current.createFoundingTopology();
     List<NodeId> nodes = interleaveSites(topology, _ -> true);
     int userVoterCount = SiteRule.getMinVoterCount(topology);
-    int systemVoterCount = topology.getSites().size() >= 5 ? 5 : userVoterCount;
+    int systemVoterCount = SiteRule.getSystemVoterCount(topology);
     return List.of(
         createRoute(GroupDescriptor.SYSTEM_GROUP, Span.SYSTEM, nodes.subList(0, systemVoterCount)),
         createRoute(

@@ -58,7 +58,7 @@ public final class FreshnessArchive {
   private final NodeServices node;
   private final Environment environment;
   private final Map<GroupId, GroupServer> servers;
-  private final List<NodeId> clockNodes;
+
   private final Map<NodeId, Anchor> anchors = new LinkedHashMap<>();
 
   /** What the previous process wrote, until it is dated or newer proofs replace it. */
@@ -73,17 +73,21 @@ public final class FreshnessArchive {
     this.node = node;
     this.environment = environment;
     this.servers = servers;
+    inherited = readFile();
+  }
+
+  /** Returns this node and the next ones of its site. */
+  private List<NodeId> listClockNodes() {
     List<NodeId> siteNodes =
         new ArrayList<>(node.listNodes().stream().filter(node::isInSameSite).toList());
     Collections.rotate(siteNodes, -siteNodes.indexOf(node.getSelf()));
-    clockNodes = siteNodes.stream().limit(MAX_CLOCK_COUNT).toList();
-    inherited = readFile();
+    return siteNodes.stream().limit(MAX_CLOCK_COUNT).toList();
   }
 
   public void runTick() {
     long phase = tickCount++ % TICKS_PER_WRITE;
     if (phase == 0 || inherited != null) {
-      clockNodes.forEach(this::readUptime);
+      listClockNodes().forEach(this::readUptime);
     }
     if (phase == TICKS_PER_WRITE - 1 && !writing) {
       saveProofs();

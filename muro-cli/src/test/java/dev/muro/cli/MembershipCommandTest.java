@@ -1,0 +1,86 @@
+package dev.muro.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.cli.cluster.ClusterDescription;
+import dev.muro.cli.cluster.ClusterDirectory;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.ResultSet;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A site joins and the site with all leaders leaves, while a client writes. */
+@Timeout(400)
+class MembershipCommandTest {
+  private final StringWriter errors = new StringWriter();
+
+  @TempDir Path directory;
+
+  @AfterEach
+  void stopCluster() {
+    runCommand("stop");
+  }
+
+  @Test
+  void newSiteTakesOverFromADecommissionedOneWithoutAFailedRequest() throws Exception {
+    assertThat(runCommand("start --sites=3 --base-port=" + ClusterCommandTest.findBasePort()))
+        .isZero();
+    assertThat(runCommand("decommission hq")).isEqualTo(1);
+    assertThat(runCommand("add-node --site=../other")).isEqualTo(1);
+    assertThat(errors.toString()).contains("add a node first", "does not match");
+
+    int rowCount = 0;
+    try (Connection connection = connectToSite("r01");
+        Statement statement = connection.createStatement()) {
+      statement.execute("CREATE TABLE payments (id int PRIMARY KEY)");
+      CompletableFuture<List<Integer>> exitCodes =
+          CompletableFuture.supplyAsync(
+              () -> List.of(runCommand("add-node --site=north"), runCommand("decommission hq")));
+      while (!exitCodes.isDone()) {
+        statement.execute("INSERT INTO payments VALUES (" + ++rowCount + ")");
+      }
+      assertThat(exitCodes.get()).as(errors.toString()).containsOnly(0);
+    }
+
+    assertThat(ClusterDirectory.of(directory).readDescription().listNodes())
+        .map(ClusterDescription.Node::name)
+        .containsExactly("r01-1", "r02-1", "north-1");
+    assertThat(runCommand("fault partition north")).isZero();
+    assertThat(runCommand("fault wipe north")).isZero();
+    assertThat(runCommand("start")).as(errors.toString()).isZero();
+    try (Connection connection = connectToSite("north");
+        ResultSet result =
+            connection
+                .createStatement()
+                .executeQuery("SELECT count(*) FROM payments a JOIN payments b USING (id)")) {
+      assertThat(result.next()).isTrue();
+      assertThat(result.getInt(1)).isEqualTo(rowCount);
+    }
+  }
+
+  private Connection connectToSite(String site) throws Exception {
+    ClusterDescription cluster = ClusterDirectory.of(directory).readDescription();
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + cluster.resolveTarget(site).getFirst().sqlPort() + "/muro",
+        cluster.user(),
+        cluster.password());
+  }
+
+  private int runCommand(String words) {
+    List<String> arguments = new ArrayList<>(List.of(("cluster " + words).split(" ")));
+    arguments.add("--dir=" + directory);
+    return Main.createCommandLine()
+        .setErr(new PrintWriter(errors, true))
+        .execute(arguments.toArray(String[]::new));
+  }
+}

@@ -1,0 +1,103 @@
+package dev.muro.server.membership;
+
+import dev.muro.common.MemberState;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeId;
+import dev.muro.net.operator.OperationRefusedException;
+import dev.muro.net.operator.OperatorService;
+import dev.muro.server.membership.DepartureProtocol.Drain;
+import dev.muro.server.membership.DepartureProtocol.Inspection;
+import dev.muro.server.membership.DepartureProtocol.Query;
+import dev.muro.server.membership.DepartureProtocol.ReplicaPosition;
+import dev.muro.server.membership.MembershipProtocol.NoContent;
+import java.io.IOException;
+import java.util.Collections;
+import java.util.List;
+
+/** A running node's side of the {@link DepartureProtocol}. */
+final class DepartureHandler {
+  private final RunningNode node;
+  private final NodeIdentity identity;
+  private final NodeTermination termination;
+
+  DepartureHandler(RunningNode node, NodeIdentity identity, NodeTermination termination) {
+    this.node = node;
+    this.identity = identity;
+    this.termination = termination;
+  }
+
+  void registerOperations(OperatorService operators) {
+    operators.register(
+        DepartureProtocol.INSPECT, query -> node.callOnLoop(() -> inspectTargets(query)));
+    operators.register(DepartureProtocol.STORE, this::storeMembership);
+    operators.register(
+        DepartureProtocol.DRAIN,
+        drain ->
+            new MembershipStore(node)
+                .updateMembership((membership, _) -> applyDrain(membership, drain)));
+    operators.register(DepartureProtocol.RETIRE, _ -> retireNode());
+  }
+
+  private Inspection inspectTargets(Query query) {
+    Membership membership = node.topology().getMembership();
+    if (membership.clusterId() != query.clusterId()) {
+      throw new IllegalArgumentException(
+          "the node runs in another cluster, " + membership.formatClusterId());
+    }
+    List<NodeId> targets = query.targets();
+    return new Inspection(
+        node.environment().nodeId(),
+        targets.stream().map(target -> membership.getMember(target).state()).toList(),
+        targets.stream().anyMatch(node.transport()::isReachable),
+        targets.stream().mapToLong(node.silence()::getSilenceNanos).min().orElse(0),
+        node.replicas().isDiskLost(),
+        node.replicas().getDirectory().getLayout().getRoutes().stream()
+            .filter(route -> !Collections.disjoint(route.descriptor().voters(), targets))
+            .toList(),
+        node.replicas().getReplicas().stream()
+            .map(
+                replica ->
+                    new ReplicaPosition(
+                        replica.getDescriptor(),
+                        replica.getTerm(),
+                        replica.getLastIndex() > replica.getAppliedIndex(),
+                        replica.hasLease()))
+            .toList());
+  }
+
+  private NoContent storeMembership(Membership membership) throws IOException {
+    if (membership.getMember(node.environment().nodeId()).state().isRevoked()) {
+      throw new IOException("a running node does not store its own removal");
+    }
+    node.publishMembership(membership);
+    identity.flush();
+    return new NoContent();
+  }
+
+  private Membership applyDrain(Membership membership, Drain drain) {
+    Membership changed = membership;
+    for (NodeId target : drain.targets()) {
+      if (drain.isDraining() || membership.getMember(target).state() == MemberState.DRAINING) {
+        changed =
+            changed.withState(
+                target, drain.isDraining() ? MemberState.DRAINING : MemberState.ACTIVE);
+      }
+    }
+    if (drain.isDraining()) {
+      DepartureRules.findDrainRefusal(changed, node.catalog().get())
+          .ifPresent(
+              refusal -> {
+                throw new IllegalArgumentException(refusal);
+              });
+    }
+    return changed;
+  }
+
+  private NoContent retireNode() throws IOException {
+    if (!node.topology().hasState(node.environment().nodeId(), MemberState.DRAINING)) {
+      throw new OperationRefusedException("the node is not draining");
+    }
+    termination.retireNode();
+    return new NoContent();
+  }
+}

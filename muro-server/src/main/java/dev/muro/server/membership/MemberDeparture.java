@@ -1,0 +1,226 @@
+package dev.muro.server.membership;
+
+import static dev.muro.server.membership.MembershipProtocol.READ_TIMEOUT;
+import static dev.muro.server.membership.MembershipProtocol.WRITE_TIMEOUT;
+
+import dev.muro.common.Member;
+import dev.muro.common.MemberState;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeId;
+import dev.muro.net.operator.OperationRefusedException;
+import dev.muro.net.operator.OperatorSession;
+import dev.muro.net.operator.OperatorSession.Replies;
+import dev.muro.replica.GroupRoute;
+import dev.muro.server.membership.DepartureProtocol.Drain;
+import dev.muro.server.membership.DepartureProtocol.Inspection;
+import dev.muro.server.membership.DepartureProtocol.Query;
+import dev.muro.server.membership.MembershipProtocol.NoContent;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+
+/**
+ * The operator's side of {@code cluster remove} and {@code cluster decommission}, for one node or
+ * site. Repeating a call completes an interrupted one. A removal needs no replica group:
+ *
+ * <ol>
+ *   <li>Most members store that the node is revoked, and refuse it from then on.
+ *   <li>Each of them reports that it has had no contact with the node for long enough. The node has
+ *       thus reached fewer than half of the members, and has discarded its recovery tokens.
+ *   <li>The node is marked as removed, which spreads by gossip.
+ * </ol>
+ */
+public final class MemberDeparture {
+  /**
+   * The 120 s after which a cut-off node's recovery tokens expire, with clock drift and detection.
+   */
+  public static final Duration REMOVAL_SILENCE = Duration.ofSeconds(135);
+
+  /** A drained node holds no tokens, so only its leases have to expire. */
+  private static final Duration DECOMMISSION_SILENCE = Duration.ofSeconds(3);
+
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private final OperatorSession session;
+  private final String target;
+  private final List<NodeId> targetIds;
+  private final Consumer<String> progressListener;
+  private Membership membership;
+  private String reportedProgress = "";
+
+  /** Resolves {@code target} in the member record of the running nodes. */
+  public MemberDeparture(OperatorSession session, String target, Consumer<String> progressListener)
+      throws IOException {
+    this.session = session;
+    this.target = target;
+    this.progressListener = progressListener;
+    membership = MembershipProtocol.fetchMembership(session);
+    targetIds =
+        membership.resolveTarget(target).stream()
+            .filter(member -> member.state() != MemberState.REMOVED)
+            .map(Member::id)
+            .toList();
+  }
+
+  /**
+   * Removes dead nodes once they have been silent for {@code requiredSilence}, and returns the new
+   * record.
+   */
+  public Membership removeMembers(Duration requiredSilence)
+      throws IOException, InterruptedException {
+    if (!targetIds.isEmpty()) {
+      Replies<Inspection> inspections = inspectTargets(targetIds, listAdmittedNames());
+      requireMajority(inspections);
+      Optional<String> refusal =
+          DepartureRules.findRemovalRefusal(
+              membership, targetIds, inspections.responses().values());
+      if (refusal.isPresent()) {
+        throw new IOException("cannot remove " + target + ": " + refusal.get());
+      }
+      completeRemoval(targetIds, requiredSilence);
+    }
+    return membership;
+  }
+
+  /**
+   * Moves all replicas off the nodes, ends their processes, removes them, and returns the new
+   * record.
+   */
+  public Membership decommissionMembers() throws IOException, InterruptedException {
+    if (targetIds.isEmpty()) {
+      return membership;
+    }
+    setDraining(true);
+    waitUntilDrained();
+    // One at a time, since a site can have half of the members.
+    for (NodeId node : targetIds) {
+      completeRemoval(
+          List.of(node),
+          tryRetireNode(membership.getMember(node).name())
+              ? DECOMMISSION_SILENCE
+              : REMOVAL_SILENCE);
+    }
+    return membership;
+  }
+
+  /** Starts or cancels the draining of the nodes. */
+  public void setDraining(boolean isDraining) throws IOException {
+    membership =
+        membership.merge(
+            MembershipProtocol.callAnyMember(
+                session,
+                listAdmittedNames(),
+                DepartureProtocol.DRAIN,
+                new Drain(targetIds, isDraining)));
+  }
+
+  private void waitUntilDrained() throws IOException, InterruptedException {
+    while (true) {
+      Replies<Inspection> replies = inspectTargets(targetIds, listAdmittedNames());
+      requireMajority(replies);
+      Collection<Inspection> inspections = replies.responses().values();
+      if (DepartureRules.isDrained(targetIds, inspections)) {
+        return;
+      }
+      if (inspections.stream()
+          .allMatch(inspection -> inspection.targetStates().contains(MemberState.ACTIVE))) {
+        throw new IOException("the decommissioning of " + target + " was cancelled");
+      }
+      long groupCount =
+          inspections.stream()
+              .flatMap(inspection -> inspection.targetRoutes().stream())
+              .map(GroupRoute::getGroupId)
+              .distinct()
+              .count();
+      reportProgress("%s has copies of %d groups".formatted(target, groupCount));
+      Thread.sleep(POLL_INTERVAL);
+    }
+  }
+
+  /** Returns whether the node ran just before it was told to end. */
+  private boolean tryRetireNode(String name) throws OperationRefusedException {
+    boolean wasRunning = false;
+    try {
+      wasRunning =
+          session.call(name, MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT).running();
+      if (wasRunning) {
+        session.call(name, DepartureProtocol.RETIRE, new NoContent(), WRITE_TIMEOUT);
+      }
+    } catch (OperationRefusedException e) {
+      throw e;
+    } catch (IOException _) {
+      reportProgress(name + " has stopped");
+    }
+    return wasRunning;
+  }
+
+  private void completeRemoval(List<NodeId> nodes, Duration requiredSilence)
+      throws IOException, InterruptedException {
+    Replies<NoContent> revocations = storeState(nodes, MemberState.REVOKED);
+    requireMajority(revocations);
+    while (true) {
+      Replies<Inspection> inspections = inspectTargets(nodes, revocations.responses().keySet());
+      requireMajority(inspections);
+      long silentCount =
+          inspections.responses().values().stream()
+              .filter(
+                  inspection -> inspection.targetStates().stream().allMatch(MemberState::isRevoked))
+              .filter(inspection -> inspection.silenceNanos() >= requiredSilence.toNanos())
+              .count();
+      if (isMajority(silentCount)) {
+        break;
+      }
+      reportProgress(
+          "waiting until most members have had no contact with %s for %d s"
+              .formatted(target, requiredSilence.toSeconds()));
+      Thread.sleep(POLL_INTERVAL);
+    }
+    requireMajority(storeState(nodes, MemberState.REMOVED));
+  }
+
+  private Replies<NoContent> storeState(List<NodeId> nodes, MemberState state) {
+    nodes.forEach(node -> membership = membership.withState(node, state));
+    return session.callAll(listAdmittedNames(), DepartureProtocol.STORE, membership, WRITE_TIMEOUT);
+  }
+
+  private Replies<Inspection> inspectTargets(
+      List<NodeId> nodes, Collection<String> inspectorNames) {
+    return session.callAll(
+        inspectorNames,
+        DepartureProtocol.INSPECT,
+        new Query(membership.clusterId(), nodes),
+        READ_TIMEOUT);
+  }
+
+  private List<String> listAdmittedNames() {
+    return membership.members().stream()
+        .filter(member -> !member.state().isRevoked())
+        .map(Member::name)
+        .toList();
+  }
+
+  private boolean isMajority(long memberCount) {
+    return 2 * memberCount > membership.listCurrentMembers().size();
+  }
+
+  private void requireMajority(Replies<?> replies) throws IOException {
+    if (!isMajority(replies.responses().size())) {
+      throw new IOException(
+          "most of the %d members must answer, but only %d do; repeat the command when they run, or see 'muro recover'%s"
+              .formatted(
+                  membership.listCurrentMembers().size(),
+                  replies.responses().size(),
+                  replies.formatFailures()));
+    }
+  }
+
+  private void reportProgress(String progress) {
+    if (!progress.equals(reportedProgress)) {
+      reportedProgress = progress;
+      progressListener.accept(progress);
+    }
+  }
+}

@@ -1,0 +1,109 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.server.membership.ClusterJoin;
+import dev.muro.server.membership.MemberDeparture;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CountDownLatch;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Removes a dead node while the system group is blocked, and replaces it with a new member. */
+@Timeout(180)
+class MemberReplacementTest {
+  private static final Duration SILENCE = Duration.ofSeconds(4);
+
+  @TempDir Path directory;
+
+  @Test
+  void deadNodeIsRemovedAndReturnsOnlyAsANewMember() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.executeWhenAvailable(
+          0, "CREATE TABLE accounts (id int PRIMARY KEY)", "INSERT INTO accounts VALUES (1)");
+      assertThatThrownBy(() -> removeSite(cluster, "s2")).hasMessageContaining("still reaches it");
+      cluster.getNode(2).closeAbruptly();
+      cluster.getNode(1).closeAbruptly();
+      cluster.getNode(0).closeAbruptly();
+      cluster.restartNode(0);
+      assertThatThrownBy(() -> removeSite(cluster, "s2"))
+          .hasMessageContaining("most of the 3 members must answer");
+      long restartNanos = System.nanoTime();
+      cluster.restartNode(1);
+
+      removeSite(cluster, "s2");
+
+      assertThat(System.nanoTime() - restartNanos)
+          .as("uptime of the last member of the majority")
+          .isGreaterThan(SILENCE.toNanos());
+      cluster.executeWhenAvailable(1, "INSERT INTO accounts VALUES (2)");
+      assertNodeRetires(cluster, 2);
+      cluster.restartNode(0);
+      assertReplacementGetsCopies(cluster);
+    }
+  }
+
+  private static void assertNodeRetires(TestCluster cluster, int index) throws Exception {
+    CountDownLatch restart = new CountDownLatch(1);
+    cluster.startNode(index, restart::countDown);
+    restart.await();
+    assertThatThrownBy(() -> cluster.restartNode(index)).hasMessageContaining("was removed");
+  }
+
+  private void assertReplacementGetsCopies(TestCluster cluster) throws Exception {
+    cluster.awaitService(0);
+    String token = ClusterJoin.createToken(cluster.openSession(), "s2");
+    assertThatThrownBy(() -> ClusterJoin.joinCluster(createConfig(cluster, "s2-1"), token))
+        .hasMessageContaining("needs a new name");
+    assertThatThrownBy(() -> ClusterJoin.joinCluster(createConfig(cluster, "s2-2"), "x"))
+        .hasMessageContaining("is not a token");
+    NodeConfig config = ClusterJoin.joinCluster(createConfig(cluster, "s2-2"), token);
+    assertThat(ClusterJoin.joinCluster(config, token)).as("a repeated join").isEqualTo(config);
+    assertThatThrownBy(() -> ClusterJoin.joinCluster(createConfig(cluster, "s2-3"), token))
+        .hasMessageContaining("is spent");
+
+    try (MuroNode replacement = MuroNode.open(config, () -> {});
+        Connection connection = cluster.connect(1)) {
+      replacement.start();
+      String query = "SELECT count(*) FROM muro.moves WHERE bytes_copied > 0 AND state = 'done'";
+      while (Integer.parseInt(TestCluster.executeSql(connection, query).getFirst()) < 2) {
+        Thread.sleep(100);
+      }
+      // Every majority now includes the new member.
+      cluster.stopNode(0);
+      cluster.executeWhenAvailable(2, "INSERT INTO accounts VALUES (3)");
+      assertThat(TestCluster.executeSql(connection, "SELECT sum(id) FROM accounts"))
+          .containsExactly("6");
+    }
+  }
+
+  /** Returns the configuration of a new node on the ports of the removed one. */
+  private NodeConfig createConfig(TestCluster cluster, String name) {
+    NodeConfig removed = cluster.createConfig(2);
+    Path root = directory.resolve(name);
+    return new NodeConfig(
+        name,
+        root.resolve("data").toString(),
+        removed.host(),
+        removed.sqlPort(),
+        removed.httpPort(),
+        removed.peerPort(),
+        List.of(new NodeConfig.Member(name, "s2", removed.host(), removed.peerPort())),
+        new NodeConfig.Tls(
+            root.resolve("ca.crt").toString(),
+            root.resolve("node.crt").toString(),
+            root.resolve("node.key").toString()),
+        removed.database(),
+        removed.user(),
+        removed.password());
+  }
+
+  private static void removeSite(TestCluster cluster, String site) throws Exception {
+    new MemberDeparture(cluster.openSession(), site, _ -> {}).removeMembers(SILENCE);
+  }
+}
