@@ -29,3 +29,17 @@ after 120 s without half of the members, and a removal takes 135 s. Four simpler
 | A token is valid whenever its holder reaches half of the members | The restored B has forgotten the removal, and A and B are two of three. The expiry must be final. |
 | The transport's reachability counts as contact | It is outdated for 2 s after a pause or a start. A contact counts only after that time. |
 | A step of the wall clock discards the tokens | That reopens the clock step's bug. The holder's receipt says how long no removal can count, and the other two clocks measure that. |
+
+## Evidence
+
+2,000 new seeds of `RaftSimulationTest` pass, 400 of them with the removal of a running holder. An earlier run had five groups without a leader in 811 seeds.
+In the three that I read, the test had promoted an absent learner beside the removed voter, which the replica layer refuses. All five pass with that rule.
+
+| Planted bug | Failing cases of `RecoveryTokenTest` | Failing seeds of 10 |
+|---|---|---|
+| Tokens outlast their holder's isolation | 8 | 6 |
+| A later contact revives them | 0, then 4 | Not run |
+| The receipt ignores the isolation | 2 | 1 |
+| Redemption does not need the witness | 4 | 1 |
+
+The second survived at first, because the restored node probed the holder before that had counted it as reached. The test now delays the probe.
