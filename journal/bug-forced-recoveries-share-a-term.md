@@ -13,3 +13,5 @@
   cases, and its leader may only have been paused, so the serving majority would quarantine its data.
 - **Cost:** Two replicas of different forced recoveries form no majority.
 - **Tests:** `DivergentForkTest`, `LostDiskTest.copyOfAnEarlierForcedRecoveryIsNeitherUsedNorDeleted`.
+
+Forced recovery and this fix have since been deleted: [a recovery starts a new cluster](recovery-as-a-new-cluster.md).

@@ -20,3 +20,5 @@ The [routes](bug-routes-outlast-forced-recovery.md) and the [catalog](bug-catalo
 **Cost.** One byte per Raft message. Scripts that force a wiped node need the further option.
 
 **Tests.** `LostDiskTest.copyWithAbandonedUpdatesIsNeitherUsedNorDeleted`, `LostDiskTest.copyWithAbandonedUpdatesIsKeptAfterAMerge`, `LostDataCommandTest`.
+
+Forced recovery and this fix have since been deleted: [a recovery starts a new cluster](recovery-as-a-new-cluster.md).

@@ -3,4 +3,4 @@
 - **Found by:** reading.
 - **State:** Not reproduced. In the simulator, one voter stopped at eight points of a change of the clustering path. The other two were
   wiped 0.3 or 15 s later, and all groups were forced. Each run kept all 30 rows. No client wrote meanwhile.
-- **Related:** Groups that go back to different points are [an open bug](bug-catalog-outlasts-forced-recovery.md).
+- **Since then:** [a recovery starts a new cluster](recovery-as-a-new-cluster.md), and cancels the rewrites that have not switched.

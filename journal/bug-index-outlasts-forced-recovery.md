@@ -12,3 +12,5 @@
   lookups scan and writes of unique keys wait. The catalog has a new field, so the peer protocol changed.
 - **Limit:** A node learns the term by gossip. A statement that reaches the recovered leader sooner can still read an index; no run showed that.
 - **Test:** `AbandonedCatalogTest`. On four processes, with a table's group going back and its global indexes intact, lookups were right before and after the rebuild.
+
+Forced recovery and this fix have since been deleted: [a recovery starts a new cluster](recovery-as-a-new-cluster.md).

@@ -5,7 +5,7 @@
   remaining rows got 57P03 for a group that existed nowhere, and no command ended that. After an abandoned merge, the source's
   only replica was also deleted.
 - **Cause:** A directory keeps the highest generation that it has seen, and its word sufficed to delete a merged replica.
-- **Fix:** Only the target's leaseholder now confirms a merge. A replica that missed a split keeps the keys of a group whose voters
+- **First fix:** Only the target's leaseholder now confirms a merge. A replica that missed a split keeps the keys of a group whose voters
   report no replica. The leaseholder of a forced group asks all nodes for their replicas, and then overtakes the listed generation:
 
   | Keys | Result |
@@ -18,7 +18,7 @@
   A wiped voter copies the highest generation. A forced group that finds another leaseholder of its keys, and cannot release them yet, stops serving and logs an error.
 - **Rejected:** Repeating the split or merge. An absent node may have the new group with other entries at the same positions, and
   the copies of an unfrozen source differ.
-- **Still open:** Of 2,000 random losses of all three disks, 13 end with a remaining group unavailable; none ends with two leaders or deletes a last copy.
+- **It left open:** Of 2,000 random losses of all three disks, 13 end with a remaining group unavailable; none ends with two leaders or deletes a last copy.
   Between its election and its first check of the other nodes, a forced group also serves released keys to a node with outdated routes.
 
   | The only copy is from before | It is kept but not served if | Why |
@@ -30,8 +30,9 @@
 - **Tried** for the second form: wiped voters copied the older group first, and it released the keys to a group without a leader. Only 5 of the
   2,000 seeds failed. But it deleted three older copies while the newer group had one and could not serve, which failed
   `LostDiskTest.groupDoesNotChangeUntilItHasReleasedTheKeysOfASurvivingSplit`. It also makes the newer group wait for the older one's forced recovery.
-- **Cannot be fixed:** If every node that knows of a surviving split is cut off, the forced group serves its keys too. Both groups can then
+- **Impossible under one identity:** If every node that knows of a surviving split is cut off, the forced group serves its keys too. Both groups can then
   accept updates, and only those of the split are kept. The running nodes see the same as if the others were destroyed, which is what the command is for.
 - **Cost:** A snapshot that skips a split is accepted at its second offer. A missing replica is requested one round trip later, or 1 s if a voter is down.
   A group that stops serving does so for all its keys.
-- **Tests:** `LostDiskTest` and `RandomOutageTest`, with expected failures.
+- **Fix:** All of that is deleted: [a recovery starts a new cluster](recovery-as-a-new-cluster.md). One plan cuts the copies and replaces every directory, and absent nodes never connect again.
+- **Tests:** `LostDiskTest`, `RandomOutageTest` and `RecoveryPlanTest`.

@@ -7,3 +7,5 @@
 - **Fix:** A node discards both when the [catalog's version](bug-catalog-outlasts-forced-recovery.md) shows a forced recovery.
 - **Cost:** A gap in each sequence. Values from before the recovery can still recur, since the counter is part of the lost data.
 - **Test:** `AbandonedCatalogTest.abandonedSequenceBlockIsNotUsed`.
+
+Forced recovery and this fix have since been deleted: [a recovery starts a new cluster](recovery-as-a-new-cluster.md).

@@ -2,10 +2,13 @@ package dev.muro.catalog;
 
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 
@@ -23,9 +26,15 @@ public final class InvalidIndexes {
     return table.indexes().stream().filter(index -> !index.isValid()).toList();
   }
 
-  /** Makes every secondary index invalid, in shadows too. */
-  public static Catalog invalidateIndexes(Catalog catalog) {
-    return setValidity(catalog, index -> index.kind() == IndexDescriptor.Kind.CLUSTERED);
+  /** Makes every secondary index of {@code tables} invalid, in their shadows too. */
+  public static Catalog invalidateIndexes(Catalog catalog, Collection<TableDescriptor> tables) {
+    Set<IndexDescriptor> indexes = new HashSet<>();
+    tables.forEach(table -> indexes.addAll(table.listStoredIndexes()));
+    return setValidity(
+        catalog,
+        index ->
+            index.kind() == IndexDescriptor.Kind.CLUSTERED
+                || (index.isValid() && !indexes.contains(index)));
   }
 
   /**

@@ -39,6 +39,11 @@ public record RewriteJob(
           "the rewrite starts again after another schema change",
           null);
 
+  /** The failure of a job that was running when data was lost. */
+  public static final Failure RECOVERY =
+      new Failure(
+          SqlState.QUERY_CANCELED, "the rewrite was cancelled by a recovery from lost data", null);
+
   /** The steps, in order. Transactions of two consecutive phases may run at the same time. */
   public enum Phase {
     /** The new key spaces are moved to the nodes of the rows that will fill them. */

@@ -37,6 +37,7 @@ public final class Rewrites {
     long rewriteId = catalog.version() + 1;
     Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
     for (TableDescriptor table : listChangedTables(catalog, target)) {
+      RowRewrite.checkNotLost(catalog, table);
       TableDescriptor newForm = requireNonNull(findCounterpart(table, target), "new form");
       // Writers must keep the values of an added column before any of them can assign it.
       List<ColumnDescriptor> columns = new ArrayList<>(table.columns());

@@ -7,4 +7,5 @@ public sealed interface SchemaObject
         ObjectComment,
         EnumDescriptor,
         TablePlacement,
-        RelationOid {}
+        RelationOid,
+        RowRewrite {}

@@ -127,6 +127,7 @@ public final class SchemaObjects {
         result,
         object ->
             object instanceof RelationOid
+                || (object instanceof RowRewrite rewrite && !rewrite.hasTableIn(targets))
                 || (object instanceof ObjectComment comment && !comment.hasTargetIn(targets)),
         ObjectIdentifiers.listIrregularOids(result));
   }
@@ -144,7 +145,7 @@ public final class SchemaObjects {
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _ -> before.tables().values();
-              case ObjectComment _, RelationOid _, TablePlacement _ -> List.of();
+              case ObjectComment _, RelationOid _, RowRewrite _, TablePlacement _ -> List.of();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }

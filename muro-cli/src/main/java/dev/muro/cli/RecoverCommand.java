@@ -1,98 +1,94 @@
 package dev.muro.cli;
 
-import dev.muro.server.DataDirectory;
-import dev.muro.server.NodeConfig;
-import dev.muro.server.http.RecoveryEndpoint;
+import dev.muro.cli.cluster.ClusterDescription;
+import dev.muro.cli.cluster.SqlProbe;
+import dev.muro.cli.recovery.ConsistencyChecks;
+import dev.muro.cli.recovery.OperatorRecoveryChannel;
+import dev.muro.cli.recovery.PlanReport;
+import dev.muro.common.Member;
+import dev.muro.replica.recovery.RecoveryCoordinator;
+import dev.muro.replica.recovery.RecoveryPlan;
+import dev.muro.schema.store.CatalogRecovery;
+import dev.muro.schema.store.RecoveredSchema;
 import java.io.IOException;
-import java.net.HttpURLConnection;
-import java.net.InetAddress;
-import java.net.URI;
-import java.net.URISyntaxException;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
-import java.nio.file.Path;
-import java.time.Duration;
+import java.io.PrintWriter;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 @Command(
     name = "recover",
-    description = "List the groups that a restarted node blocks until other nodes return.")
+    description = "After lost majorities: print a plan and each table's loss window, or apply it.")
 final class RecoverCommand implements Callable<Integer> {
-  private static final Duration TIMEOUT = Duration.ofSeconds(10);
-
   @Mixin HelpOption help = new HelpOption();
 
-  @Option(
-      names = "--config",
-      required = true,
-      paramLabel = "FILE",
-      description = "JSON file of a node that runs on this machine.")
-  Path configFile = Path.of("");
+  @Spec CommandSpec spec = CommandSpec.create();
+
+  @ArgGroup(multiplicity = "1")
+  ClusterOption cluster = new ClusterOption();
 
   @Option(
-      names = "--force",
-      description =
-          "Unblock them. Can lose acknowledged updates if this node's disk was rolled back.")
-  boolean force;
+      names = "--lost",
+      arity = "1..*",
+      paramLabel = "TARGET",
+      description = "Nodes or sites that never return. All other nodes must run.")
+  List<String> lostTargets = new ArrayList<>();
 
   @Option(
-      names = "--" + RecoveryEndpoint.ACCEPT_DATA_LOSS,
-      description =
-          "With --force: also if wiped or corrupt disks may have held acknowledged updates.")
+      names = "--accept-data-loss",
+      description = "Apply the plan. All nodes restart as a new cluster; this cannot be undone.")
   boolean acceptsDataLoss;
 
   @Override
-  public Integer call() throws IOException, InterruptedException, URISyntaxException {
-    NodeConfig config = NodeConfig.read(configFile);
-    String groups = requestBlockedGroups(config);
-    if (groups.isEmpty()) {
-      System.out.println("no group is blocked on " + config.name());
-    } else {
-      System.out.print(groups);
-      System.out.println(
-          force ? "recovery is forced" : "start those nodes, or repeat with --force");
+  public Integer call() throws IOException, InterruptedException, SQLException {
+    PrintWriter out = new PrintWriter(spec.commandLine().getOut(), true);
+    RecoveryCoordinator coordinator =
+        new RecoveryCoordinator(
+            new OperatorRecoveryChannel(cluster.openSession()), CatalogRecovery::computePlan);
+    switch (coordinator.recoverCluster(lostTargets, acceptsDataLoss)) {
+      case RecoveryCoordinator.Previewed(RecoveryPlan plan, boolean isInterrupted) -> {
+        PlanReport.printPlan(plan, out);
+        out.println(
+            (isInterrupted
+                    ? "an interrupted recovery has left nodes suspended"
+                    : "nothing was changed")
+                + "; repeat with --accept-data-loss to apply this plan");
+      }
+      case RecoveryCoordinator.Applied(RecoveryPlan plan) -> finishRecovery(coordinator, plan, out);
+      case RecoveryCoordinator.Unnecessary done -> {
+        out.println("no member and no commit is lost, so no new plan is needed");
+        if (acceptsDataLoss && done.lastPlan() != null) {
+          out.println("repeating the checks of the last recovery, which had this plan");
+          finishRecovery(coordinator, done.lastPlan(), out);
+        }
+      }
     }
     return ExitCode.OK;
   }
 
-  private String requestBlockedGroups(NodeConfig config)
-      throws IOException, InterruptedException, URISyntaxException {
-    URI uri =
-        new URI(
-            "http",
-            null,
-            config.host(),
-            config.httpPort(),
-            "/recovery",
-            acceptsDataLoss ? RecoveryEndpoint.ACCEPT_DATA_LOSS : null,
-            null);
-    HttpRequest.Builder request = HttpRequest.newBuilder(uri).timeout(TIMEOUT);
-    request.header(
-        "Authorization",
-        "Bearer " + new DataDirectory(Path.of(config.dataDirectory())).readAdminToken());
-    if (force) {
-      request.POST(HttpRequest.BodyPublishers.noBody());
+  private void finishRecovery(RecoveryCoordinator coordinator, RecoveryPlan plan, PrintWriter out)
+      throws IOException, InterruptedException, SQLException {
+    PlanReport.printPlan(plan, out);
+    out.println("all members have joined the new cluster " + plan.membership().formatClusterId());
+    coordinator.waitUntilServing(plan, nodes -> out.println("waiting for the groups on " + nodes));
+    ClusterDescription description = cluster.readDescription();
+    List<String> memberNames =
+        plan.membership().listCurrentMembers().stream().map(Member::name).toList();
+    List<ClusterDescription.Node> nodes =
+        description.listNodes().stream().filter(node -> memberNames.contains(node.name())).toList();
+    for (ClusterDescription.Node node : nodes) {
+      SqlProbe.waitForAnswer(description, node);
     }
-    HttpResponse<String> response;
-    // The bind fails on another machine, so the token never crosses a network.
-    try (HttpClient client =
-        HttpClient.newBuilder()
-            .localAddress(InetAddress.getByName(config.host()))
-            .proxy(HttpClient.Builder.NO_PROXY)
-            .build()) {
-      response = client.send(request.build(), HttpResponse.BodyHandlers.ofString());
-    } catch (IOException e) {
-      throw new IOException(
-          "node %s does not answer at %s: %s".formatted(config.name(), uri, e), e);
-    }
-    if (response.statusCode() != HttpURLConnection.HTTP_OK) {
-      throw new IOException("node " + config.name() + " refused: " + response.body().strip());
-    }
-    return response.body();
+    new ConsistencyChecks(description, nodes.getFirst(), out)
+        .runChecks(RecoveredSchema.decodeFrom(plan));
+    out.println("the recovery is finished");
   }
 }

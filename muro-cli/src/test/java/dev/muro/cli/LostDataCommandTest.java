@@ -2,7 +2,6 @@ package dev.muro.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.server.DataDirectory;
 import dev.muro.server.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -46,28 +45,21 @@ class LostDataCommandTest {
 
     assertThat(runClusterCommand("fault kill r02")).isZero();
     editConfig("r02-1", "\"data_directory\" *: *\"[^\"]*", "\"data_directory\": \"" + volume);
-    Files.createFile(volume.resolve("admin-token"));
+    Files.createFile(volume.resolve("anchor"));
     assertThat(runClusterCommand("fault wipe r01 r02")).isZero();
     assertThat(volume).isEmptyDirectory();
 
     CompletableFuture<Integer> restart =
         CompletableFuture.supplyAsync(() -> runClusterCommand("fault restart r01 r02"));
-    waitUntil(
-        () ->
-            fetchPage("r01-1", "/recovery")
-                    .lines()
-                    .filter(
-                        line ->
-                            line.endsWith(
-                                "waits for an operator; copies were lost on r01-1, r02-1"))
-                    .count()
-                == 2);
+    waitUntil(() -> fetchPage("r01-1", "/metrics").contains("muro_blocked_groups 2.0"));
     assertThat(fetchPage("r01-1", "/ready")).contains("has not caught up");
-    String config = "--config=" + getConfigFile("r01-1");
-    assertThat(runCommand("recover --force", config)).isEqualTo(1);
-    assertThat(errors.toString()).contains("forcing may lose acknowledged updates");
+    assertThat(runCommand("recover", "--dir=" + directory)).isZero();
+    assertThat(fetchPage("r01-1", "/metrics")).contains("muro_blocked_groups 2.0");
 
-    assertThat(runCommand("recover --force --accept-data-loss", config)).isZero();
+    assertThat(
+            runCommand(
+                "recover --accept-data-loss", "--cluster=" + directory.resolve("cluster.json")))
+        .isZero();
     waitUntil(() -> fetchPage("r02-1", "/ready").equals("ready\n"));
     assertThat(restart.get()).isZero();
   }
@@ -109,18 +101,7 @@ class LostDataCommandTest {
         URI.create("http://127.0.0.1:" + NodeConfig.read(getConfigFile(node)).httpPort() + path);
     try (HttpClient client = HttpClient.newHttpClient()) {
       return client
-          .send(
-              HttpRequest.newBuilder(uri)
-                  .header(
-                      "Authorization",
-                      "Bearer "
-                          + (path.equals("/recovery")
-                              ? new DataDirectory(
-                                      Path.of(NodeConfig.read(getConfigFile(node)).dataDirectory()))
-                                  .readAdminToken()
-                              : ""))
-                  .build(),
-              HttpResponse.BodyHandlers.ofString())
+          .send(HttpRequest.newBuilder(uri).build(), HttpResponse.BodyHandlers.ofString())
           .body();
     } catch (ConnectException | NoSuchFileException _) {
       return "";

@@ -58,6 +58,11 @@ public record Configuration(
     return !outgoingVoters.isEmpty();
   }
 
+  /** Returns whether no change of the members is in progress. */
+  public boolean hasOnlyVoters() {
+    return !isJoint() && learners.isEmpty();
+  }
+
   /** Returns whether {@code node} is an incoming or an outgoing voter. */
   public boolean isVoter(NodeId node) {
     return voters.contains(node) || outgoingVoters.contains(node);

@@ -4,7 +4,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
-import dev.muro.raft.log.Fork;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -150,9 +149,6 @@ public interface RaftGroup {
    */
   void campaign();
 
-  /** Steps down, and campaigns for a term above {@code term}. */
-  void campaignAbove(long term);
-
   /** Stops calling the apply methods, and stops leading, while a snapshot is ingested. */
   void suspendApply();
 
@@ -188,28 +184,9 @@ public interface RaftGroup {
    */
   List<NodeId> getAwaitedVoters();
 
-  /**
-   * Ends recovery in about a second, with the voters that answer by then. An operator's override:
-   * it loses acknowledged entries if this node's disk was rolled back or wiped.
-   */
-  void forceRecovery();
-
   /** Returns whether this replica's log is known to hold all that it ever helped to commit. */
   boolean isIntact();
 
-  /**
-   * Returns the voters whose disks were lost, if a forced recovery may lose updates because of
-   * them.
-   */
+  /** Returns the voters whose disks were lost, if the group may have lost updates with them. */
   List<NodeId> getLostVoters();
-
-  /** Returns the latest fork that this replica knows of. */
-  @Nullable Fork getFork();
-
-  /**
-   * Adopts the {@code fork} of a leaseholder. If it abandons entries of this one, throws an
-   * exception that reports corrupt data, so that the node moves its files aside instead of
-   * overwriting them.
-   */
-  void checkFork(@Nullable Fork fork);
 }

@@ -9,6 +9,7 @@ import dev.muro.common.SpanSets;
 import dev.muro.raft.log.Fork;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.random.RandomGenerator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -22,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param mergedGroups the groups that were merged into this one, directly or not. They no longer
  *     exist, and this group owns their records
  * @param freeze if not null, the group serves nothing until its merge has succeeded or failed
- * @param mergedForks for the {@code mergedGroups} that have had a forced recovery
+ * @param mergedForks unused; stored by releases up to 0.4.0
  * @param provisional whether the group was split off for new key spaces and has not been placed
  *     yet. It can move without informing all its voters, so its recovery asks every node
  */
@@ -41,15 +42,19 @@ public record GroupDescriptor(
    * targetGeneration}.
    *
    * @param handoffTimestamp at or above every timestamp that the frozen group has served
-   * @param fork the latest one of the frozen group
+   * @param fork unused; stored by releases up to 0.4.0
    */
   public record Freeze(
       GroupId targetId,
       long targetGeneration,
       long handoffTimestamp,
-      @AddedField @Nullable Fork fork) {}
+      @AddedField @Nullable Fork fork) {
+    public Freeze(GroupId targetId, long targetGeneration, long handoffTimestamp) {
+      this(targetId, targetGeneration, handoffTimestamp, null);
+    }
+  }
 
-  /** The latest fork of a merged group, which a returning replica must check before its removal. */
+  /** Part of the stored format of releases up to 0.4.0. */
   public record MergedFork(GroupId groupId, Fork fork) {}
 
   /** The group that owns {@link Span#SYSTEM} after the bootstrap. */
@@ -76,6 +81,14 @@ public record GroupDescriptor(
     this(groupId, generation, spans, voters, readLeaseHolders, List.of(), null, List.of(), false);
   }
 
+  /**
+   * Returns an identifier for a new group. Random ones need no coordination, and these stay exact
+   * as JSON numbers.
+   */
+  public static GroupId drawGroupId(RandomGenerator random) {
+    return new GroupId(random.nextLong(1L << 32, 1L << 53));
+  }
+
   /** Returns the group that a split of {@code movedSpans} from this generation creates. */
   public GroupDescriptor createChild(
       GroupId childId, List<Span> movedSpans, boolean isProvisional) {
@@ -99,6 +112,18 @@ public record GroupDescriptor(
   public boolean containsSpan(Span span) {
     Span owned = SpanSets.findContaining(spans, span.start());
     return owned != null && span.end().compareTo(owned.end()) <= 0;
+  }
+
+  /** Returns whether this group owns any key of {@code otherSpans}. */
+  public boolean overlapsSpans(List<Span> otherSpans) {
+    for (Span span : spans) {
+      for (Span other : otherSpans) {
+        if (span.overlaps(other)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the next generation with {@code newSpans}. */
@@ -177,6 +202,8 @@ public record GroupDescriptor(
     List<GroupId> merged = new ArrayList<>(mergedGroups);
     merged.add(source.groupId);
     merged.addAll(source.mergedGroups);
+    // A replica that applies the merge again must get the descriptor that an earlier release
+    // stored.
     List<MergedFork> forks = new ArrayList<>(mergedForks);
     forks.addAll(source.mergedForks);
     if (source.freeze != null && source.freeze.fork() != null) {
@@ -194,27 +221,20 @@ public record GroupDescriptor(
         false);
   }
 
-  /** Returns the next generation with {@code newSpans}, which lists {@code abandoned} as merged. */
-  public GroupDescriptor withAbandonedGroups(List<MergedFork> abandoned, List<Span> newSpans) {
+  /**
+   * Returns the next generation with {@code newSpans}, which also lists {@code addedIds} as merged.
+   */
+  public GroupDescriptor withKeysAndMergedGroups(List<Span> newSpans, List<GroupId> addedIds) {
     return new GroupDescriptor(
         groupId,
         generation + 1,
         newSpans,
         voters,
         readLeaseHolders,
-        Stream.concat(mergedGroups.stream(), abandoned.stream().map(MergedFork::groupId)).toList(),
-        freeze,
-        Stream.concat(mergedForks.stream(), abandoned.stream()).toList(),
+        Stream.concat(mergedGroups.stream(), addedIds.stream()).toList(),
+        null,
+        mergedForks,
         false);
-  }
-
-  /** Returns the latest fork of the merged group {@code mergedId}, or null without one. */
-  public @Nullable Fork findMergedFork(GroupId mergedId) {
-    return mergedForks.stream()
-        .filter(merged -> merged.groupId().equals(mergedId))
-        .map(MergedFork::fork)
-        .findFirst()
-        .orElse(null);
   }
 
   /** Returns whether {@code nodes} are exactly the voters, in any order. */

@@ -5,6 +5,7 @@ import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
@@ -38,6 +39,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -51,6 +53,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SchemaTransaction {
   private static final int FILL_BATCH_ROWS = 8192;
+
+  /**
+   * The catalog is written before its commit has a timestamp. The fence and the commit take less.
+   */
+  private static final long COMMIT_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final CatalogStore store;
   private final RewriteService rewrites;
@@ -246,7 +253,10 @@ public final class SchemaTransaction {
       return;
     }
     long version = before.version() + 1;
-    StoredCatalog result = original.withCatalog(after.withVersion(version));
+    StoredCatalog result =
+        original.withCatalog(
+            RowRewrite.recordCommit(
+                after.withVersion(version), () -> store.refreshCache() + COMMIT_MARGIN_NANOS));
     List<Span> fencedSpans = listFencedSpans(before, after);
     after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
@@ -321,6 +331,7 @@ public final class SchemaTransaction {
     long rewriteId = current.catalog().version();
     setCatalog(Rewrites.setMode(current.catalog(), rewriteId, Shadow.Mode.FILLED));
     runPass(rewriteId, TableBackfill.Pass.COPY, context);
+    setCatalog(RowRewrite.recordBackfill(current.catalog(), rewriteId, RowRewrite.UNCOMMITTED));
     for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {
       RowChecksums.verifyShadow(
           current.catalog(), table, transaction, context.getCancellation()::throwIfCancelled);

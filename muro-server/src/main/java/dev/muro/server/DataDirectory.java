@@ -14,7 +14,6 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.List;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,12 +46,8 @@ public record DataDirectory(Path root) {
     return root.resolve("spill");
   }
 
-  private Path getQuarantineDirectory() {
+  Path getQuarantineDirectory() {
     return root.resolve("quarantine");
-  }
-
-  private Path getAdminTokenFile() {
-    return root.resolve("admin-token");
   }
 
   /**
@@ -66,21 +61,6 @@ public record DataDirectory(Path root) {
     } catch (NoSuchFileException _) {
       return false;
     }
-  }
-
-  /** Returns the secret that authorizes operator requests to the running node. */
-  public String readAdminToken() throws IOException {
-    return Files.readString(getAdminTokenFile());
-  }
-
-  String createAdminToken() throws IOException {
-    String token = UUID.randomUUID().toString();
-    Files.deleteIfExists(getAdminTokenFile());
-    Files.createFile(
-        getAdminTokenFile(),
-        PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
-    Files.writeString(getAdminTokenFile(), token);
-    return token;
   }
 
   /** Denies other users the existing data, and every file that this process creates from now on. */

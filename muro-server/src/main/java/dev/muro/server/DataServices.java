@@ -66,7 +66,6 @@ public record DataServices(
     replicas.start(transactions.getStateMachineFactory());
     CatalogStore catalogStore =
         new CatalogStore(
-            environment,
             transactions.getClient(),
             catalog,
             topology,

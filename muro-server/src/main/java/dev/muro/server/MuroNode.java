@@ -29,18 +29,17 @@ import dev.muro.net.netty.SystemClock;
 import dev.muro.net.operator.OperatorService;
 import dev.muro.pgwire.PgServer;
 import dev.muro.planner.QueryEngine;
-import dev.muro.raft.HostIdentity;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.server.http.HttpEndpoints;
 import dev.muro.server.http.PrometheusMetrics;
-import dev.muro.server.http.RecoveryEndpoint;
 import dev.muro.server.membership.MembershipService;
 import dev.muro.server.membership.NodeIdentity;
 import dev.muro.server.membership.PeerSilence;
 import dev.muro.server.membership.RunningNode;
+import dev.muro.server.recovery.RecoveryService;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
@@ -96,7 +95,8 @@ public final class MuroNode implements AutoCloseable {
       NettyEventLoop loop,
       PeerListener listener,
       NodeIdentity identity,
-      MembershipService membership) {}
+      MembershipService membership,
+      RecoveryService recovery) {}
 
   private @Nullable BaseServices baseServices;
 
@@ -196,6 +196,16 @@ public final class MuroNode implements AutoCloseable {
                 fatalErrors::restartIfRepairable));
     FileDisk logDisk = new FileDisk(directory.getLogDirectory());
     NodeIdentity identity = NodeIdentity.open(config, store, logDisk, directory.getAnchorFile());
+    RecoveryService recovery =
+        new RecoveryService(
+            store,
+            identity,
+            new RecoveryService.Directories(
+                directory.getLogDirectory(),
+                directory.getCatalogDirectory(),
+                directory.getQuarantineDirectory()),
+            fatalErrors::restartNode);
+    recovery.startService(operators);
     NettyEventLoop loop =
         register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
     MembershipService membership =
@@ -211,7 +221,7 @@ public final class MuroNode implements AutoCloseable {
                 operators));
     resources.push(background::shutdownNow);
     membership.startDiscovery();
-    return new BaseServices(store, logDisk, loop, listener, identity, membership);
+    return new BaseServices(store, logDisk, loop, listener, identity, membership, recovery);
   }
 
   private void startServices(BaseServices base, StartGate gate) throws IOException {
@@ -265,10 +275,11 @@ public final class MuroNode implements AutoCloseable {
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
     nodeLoop = loop;
+    base.recovery().attachReplicas(data.replicas(), loop);
     gate.closePorts();
     SqlEngine engine = createEngine(environment, topology, transport, data, columns);
-    HostIdentity host = new HostState(config).readIdentity(this::executeUnlessClosed);
-    loop.execute(() -> data.replicas().setHostIdentity(host));
+    long hostId = new HostFingerprint(config).computeHostId();
+    loop.execute(() -> data.replicas().setHostId(hostId));
     PeerSilence silence = new PeerSilence(environment, transport);
     sockets.setAdmissionListener(silence::recordContact);
     base.membership()
@@ -297,12 +308,7 @@ public final class MuroNode implements AutoCloseable {
     InetSocketAddress httpAddress = new InetSocketAddress(config.host(), config.httpPort());
     register(
         new HttpEndpoints(
-            httpAddress,
-            background,
-            data.status(),
-            server::getSessionCount,
-            metrics,
-            new RecoveryEndpoint(loop, topology, data.replicas(), directory.createAdminToken())));
+            httpAddress, background, data.status(), server::getSessionCount, metrics));
   }
 
   private SqlEngine createEngine(

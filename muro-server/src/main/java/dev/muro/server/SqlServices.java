@@ -145,7 +145,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             statistics,
             hints,
             new SystemProcedures(
-                topology, groups, data.allocatorControl(), catalogStore, placements),
+                topology, groups, data.allocatorControl(), catalogStore, placements, sequences),
             sessions,
             views.listViews()),
         refreshTasks);

@@ -50,12 +50,10 @@ class HungDiskTest {
         HttpClient client = HttpClient.newHttpClient()) {
       cluster.getNode(0).getLoop().execute(diskResumed::join);
       try {
-        for (var page :
-            Map.of("/health", 503, "/ready", 503, "/metrics", 200, "/recovery", 503).entrySet()) {
+        for (var page : Map.of("/health", 503, "/ready", 503, "/metrics", 200).entrySet()) {
           HttpRequest request =
               HttpRequest.newBuilder(
                       URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + page.getKey()))
-                  .header("Authorization", "Bearer " + cluster.getDataDirectory(0).readAdminToken())
                   .timeout(Duration.ofSeconds(20))
                   .build();
           assertThat(client.send(request, HttpResponse.BodyHandlers.discarding()).statusCode())

@@ -5,10 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.CorruptDataException;
 import java.io.IOException;
-import java.net.URI;
-import java.net.http.HttpClient;
-import java.net.http.HttpRequest;
-import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
@@ -58,26 +54,18 @@ class RepairTest extends ClusterTestBase {
   }
 
   @Test
-  void blockedRecoveryIsReportedAndForcedOnlyWithTheToken() throws Exception {
+  void blockedRecoveryIsReportedUntilTheNodeReturns() throws Exception {
     waitUntilRecovered();
     // In the other order, node 1 could leave a recovery token.
     cluster.getNode(1).closeAbruptly();
     cluster.stopNode(2);
     startNode(1);
-    waitUntil(
-        () ->
-            requestRecovery("GET", cluster.getDataDirectory(1).readAdminToken())
-                .body()
-                .equals("group 1 waits for s2-1\ngroup 2 waits for s2-1\n"));
+
     waitUntil(
         () ->
             executeSql("SELECT blocked_count FROM muro.nodes WHERE node_name = 's1-1'")
                 .equals(List.of("2")));
-    assertThat(requestRecovery("POST", "wrong").statusCode()).isEqualTo(403);
 
-    String token = cluster.getDataDirectory(1).readAdminToken();
-    assertThat(requestRecovery("POST", token).statusCode()).isEqualTo(200);
-    waitUntil(() -> executeSql("CREATE TABLE IF NOT EXISTS forced (id int)").isEmpty());
     startNode(2);
     waitUntilRecovered();
   }
@@ -120,19 +108,6 @@ class RepairTest extends ClusterTestBase {
         assertThat(e.getSQLState()).as(e.getMessage()).isIn("57P03", "40001", "40003");
       }
       Thread.sleep(100);
-    }
-  }
-
-  private static HttpResponse<String> requestRecovery(String method, String token)
-      throws Exception {
-    HttpRequest request =
-        HttpRequest.newBuilder(
-                URI.create("http://127.0.0.1:" + cluster.getHttpPort(1) + "/recovery"))
-            .header("Authorization", "Bearer " + token)
-            .method(method, HttpRequest.BodyPublishers.noBody())
-            .build();
-    try (HttpClient client = HttpClient.newHttpClient()) {
-      return client.send(request, HttpResponse.BodyHandlers.ofString());
     }
   }
 

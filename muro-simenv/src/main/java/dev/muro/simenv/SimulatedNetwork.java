@@ -18,6 +18,7 @@ import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.random.RandomGenerator;
 import java.util.stream.Collectors;
@@ -60,6 +61,7 @@ public final class SimulatedNetwork {
   private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
   private final Map<SitePair, Long> rttNanos = new HashMap<>();
   private final Set<Direction> blockedDirections = new HashSet<>();
+  private final Map<NodeId, Long> clusterIds = new HashMap<>();
   private MessageFilter filter = (_, _, _, _) -> false;
   private MessageDelay delay = (_, _, _, _) -> Duration.ZERO;
   private long maxJitterNanos = 100_000;
@@ -133,6 +135,11 @@ public final class SimulatedNetwork {
     return messageCount;
   }
 
+  /** Keeps {@code node} from exchanging messages with the nodes of any other cluster. */
+  void setClusterId(NodeId node, long clusterId) {
+    clusterIds.put(node, clusterId);
+  }
+
   Transport attachNode(NodeId node, SimulatedLoop loop) {
     Endpoint endpoint = new Endpoint(node, loop);
     endpoints.put(node, endpoint);
@@ -146,7 +153,8 @@ public final class SimulatedNetwork {
   }
 
   private boolean isBlocked(NodeId source, NodeId destination) {
-    return blockedDirections.contains(new Direction(source, destination));
+    return blockedDirections.contains(new Direction(source, destination))
+        || !Objects.equals(clusterIds.get(source), clusterIds.get(destination));
   }
 
   /** The transport of one run of one node. */
@@ -199,6 +207,7 @@ public final class SimulatedNetwork {
               scheduler.getNowNanos()
                   + getRttNanos(destination) / 2
                   + random.nextLong(maxJitterNanos + 1));
+      Long clusterId = clusterIds.get(node);
       // A message in flight can reach a later run of the destination, as one in a send queue can.
       scheduler.schedule(
           connection.lastArrivalNanos
@@ -206,7 +215,9 @@ public final class SimulatedNetwork {
               + delay.getDelay(node, destination, service, message).toNanos(),
           () -> {
             Endpoint receiver = endpoints.get(destination);
-            if (receiver != null && !isBlocked(node, destination)) {
+            if (receiver != null
+                && !isBlocked(node, destination)
+                && Objects.equals(clusterId, clusterIds.get(destination))) {
               receiver.deliverMessage(node, service, trafficClass, message);
             }
           });

@@ -11,7 +11,8 @@ import java.util.Properties;
 
 /** Tests whether a node answers SQL, as an ordinary client. */
 public final class SqlProbe {
-  private static final String TIMEOUT_SECONDS = "10";
+
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   private static final Duration FIRST_ANSWER_TIMEOUT = Duration.ofMinutes(2);
 
@@ -27,16 +28,23 @@ public final class SqlProbe {
     }
   }
 
-  /** Returns the reason why {@code node} does not answer, or nothing if it does. */
-  static Optional<String> findFailure(ClusterDescription cluster, ClusterDescription.Node node) {
+  /** Connects to {@code node}. A {@code readTimeout} of zero is unlimited. */
+  public static Connection openConnection(
+      ClusterDescription cluster, ClusterDescription.Node node, Duration readTimeout)
+      throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("user", cluster.user());
     properties.setProperty("password", cluster.password());
-    properties.setProperty("connectTimeout", TIMEOUT_SECONDS);
-    properties.setProperty("socketTimeout", TIMEOUT_SECONDS);
+    properties.setProperty("connectTimeout", String.valueOf(TIMEOUT.toSeconds()));
+    properties.setProperty("socketTimeout", String.valueOf(readTimeout.toSeconds()));
     String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
     String url = "jdbc:postgresql://" + host + ":" + node.sqlPort() + "/" + cluster.database();
-    try (Connection connection = DriverManager.getConnection(url, properties);
+    return DriverManager.getConnection(url, properties);
+  }
+
+  /** Returns the reason why {@code node} does not answer, or nothing if it does. */
+  static Optional<String> findFailure(ClusterDescription cluster, ClusterDescription.Node node) {
+    try (Connection connection = openConnection(cluster, node, TIMEOUT);
         Statement statement = connection.createStatement()) {
       // This view is stored in the system group, so the query needs a majority of its replicas.
       statement.execute("SELECT count(*) FROM muro.moves");

@@ -10,7 +10,6 @@ import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
-import dev.muro.engine.transaction.AbstractTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -211,23 +210,6 @@ public final class CompiledStatement implements PreparedStatement {
   /** Returns whether one of its functions uses the session, a sequence or a routine. */
   public boolean needsGateway() {
     return bound.effects().needsGateway();
-  }
-
-  /** Fails {@code transaction} if a forced recovery has invalidated this statement's indexes. */
-  public void checkNoDataLoss(AbstractTransaction transaction) {
-    if (services.catalogStore().precedesDataLoss(schema) && mayUseTables()) {
-      // The refresh needs the catalog's lock, which the transaction may hold.
-      transaction.rollback();
-      services.catalogStore().refreshCache();
-      throw new RetryTransactionException("a forced recovery has invalidated the indexes");
-    }
-  }
-
-  private boolean mayUseTables() {
-    return needsAdmission
-        || bound.effects().callsRoutines()
-        || isRoutineCall()
-        || bound.action() instanceof BoundStatement.SchemaChange;
   }
 
   public Collection<String> getRelationNames() {

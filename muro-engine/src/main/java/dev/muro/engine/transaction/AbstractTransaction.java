@@ -88,9 +88,7 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
 
   /** Returns {@code prepared}, bound to this transaction's catalog. */
   final CompiledStatement bindStatement(PreparedStatement prepared) {
-    CompiledStatement statement = catalog.bindStatement((CompiledStatement) prepared);
-    statement.checkNoDataLoss(this);
-    return statement;
+    return catalog.bindStatement((CompiledStatement) prepared);
   }
 
   final StatementResult createResult(

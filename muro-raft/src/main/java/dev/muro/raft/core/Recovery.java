@@ -5,7 +5,6 @@ import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.RecoveryProbe;
 import dev.muro.raft.core.Message.RecoveryReply;
 import dev.muro.raft.core.Message.WitnessReply;
-import dev.muro.raft.log.Fork;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogPosition;
 import java.util.LinkedHashMap;
@@ -55,12 +54,6 @@ final class Recovery {
   /** When the first probe was sent. */
   private long probingSinceNanos = NEVER;
 
-  /** When an operator's override takes effect. */
-  private long forceDueNanos = NEVER;
-
-  /** Whether an operator has forced this recovery, which decides for the other voters too. */
-  private boolean lossAccepted;
-
   private boolean intact;
 
   /** At or above every position that was committed before the first probe; null until known. */
@@ -90,12 +83,6 @@ final class Recovery {
     floor = LogPosition.NONE;
   }
 
-  /** Computes a floor from the voters that still answer, once all have had the time to do so. */
-  void force(long nowNanos) {
-    forceDueNanos =
-        Math.min(forceDueNanos, Math.max(nowNanos, nextProbeNanos) + SILENCE_TIMEOUT_NANOS);
-  }
-
   /**
    * Returns the other voters that are silent or lack a replica, or none once this replica is
    * intact.
@@ -110,7 +97,7 @@ final class Recovery {
   }
 
   boolean isDiskLost() {
-    return replica.getContext().isDiskLost() && !lossAccepted && !isIntact();
+    return replica.getContext().isDiskLost() && !isIntact();
   }
 
   /** Returns the voters with lost disks, if they form a majority together with the silent ones. */
@@ -178,20 +165,9 @@ final class Recovery {
     }
     nextProbeNanos = nowNanos + Timing.RETRY_NANOS;
     probingSinceNanos = Math.min(probingSinceNanos, nowNanos);
-    if (forceDueNanos != NEVER) {
-      // A voter that this log does not name may have the newest copy.
-      newerVoters =
-          Objects.requireNonNullElse(
-              replica.getContext().findNewerVoters(log.getConfiguration().voters()), newerVoters);
-    }
+
     listProbedVoters().forEach(voter -> replica.send(voter, new RecoveryProbe(recoveryId)));
-    boolean forced = nowNanos >= forceDueNanos;
-    if (forced) {
-      forceDueNanos = NEVER;
-      // No log that is still reachable may ever reach the position of a silent voter.
-      replies.keySet().removeIf(node -> isSilent(node, nowNanos));
-    }
-    updateFloor(forced);
+    updateFloor();
   }
 
   void handleReply(NodeId sender, RecoveryReply reply) {
@@ -203,7 +179,7 @@ final class Recovery {
       if (witness != null) {
         replica.send(witness.node(), new Message.WitnessProbe(recoveryId));
       }
-      updateFloor(/* forced= */ false);
+      updateFloor();
     }
   }
 
@@ -214,14 +190,14 @@ final class Recovery {
     }
   }
 
-  private void updateFloor(boolean forced) {
+  private void updateFloor() {
     // No remaining log may ever reach the position of a removed node.
     replies.keySet().removeIf(this::isRemoved);
     Configuration configuration = findLatestConfiguration();
     boolean covered =
         isCovered(configuration.voters()) && isCovered(configuration.outgoingVoters());
-    RecoveryToken token = covered || forced ? null : findToken(configuration);
-    if (!covered && !forced && token == null && !isCoveredByParentToken(configuration)) {
+    RecoveryToken token = covered ? null : findToken(configuration);
+    if (!covered && token == null && !isCoveredByParentToken(configuration)) {
       return;
     }
     long term = log.getTerm();
@@ -245,13 +221,8 @@ final class Recovery {
         }
       }
     }
-    boolean overridden = forced && !covered;
-    if (overridden) {
-      term =
-          Fork.raiseTerm(term, !getLostVoters().isEmpty(), replica.getContext().nextRandomLong());
-      lossAccepted = true;
-    }
-    boolean adoptsTerm = floor == null || overridden;
+
+    boolean adoptsTerm = floor == null;
     // Each computed floor is safe. Taking the lowest avoids waiting for uncommitted entries that
     // their only holder has lost since.
     if (floor == null || floor.isAtLeast(highest)) {

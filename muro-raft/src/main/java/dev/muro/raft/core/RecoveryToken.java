@@ -42,16 +42,17 @@ public record RecoveryToken(
    */
   public record Witness(NodeId node, long registrationId) {}
 
-  /** See {@link dev.muro.raft.HostIdentity} and {@link dev.muro.common.Clock#getBootId}. */
-  public record Issuer(long hostId, long bootId, long forcedRecoveryId) {}
+  /**
+   * See {@link dev.muro.raft.host.MultiRaft#setHostId} and {@link dev.muro.common.Clock#getBootId}.
+   */
+  public record Issuer(long hostId, long bootId) {}
 
   /**
    * Returns whether {@code process} may succeed the issuer. Unless the issuer has stopped, it may
    * still run on another host.
    */
   boolean isRedeemableBy(Issuer process) {
-    return issuer.forcedRecoveryId() == process.forcedRecoveryId()
-        && (stopped || issuer.hostId() == process.hostId());
+    return stopped || issuer.hostId() == process.hostId();
   }
 
   static int computeHolderCount(List<NodeId> voters) {

@@ -74,12 +74,6 @@ final class TokenHolder {
     }
   }
 
-  /** Forgets all tokens, since a forced recovery may have bypassed their holders. */
-  void discardTokens() {
-    peers.clear();
-    origin = null;
-  }
-
   void setOrigin(@Nullable SplitOrigin origin) {
     this.origin = origin;
     initialVoters = replica.getLog().getConfiguration().voters();

@@ -101,8 +101,7 @@ final class HostedContext implements ReplicaContext {
 
   @Override
   public void send(NodeId destination, Message message) {
-    host.send(
-        destination, new MessageBatch.GroupMessage(group.getGroupId(), message, group.getFork()));
+    host.send(destination, new MessageBatch.GroupMessage(group.getGroupId(), message));
   }
 
   @Override

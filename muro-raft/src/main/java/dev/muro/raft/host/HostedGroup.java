@@ -16,7 +16,6 @@ import dev.muro.raft.Urgency;
 import dev.muro.raft.core.Leader;
 import dev.muro.raft.core.RaftReplica;
 import dev.muro.raft.log.Entry;
-import dev.muro.raft.log.Fork;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.raft.log.LogReader;
 import dev.muro.raft.log.Payload;
@@ -381,11 +380,6 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
-  public void campaignAbove(long term) {
-    replica.campaignAbove(term);
-  }
-
-  @Override
   public void suspendApply() {
     suspended = true;
     replica.setSuspended(true);
@@ -451,12 +445,6 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
-  public void forceRecovery() {
-    host.recordForcedRecovery();
-    replica.forceRecovery();
-  }
-
-  @Override
   public boolean isIntact() {
     return replica.isIntact();
   }
@@ -464,18 +452,6 @@ final class HostedGroup implements RaftGroup {
   @Override
   public List<NodeId> getLostVoters() {
     return replica.getLostVoters();
-  }
-
-  @Override
-  public @Nullable Fork getFork() {
-    return log.getFork();
-  }
-
-  @Override
-  public void checkFork(@Nullable Fork fork) {
-    if (fork != null) {
-      replica.checkFork(fork);
-    }
   }
 
   @Override

@@ -38,7 +38,6 @@ public final class GroupLog {
   private boolean voteCast;
   private @Nullable NodeId votedFor;
   private boolean removed;
-  private @Nullable Fork fork;
   private long durableIndex;
   private long commitIndex;
 
@@ -83,15 +82,6 @@ public final class GroupLog {
   public void abstain() {
     voteCast = true;
     votedFor = null;
-    writeState();
-  }
-
-  public @Nullable Fork getFork() {
-    return fork;
-  }
-
-  public void recordFork(Fork newFork) {
-    fork = newFork;
     writeState();
   }
 
@@ -249,7 +239,7 @@ public final class GroupLog {
     base = newBase;
     removed = nowRemoved;
     clearEntries(base.index() + 1);
-    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, true, removed, fork), 0);
+    storage.write(new StateRecord(groupId, term, voteCast, votedFor, base, true, removed, null), 0);
   }
 
   private void clearEntries(long nextIndex) {
@@ -338,7 +328,7 @@ public final class GroupLog {
 
   void writeState() {
     storage.write(
-        new StateRecord(groupId, term, voteCast, votedFor, base, false, removed, fork), 0);
+        new StateRecord(groupId, term, voteCast, votedFor, base, false, removed, null), 0);
   }
 
   /**
@@ -361,7 +351,7 @@ public final class GroupLog {
     voteCast = record.voteCast();
     votedFor = record.votedFor();
     removed = record.removed();
-    fork = record.fork();
+
     if (record.discardsEntries()) {
       clearEntries(record.base().index() + 1);
     }

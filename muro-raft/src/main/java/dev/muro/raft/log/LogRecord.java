@@ -24,7 +24,7 @@ sealed interface LogRecord {
    * @param base the point up to which the log is truncated
    * @param discardsEntries whether the entries above {@code base} are dropped too
    * @param removed whether the replica is gone, and {@code base} is where its log ended
-   * @param fork the latest one that this replica knows of
+   * @param fork unused; stored by releases up to 0.4.0
    */
   record StateRecord(
       GroupId groupId,

@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -113,10 +114,7 @@ public final class SharedLog implements AutoCloseable {
         new SegmentStore(environment.disk(), segmentBytes, environment.random().nextLong());
     try {
       diskMonitor = new DiskMonitor(environment);
-      segments.open(this::replayRecord);
-      for (GroupLog log : logs.values()) {
-        log.finishReplay();
-      }
+      replaySegments(segments, storage, logs);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the Raft log", e);
     }
@@ -137,12 +135,26 @@ public final class SharedLog implements AutoCloseable {
     }
   }
 
-  private void replayRecord(LogRecord record, RecordLocation location) {
-    switch (record) {
-      case EntryRecord entry -> getOrCreateLog(entry.groupId()).replayEntry(entry, location);
-      case StateRecord state -> getOrCreateLog(state.groupId()).replayState(state);
-      case CopyRecord copy ->
-          copier.recordCopy(copy, location, getOrCreateLog(copy.original().groupId())::replayEntry);
+  /**
+   * Opens {@code segments}, and adds each group's log, backed by {@code storage}, to {@code logs}.
+   */
+  static void replaySegments(SegmentStore segments, LogStorage storage, Map<GroupId, GroupLog> logs)
+      throws IOException {
+    EntryCopier copies = new EntryCopier(storage);
+    Function<GroupId, GroupLog> logOf =
+        groupId -> logs.computeIfAbsent(groupId, _ -> new GroupLog(groupId, storage));
+    segments.open(
+        (record, location) -> {
+          switch (record) {
+            case EntryRecord entry -> logOf.apply(entry.groupId()).replayEntry(entry, location);
+            case StateRecord state -> logOf.apply(state.groupId()).replayState(state);
+            case CopyRecord copy ->
+                copies.recordCopy(
+                    copy, location, logOf.apply(copy.original().groupId())::replayEntry);
+          }
+        });
+    for (GroupLog log : logs.values()) {
+      log.finishReplay();
     }
   }
 

@@ -75,7 +75,7 @@ final class DiskFaultTest {
   }
 
   @Test
-  void forcedRecoveryDropsFloorWhoseOnlyHolderIsDown() {
+  void removalDropsFloorWhoseOnlyHolderIsDown() {
     startCluster(1, 3);
     // Only A stores the large entry, and B takes its position as the floor.
     cluster.getNetwork().setMessageFilter((_, _, _, bytes) -> bytes.length() > 500);
@@ -87,13 +87,13 @@ final class DiskFaultTest {
     assertThat(cluster.tryRunUntil(() -> cluster.findLeaseHolder(ROOT) != null, TIMEOUT)).isFalse();
     assertThat(getGroup(B).getAwaitedVoters()).containsExactly(A);
 
-    getGroup(B).forceRecovery();
+    cluster.retireNode(A);
     cluster.commitWrite(ROOT, TIMEOUT);
   }
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
-  void recoveryForcedAtStartStillAdoptsLogsOfReachableVoters(long seed) {
+  void recoveryWithoutARemovedVoterStillAdoptsLogsOfReachableVoters(long seed) {
     startCluster(seed, 5);
     DiskImage oldDisk = cluster.copyDisk(B);
     cluster.getNetwork().partition(List.of(D, E));
@@ -104,10 +104,10 @@ final class DiskFaultTest {
     cluster.getNetwork().heal();
     cluster.startNode(B);
     cluster.startNode(C);
-    getGroup(B).forceRecovery();
+    cluster.retireNode(A);
     // C answers probes and holds the write, so B, D and E must not elect a leader without it.
     cluster.runFor(TIMEOUT);
-    getGroup(C).forceRecovery();
+
     cluster.commitWrite(ROOT, TIMEOUT);
   }
 

@@ -286,7 +286,7 @@ final class RaftScenarioTest {
   }
 
   @Test
-  void operatorCanOverrideRecovery() {
+  void removalOfTheAwaitedVoterEndsRecovery() {
     startCluster();
     cluster.crashNode(C);
     cluster.crashNode(B);
@@ -294,7 +294,7 @@ final class RaftScenarioTest {
     cluster.runFor(ofSeconds(2));
     assertNoLeaderFor(ofSeconds(5));
 
-    getGroup(B).forceRecovery();
+    cluster.retireNode(C);
 
     cluster.commitWrite(ROOT, TIMEOUT);
   }

@@ -6,7 +6,6 @@ import dev.muro.common.GroupId;
 import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
-import dev.muro.raft.HostIdentity;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
@@ -47,7 +46,6 @@ final class TestCluster {
   private final Map<NodeId, ClusterTopology> topologies = new TreeMap<>();
 
   private final Set<NodeId> retiredNodes = new TreeSet<>();
-  private final Map<NodeId, Long> forcedRecoveryIds = new TreeMap<>();
   private long nextValue;
   private int snapshotCount;
 
@@ -100,14 +98,10 @@ final class TestCluster {
   /** Lets the node's next process start on another host. */
   void replaceHost(NodeId node) {
     hostIds.merge(node, 1L, Long::sum);
-    forcedRecoveryIds.remove(node);
   }
 
-  HostIdentity createHostIdentity(NodeId node) {
-    return new HostIdentity(
-        hostIds.getOrDefault(node, 0L),
-        forcedRecoveryIds.getOrDefault(node, 0L),
-        id -> forcedRecoveryIds.put(node, id));
+  long getHostId(NodeId node) {
+    return hostIds.getOrDefault(node, 0L);
   }
 
   /** Stops the node cleanly, or kills it if it is paused meanwhile. */

@@ -45,7 +45,7 @@ final class TestProcess {
     this.environment = environment;
     this.raft = new MultiRaft(environment, topology, transport, options);
     this.store = store;
-    raft.setHostIdentity(cluster.createHostIdentity(environment.nodeId()));
+    raft.setHostId(cluster.getHostId(environment.nodeId()));
     store.forEach(this::openGroup);
     raft.getUnopenedGroupIds().forEach(raft::removeGroup);
   }

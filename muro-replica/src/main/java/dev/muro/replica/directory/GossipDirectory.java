@@ -26,6 +26,7 @@ import dev.muro.replica.directory.DirectoryProtocol.Response;
 import dev.muro.replica.directory.DirectoryProtocol.RouteVersion;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -80,10 +81,7 @@ public final class GossipDirectory implements GroupDirectory {
     this.grid = grid;
 
     table = new RouteTable(initialRoutes);
-    Bytes cache = store.get(CACHE_KEY);
-    if (cache != null) {
-      table.merge(CACHE_CODEC.decode(cache).routes());
-    }
+    table.merge(readCachedRoutes(store));
     layout = table.getLayout();
     rpc =
         new Rpc<>(
@@ -92,6 +90,16 @@ public final class GossipDirectory implements GroupDirectory {
             Service.DIRECTORY,
             Codec.of(Request.class),
             Codec.of(Response.class));
+  }
+
+  /** Returns the routes with which a directory on {@code store} starts. */
+  public static List<GroupRoute> readCachedRoutes(StoreReader store) {
+    Bytes cache = store.get(CACHE_KEY);
+    return cache == null ? List.of() : CACHE_CODEC.decode(cache).routes();
+  }
+
+  public static void writeCachedRoutes(WriteBatch batch, List<GroupRoute> routes) {
+    batch.put(CACHE_KEY, CACHE_CODEC.encode(new Cache(routes)));
   }
 
   /** Starts answering peers. */
@@ -301,7 +309,7 @@ public final class GossipDirectory implements GroupDirectory {
         environment.clock().getMonotonicNanos()
             + CACHE_INTERVAL_NANOS_PER_GROUP * layout.getRoutes().size();
     WriteBatch batch = store.createBatch();
-    batch.put(CACHE_KEY, CACHE_CODEC.encode(new Cache(table.getNewestRoutes())));
+    writeCachedRoutes(batch, table.getNewestRoutes());
     store.write(batch);
     return true;
   }

@@ -20,11 +20,11 @@ import org.jspecify.annotations.Nullable;
 /**
  * The newest known route of each group, and the layout derived from them. Merging is commutative
  * and idempotent: the higher generation wins, and separately the higher leader term. A group is
- * dropped while another lists it as merged, which only a forced recovery ends.
+ * dropped while another lists it as merged.
  *
  * <p>The newest routes overlap or leave a gap while only one half of a split is known. The layout
  * then keeps its previous spans, so that its readers never meet either case. It omits a group that
- * a forced recovery has left without spans.
+ * a forced recovery of an earlier release has left without spans.
  */
 final class RouteTable {
   private final Map<GroupId, GroupRoute> newestRoutes = new LinkedHashMap<>();

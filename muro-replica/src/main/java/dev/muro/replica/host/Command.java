@@ -37,22 +37,18 @@ public sealed interface Command {
   record AdvanceGeneration(long expectedGeneration) implements Command {}
 
   /**
-   * Supersedes the routes of a history that a forced recovery has abandoned.
+   * Ended a forced recovery of releases up to 0.4.0, whose logs can still hold it.
    *
-   * @param groups have no remaining replica, and are listed as merged from now on
-   * @param addedSpans have no remaining replica, and start empty
-   * @param releasedSpans are served by another group, and are deleted here
+   * @param groups are listed as merged from now on
+   * @param addedSpans start empty
+   * @param releasedSpans are deleted
    */
   record ReclaimSpans(
       long expectedGeneration,
       List<GroupDescriptor.MergedFork> groups,
       @AddedField List<Span> addedSpans,
       @AddedField List<Span> releasedSpans)
-      implements Command {
-    public boolean releasesAllSpans(GroupDescriptor group) {
-      return addedSpans.isEmpty() && releasedSpans.equals(group.spans());
-    }
-  }
+      implements Command {}
 
   /** Stores the records of other groups in the system group. */
   record RecordVoters(List<VoterRecord> records) implements Command {}

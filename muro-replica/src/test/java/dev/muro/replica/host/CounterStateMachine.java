@@ -8,22 +8,18 @@ import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.Replica;
 import dev.muro.replica.ReplicaStateMachine;
-import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
-import dev.muro.storage.mvcc.Mvcc;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * A command is a key whose counter it increments, so an entry that is applied twice shows. The
+ * A command increments the counter of a key, so an entry that is applied twice shows. The
  * timestamps come from a group record that splits inherit. It also asserts the callback contract.
  */
 final class CounterStateMachine implements ReplicaStateMachine {
-  /** Makes a snapshot of a few hundred keys take several chunks. */
-  private static final int VALUE_BYTES = 200;
 
   private final Replica replica;
+  private final CounterState state;
   private long appliedIndex;
   private boolean leading;
   private boolean draining;
@@ -31,19 +27,8 @@ final class CounterStateMachine implements ReplicaStateMachine {
 
   CounterStateMachine(Replica replica) {
     this.replica = replica;
+    state = new CounterState(replica.getStore(), replica.getGroupId());
     appliedIndex = replica.getAppliedIndex();
-  }
-
-  static long decodeCounter(Bytes value) {
-    return value == null ? 0 : ByteBuffer.wrap(value.unwrap()).getLong();
-  }
-
-  private static Bytes encodeCounter(long counter) {
-    return Bytes.wrap(ByteBuffer.allocate(VALUE_BYTES).putLong(counter).array());
-  }
-
-  private static Bytes getClockKey(GroupId groupId) {
-    return StoreKeys.encodeGroupKey(groupId, Bytes.ofUtf8("clock"));
   }
 
   Replica getReplica() {
@@ -55,13 +40,10 @@ final class CounterStateMachine implements ReplicaStateMachine {
   }
 
   @Override
-  public void apply(long index, Bytes key, WriteBatch batch) {
+  public void apply(long index, Bytes command, WriteBatch batch) {
+    Bytes key = CounterState.decodeKey(command);
     assertThat(replica.getDescriptor().containsKey(key)).as("owns %s", key).isTrue();
-    Bytes clockKey = getClockKey(replica.getGroupId());
-    long timestamp = decodeCounter(batch.get(clockKey)) + 1;
-    batch.put(clockKey, encodeCounter(timestamp));
-    long counter = decodeCounter(Mvcc.get(replica.getStore(), key, Mvcc.MAX_TIMESTAMP).value());
-    Mvcc.put(batch, key, timestamp, encodeCounter(counter + 1));
+    state.apply(index, command, batch);
   }
 
   @Override
@@ -102,8 +84,7 @@ final class CounterStateMachine implements ReplicaStateMachine {
 
   @Override
   public void applySplit(GroupDescriptor newGroup, WriteBatch batch) {
-    long timestamp = decodeCounter(batch.get(getClockKey(replica.getGroupId())));
-    batch.put(getClockKey(newGroup.groupId()), encodeCounter(timestamp));
+    state.applySplit(newGroup.groupId(), batch);
   }
 
   @Override
@@ -114,13 +95,7 @@ final class CounterStateMachine implements ReplicaStateMachine {
 
   @Override
   public void applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
-    Bytes clockKey = getClockKey(replica.getGroupId());
-    batch.put(
-        clockKey,
-        encodeCounter(
-            Math.max(
-                decodeCounter(batch.get(clockKey)),
-                decodeCounter(batch.get(getClockKey(sourceId))))));
+    state.applyMerge(sourceId, handoffTimestamp, batch);
   }
 
   @Override

@@ -114,16 +114,16 @@ final class FormerVoterTest {
   }
 
   @Test
-  void forcedRecoveryEndsTheWaitForTwoOtherSitesWithoutLoss() {
+  void recoveryEndsTheWaitForTwoOtherSitesWithoutLoss() {
     SimulatedCluster cluster = new SimulatedCluster(1, 7);
     cluster.runForSeconds(3);
     cluster.crashAllNodes();
     toNodeIds(1, 2, 3, 4, 5).forEach(node -> cluster.startNode(node.value()));
     cluster.runForSeconds(10);
-    for (int node = 1; node <= 3; node++) {
-      assertThat(cluster.getManager(node).forceRecovery())
-          .contains(new BlockedGroup(INITIAL_USER_GROUP, true, toNodeIds(6, 7)));
-    }
+    assertThat(cluster.getManager(1).getBlockedGroups())
+        .contains(new BlockedGroup(INITIAL_USER_GROUP, true, toNodeIds(6, 7)));
+
+    assertThat(cluster.recoverWithout(6, 7)).isEmpty();
     cluster.runForSeconds(5);
 
     assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start())).isTrue();

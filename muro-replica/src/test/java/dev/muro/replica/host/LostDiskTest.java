@@ -11,8 +11,8 @@ import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.Replica;
 import dev.muro.simenv.SimulatedDisk;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -24,6 +24,9 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The user group is on the nodes 1, 2 and 3. The cluster's client fails on any lost increment. */
 final class LostDiskTest {
   private final SimulatedCluster cluster = new SimulatedCluster(1, 6);
+
+  /** The process of node 1, which stays in the previous cluster. */
+  private ReplicaManager firstNode;
 
   @BeforeEach
   void writeCounters() {
@@ -52,7 +55,7 @@ final class LostDiskTest {
           .isEqualTo(toNodeIds(1, 2));
     }
 
-    forceRecovery(1);
+    assertThat(cluster.recoverWithout()).hasSize(1);
     cluster.checkConvergence();
   }
 
@@ -92,17 +95,17 @@ final class LostDiskTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"none", "move", "force"})
+  @ValueSource(strings = {"none", "move", "recovery"})
   void copyWithAbandonedUpdatesIsNeitherUsedNorDeleted(String laterChange) {
     abandonUpdatesOfFirstNode();
-    if (laterChange.equals("force")) {
+    if (laterChange.equals("recovery")) {
       cluster.crashNode(2);
-      cluster.crashNode(3);
-      cluster.startStoppedNodes();
-      cluster.runForSeconds(5);
-      forceRecovery(2, 3);
+      recoverWithout(2);
     } else if (!laterChange.equals("none")) {
-      cluster.await(cluster.getAdmin(2).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(4, 5, 6)));
+      cluster.await(
+          cluster
+              .getAdmin(2)
+              .changeReplicas(INITIAL_USER_GROUP, GroupAdmin.ANY_GENERATION, toNodeIds(4, 5, 6)));
       cluster.runForSeconds(10);
     }
 
@@ -115,7 +118,9 @@ final class LostDiskTest {
     GroupAdmin admin = cluster.getAdmin(2);
     long generation =
         cluster
-            .await(admin.changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(4, 5, 6)))
+            .await(
+                admin.changeReplicas(
+                    INITIAL_USER_GROUP, GroupAdmin.ANY_GENERATION, toNodeIds(4, 5, 6)))
             .descriptor()
             .generation();
     GroupId child =
@@ -131,33 +136,11 @@ final class LostDiskTest {
   }
 
   @Test
-  void copyOfAnEarlierForcedRecoveryIsNeitherUsedNorDeleted() {
-    cluster.getSimulation().getNetwork().partition(toNodeIds(3));
-    cluster.wipeNode(2);
-    cluster.crashNode(1);
-    cluster.startStoppedNodes();
-    cluster.runForSeconds(15);
-    forceRecovery(1, 2);
-
-    cluster.getSimulation().getNetwork().heal();
-    cluster.getSimulation().getNetwork().partition(toNodeIds(1));
-    cluster.wipeNode(2);
-    cluster.crashNode(3);
-    cluster.startStoppedNodes();
-    cluster.runForSeconds(15);
-    forceRecovery(2, 3);
-
-    assertFirstNodeKeepsItsCopy();
-  }
-
-  @Test
   void routesOfAnAbandonedSplitAreReplaced() {
     abandonUpdatesOfFirstNode(() -> splitRegion(0), () -> splitRegion(1));
 
     assertThat(cluster.getManager(6).getDirectory().getLayout().getRoutes()).hasSize(2);
     assertFirstNodeKeepsItsCopy();
-    cluster.wipeNode(1);
-    cluster.startStoppedNodes();
     splitRegion(0);
     cluster.checkConvergence();
   }
@@ -172,8 +155,6 @@ final class LostDiskTest {
 
     abandonUpdatesOfFirstNode(() -> disk.restoreSnapshot(oldDisk));
     assertThat(cluster.getManager(3).findReplica(source)).isNotNull();
-    // Node 2 lists the source only once the target has recovered.
-    forceRecovery(2, 3);
 
     assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start()))
         .as("service of the merged keys")
@@ -181,56 +162,44 @@ final class LostDiskTest {
   }
 
   @Test
-  void groupDoesNotChangeUntilItHasReleasedTheKeysOfASurvivingSplit() {
-    abandonMovedSplit(toNodeIds(5, 6));
-    GroupAdmin admin = cluster.getAdmin(2);
-    assertThatThrownBy(
-            () ->
-                cluster.await(
-                    admin.setReadLeaseHolders(
-                        INITIAL_USER_GROUP, GroupAdmin.ANY_GENERATION, toNodeIds(2))))
-        .hasStackTraceContaining("accepted the request");
+  void olderCopyReleasesTheKeysOfASurvivingSplit() {
+    abandonUpdatesOfFirstNode(this::moveSplitRegion);
 
-    reconnectOtherNodes();
-    // The client ignores the routes, and so has written to the released copy.
-    cluster.acceptDataLoss();
     cluster.checkConvergence();
     assertThat(
             cluster
-                .getManager(2)
+                .getManager(3)
                 .findReplica(INITIAL_USER_GROUP)
                 .getDescriptor()
                 .containsSpan(SimulatedCluster.getRegion(0)))
         .isFalse();
   }
 
+  /** The absent nodes have a majority of the split, which keeps serving in the previous cluster. */
   @Test
-  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "counter 0000010000")
-  void updatesAfterAForcedRecoveryOutlastTheReturnOfAnUnknownSplit() {
-    abandonMovedSplit(toNodeIds(4, 5, 6));
-    reconnectOtherNodes();
+  void updatesAfterARecoveryOutlastTheReturnOfAnUnknownSplit() {
+    cluster.crashNode(3);
+    GroupId split = moveSplitRegion();
+    cluster.runForSeconds(3);
+    List<ReplicaManager> absentNodes = IntStream.of(4, 5, 6).mapToObj(cluster::getManager).toList();
+    cluster.getSimulation().getNetwork().partition(toNodeIds(2, 3));
+    cluster.wipeNode(2);
+    cluster.startStoppedNodes();
+    cluster.runForSeconds(15);
+    recoverWithout(1, 4, 5, 6);
 
+    cluster.getSimulation().getNetwork().heal();
+    cluster.runForSeconds(15);
+
+    assertThat(absentNodes).anyMatch(node -> node.findReplica(split).hasLease());
     cluster.checkConvergence();
   }
 
-  private void abandonMovedSplit(List<NodeId> isolatedNodes) {
-    abandonUpdatesOfFirstNode(
-        () -> {
-          cluster.await(
-              cluster
-                  .getAdmin(2)
-                  .changeReplicas(splitRegion(0), GroupAdmin.ANY_GENERATION, toNodeIds(4, 5, 6)));
-          isolatedNodes.forEach(
-              node -> cluster.getSimulation().getNetwork().partition(List.of(node)));
-        });
-  }
-
-  private void reconnectOtherNodes() {
-    cluster.setClientPaused(true);
-    cluster.wipeNode(1);
-    cluster.startStoppedNodes();
-    cluster.getSimulation().getNetwork().heal();
-    cluster.runForSeconds(15);
+  private GroupId moveSplitRegion() {
+    GroupId split = splitRegion(0);
+    cluster.await(
+        cluster.getAdmin(2).changeReplicas(split, GroupAdmin.ANY_GENERATION, toNodeIds(4, 5, 6)));
+    return split;
   }
 
   private GroupId splitRegion(int region) {
@@ -249,17 +218,17 @@ final class LostDiskTest {
     cluster.wipeNode(2);
     cluster.startStoppedNodes();
     cluster.runForSeconds(15);
-    forceRecovery(2, 3);
+    firstNode = cluster.getManager(1);
+    recoverWithout(1);
   }
 
   private void assertFirstNodeKeepsItsCopy() {
+    long lastIndex = firstNode.findReplica(INITIAL_USER_GROUP).getLastIndex();
     cluster.getSimulation().getNetwork().heal();
-
-    assertThatThrownBy(() -> cluster.runForSeconds(30))
-        .rootCause()
-        .isInstanceOf(CorruptDataException.class)
-        .hasMessageContaining("forced recovery");
-    assertThat(cluster.getManager(1).findReplica(INITIAL_USER_GROUP)).isNotNull();
+    cluster.runForSeconds(30);
+    assertThat(firstNode.findReplica(INITIAL_USER_GROUP).getLastIndex()).isEqualTo(lastIndex);
+    assertThat(firstNode.getReplicas()).noneMatch(Replica::hasLease);
+    cluster.checkConvergence();
   }
 
   private void waitUntilCaughtUp() {
@@ -272,12 +241,10 @@ final class LostDiskTest {
             SimulatedCluster.TIMEOUT);
   }
 
-  private void forceRecovery(int... nodes) {
-    cluster.acceptDataLoss();
-    for (int node : nodes) {
-      cluster.getManager(node).forceRecovery();
-    }
+  private void recoverWithout(int... lostNodes) {
+    cluster.recoverWithout(lostNodes);
+    long acknowledgedCount = cluster.getAcknowledgedCount();
     cluster.runForSeconds(20);
-    assertThat(cluster.getAcknowledgedCount()).isPositive();
+    assertThat(cluster.getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
   }
 }

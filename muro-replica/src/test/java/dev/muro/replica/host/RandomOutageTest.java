@@ -9,12 +9,14 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.Layout;
+import dev.muro.replica.recovery.RecoveryPlan;
+import dev.muro.replica.recovery.RecoveryProtocol;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -23,8 +25,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Random changes of the layout while a node is away. The client fails on any lost increment. */
@@ -66,43 +70,66 @@ final class RandomOutageTest {
     }
   }
 
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 30);
+  }
+
   /** Node 3 has the only remaining copy of the groups that stay on the nodes 1, 2 and 3. */
   @ParameterizedTest
-  @ValueSource(longs = {1, 2, 3, 4, 5, 6})
-  void forcedRecoveriesServeEachRemainingGroupAndDeleteNoLastCopy(long seed) {
+  @MethodSource("listSeeds")
+  void recoveryAfterLostDisksServesEachKeyFromItsNewestCopy(long seed) {
     startCluster(seed);
     SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
     changeLayout();
     loseDisks(oldDisk);
-    List<Bytes> storedKeys =
-        listKeys().stream().filter(key -> hasReplica(group -> group.containsKey(key))).toList();
-    forceRecoveries();
 
-    assertThat(storedKeys).allMatch(key -> hasReplica(group -> group.containsKey(key)));
-    Layout layout = cluster.getManager(NODE_COUNT).getDirectory().getLayout();
-    List<Bytes> recoverableKeys =
-        listKeys().stream()
-            .filter(
-                key ->
-                    hasReplica(group -> group.groupId().equals(layout.locateKey(key).getGroupId())))
-            .toList();
-    assertThat(recoverableKeys).allMatch(cluster::isServed);
-    if (recoverableKeys.equals(listKeys())) {
-      cluster.checkConvergence();
+    recoverCluster();
+  }
+
+  /** Nodes fail in the middle of layout changes, and the command and the nodes fail at any step. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void interruptedRecoveryAfterLostNodesServesEachKeyFromItsNewestCopy(long seed) {
+    startCluster(seed);
+    cluster.enableProposedTimestamps();
+    List<NodeId> nodes = drawNodes(NODE_COUNT);
+    List<NodeId> lostNodes = nodes.subList(0, 1 + random.nextInt(NODE_COUNT - 1));
+    for (int count = 0; count < 3; count++) {
+      var _ = moveRegion(drawNodes(1).getFirst(), new NodeId(0));
     }
+    simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(5, 12))));
+    simulation.getNetwork().partition(drawNodes(random.nextInt(3)));
+    simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(5, 14))));
+    lostNodes.forEach(node -> cluster.crashNode(node.value()));
+    simulation.getNetwork().heal();
+    simulation.runFor(Duration.ofMillis(random.nextInt(1 << random.nextInt(1, 14))));
+
+    SimulatedRecovery recovery = new SimulatedRecovery(cluster);
+    recovery.setCallFilter(
+        (node, request) -> {
+          SimulatedDisk disk = simulation.getNode(node).getDisk();
+          if (cluster.getIdentities().isFrozen(node) && random.nextInt(8) == 0) {
+            disk.failSyncAfter(random.nextInt(8));
+            simulation.schedule(Duration.ZERO, () -> disk.failSyncAfter(-1));
+          } else if (request instanceof RecoveryProtocol.Suspend && random.nextInt(16) == 0) {
+            cluster.crashNode(node.value());
+          }
+          return random.nextInt(32) > 0;
+        });
+    recovery.recoverCluster(lostNodes);
+    cluster.startStoppedNodes();
+
+    assertAllKeysAreServed();
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "routes-outlast-forced-recovery",
-      message = "service of the remaining copy")
   void olderCopyIsServedIfTheSplitOfALostGroupHasSurvived() {
     createCluster(1);
     SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
     splitRegion(INITIAL_USER_GROUP, 0);
     moveGroup(INITIAL_USER_GROUP, 1, 4, 5);
     loseDisks(oldDisk);
-    forceRecoveries();
+    recoverCluster();
 
     Bytes key = getRegion(0).start();
     assertThat(hasReplica(group -> group.containsKey(key))).isTrue();
@@ -117,7 +144,7 @@ final class RandomOutageTest {
     moveGroup(splitRegion(INITIAL_USER_GROUP, 0), 1, 4, 5);
     cluster.await(cluster.getAdmin(NODE_COUNT).merge(target, INITIAL_USER_GROUP));
     loseDisks(oldDisk);
-    forceRecoveries();
+    recoverCluster();
 
     cluster.checkConvergence();
   }
@@ -134,10 +161,10 @@ final class RandomOutageTest {
     GroupId survivor = splitRegion(target, 0);
     moveGroup(survivor, 1, 4, 5);
     loseDisks(oldDisk);
-    forceRecoveries();
+    recoverCluster();
     cluster.crashAllNodes();
     cluster.startStoppedNodes();
-    forceRecoveries();
+    recoverCluster();
 
     assertThat(listKeys()).allMatch(cluster::isServed);
     for (int node = 1; node <= NODE_COUNT; node++) {
@@ -155,13 +182,12 @@ final class RandomOutageTest {
     splitRegion(INITIAL_USER_GROUP, 0);
     moveGroup(INITIAL_USER_GROUP, 2, 3, 4);
     loseDisks(oldDisk);
-    forceRecoveries();
+    recoverCluster();
 
     assertThat(cluster.isServed(getRegion(1).start())).isTrue();
   }
 
   @Test
-  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "service of the older group")
   void olderGroupIsServedIfItsVotersHoldASurvivingSplit() {
     loseParentOfGroupOnItsVoters();
 
@@ -169,22 +195,20 @@ final class RandomOutageTest {
   }
 
   @Test
-  void olderGroupRecoversOnceTheSurvivingSplitHasLeftItsVoters() {
+  void survivingSplitMovesAfterTheRecoveryOfItsParent() {
     moveGroup(loseParentOfGroupOnItsVoters(), 1, 4, 5);
-    forceRecoveries();
 
     cluster.checkConvergence();
   }
 
   @Test
-  @ExpectedFailure(bug = "routes-outlast-forced-recovery", message = "service after a lost move")
   void olderCopyIsServedIfItsOtherVotersHaveLeft() {
     createCluster(1);
     moveGroup(INITIAL_USER_GROUP, 3, 4, 5);
     SimulatedDisk.Snapshot oldDisk = copyThirdDisk();
     moveGroup(INITIAL_USER_GROUP, 1, 2, 3);
     loseDisks(oldDisk);
-    forceRecoveries();
+    recoverCluster();
 
     assertThat(cluster.isServed(getRegion(0).start())).as("service after a lost move").isTrue();
   }
@@ -196,7 +220,7 @@ final class RandomOutageTest {
     GroupId survivor = splitRegion(INITIAL_USER_GROUP, 0);
     moveGroup(survivor, 1, 2, 5);
     loseDisks(oldDisk);
-    forceRecoveries();
+    recoverCluster();
     return survivor;
   }
 
@@ -223,21 +247,25 @@ final class RandomOutageTest {
     cluster.wipeNode(2);
     cluster.crashNode(3);
     simulation.getNode(new NodeId(3)).getDisk().restoreSnapshot(remainingDisk);
-    cluster.acceptDataLoss();
+
     cluster.startStoppedNodes();
   }
 
-  /** The client ignores the routes, so it would find keys that a group is about to release. */
-  private void forceRecoveries() {
-    cluster.setClientPaused(true);
-    for (int round = 0; round < 5; round++) {
-      cluster.runForSeconds(15);
-      for (int node = 1; node <= NODE_COUNT; node++) {
-        cluster.getManager(node).forceRecovery();
-      }
+  /** No loss may be reported for the keys that are served without a recovery. */
+  private void recoverCluster() {
+    cluster.runForSeconds(15);
+    List<Bytes> servedKeys = listKeys().stream().filter(cluster::isServed).toList();
+    for (RecoveryPlan.Loss loss : cluster.recoverWithout()) {
+      assertThat(servedKeys).noneMatch(key -> SpanSets.findContaining(loss.spans(), key) != null);
     }
-    cluster.setClientPaused(false);
+    assertAllKeysAreServed();
+  }
+
+  private void assertAllKeysAreServed() {
+    simulation.runUntil(
+        () -> listKeys().stream().allMatch(cluster::isServed), Duration.ofSeconds(30));
     cluster.runForSeconds(3);
+    cluster.checkConvergence();
   }
 
   /** Returns a key of each used region, and one of the remainder. */

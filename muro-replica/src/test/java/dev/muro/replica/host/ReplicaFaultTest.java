@@ -130,7 +130,7 @@ final class ReplicaFaultTest {
   @Test
   void childWithOneReplicaAndNoLeaderRecovers() {
     SimulatedCluster cluster = createLoadedCluster(1);
-    cluster.crashNode(3);
+    getNetwork(cluster).partition(toNodeIds(3));
     cluster.runForSeconds(10);
     // Node 2 acknowledges the split and crashes before it learns of the commit.
     CompletableFuture<?> split = splitRegion(cluster);
@@ -140,9 +140,7 @@ final class ReplicaFaultTest {
     cluster.crashNode(2);
     cluster.await(split);
     // Nodes 3 and 2 then skip the split by snapshots of the parent.
-    cluster.startNode(3);
-    cluster.runForSeconds(5);
-    cluster.getManager(3).forceRecovery();
+    getNetwork(cluster).heal();
     cluster.runForSeconds(20);
     cluster.startNode(2);
 
@@ -338,7 +336,7 @@ final class ReplicaFaultTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void blockedRecoveryIsReportedAndCanBeForced(boolean wiped) {
+  void blockedGroupIsReportedAndCanBeRecovered(boolean wiped) {
     SimulatedCluster cluster = createLoadedCluster(1);
     cluster.crashNode(3);
     if (wiped) {
@@ -352,7 +350,7 @@ final class ReplicaFaultTest {
         .containsExactly(new BlockedGroup(INITIAL_USER_GROUP, !wiped, toNodeIds(3)));
     long acknowledgedCount = cluster.getAcknowledgedCount();
 
-    cluster.getManager(2).forceRecovery();
+    cluster.recoverWithout(3);
     cluster.runForSeconds(15);
     assertThat(cluster.getAcknowledgedCount()).isGreaterThan(acknowledgedCount);
     assertThat(cluster.getManager(2).getBlockedGroups()).isEmpty();

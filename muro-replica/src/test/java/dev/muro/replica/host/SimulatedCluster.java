@@ -9,6 +9,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.host.RaftOptions;
@@ -19,24 +20,32 @@ import dev.muro.replica.GroupStatus;
 import dev.muro.replica.Layout;
 import dev.muro.replica.Replica;
 import dev.muro.replica.host.lifecycle.StoredReplica;
+import dev.muro.replica.recovery.CopySummary;
+import dev.muro.replica.recovery.RecoveryPlan;
 import dev.muro.simenv.SimulatedDisk;
+import dev.muro.simenv.SimulatedIdentities;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.memory.MemoryStore;
+import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.KeyValue;
 import dev.muro.storage.mvcc.Mvcc;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** Replica managers in a simulation, with a client that increments counters and checks reads. */
 final class SimulatedCluster {
@@ -44,7 +53,7 @@ final class SimulatedCluster {
   static final Duration TIMEOUT = Duration.ofSeconds(90);
 
   /** Small enough that a node that is down for a few seconds needs snapshots. */
-  private static final RaftOptions SHORT_LOG = new RaftOptions(4 << 10, 1, 3, 100_000, 1 << 20);
+  static final RaftOptions SHORT_LOG = new RaftOptions(4 << 10, 1, 3, 100_000, 1 << 20);
 
   private static final int KEYS_PER_REGION = 64;
   private static final Duration WRITE_INTERVAL = Duration.ofMillis(10);
@@ -57,8 +66,17 @@ final class SimulatedCluster {
   private final Map<NodeId, Process> processes = new TreeMap<>();
   private final Map<Bytes, Long> proposedCounts = new TreeMap<>();
   private final Map<Bytes, Long> acknowledgedCounts = new TreeMap<>();
+
+  /** For each key, its committed counter by timestamp. */
+  private final Map<Bytes, NavigableMap<Long, Long>> committedVersions = new TreeMap<>();
+
+  private final SimulatedIdentities identities;
   private boolean writing = true;
   private boolean clientPaused;
+  private boolean proposesTimestamps;
+
+  /** Stands for the wall clock in timestamps. */
+  private long clientStepCount;
 
   /** Bootstraps one node in each of {@code siteCount} sites, and starts the client. */
   SimulatedCluster(long seed, int siteCount) {
@@ -74,6 +92,7 @@ final class SimulatedCluster {
       long seed, int siteCount, int startedCount, Function<Environment, Store> storeFactory) {
     simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, 1));
     this.storeFactory = storeFactory;
+    identities = new SimulatedIdentities(simulation);
     for (int node = 1; node <= startedCount; node++) {
       startNode(node);
     }
@@ -111,28 +130,60 @@ final class SimulatedCluster {
 
   void startNode(int node) {
     NodeId id = new NodeId(node);
+    if (identities.isFrozen(id)) {
+      try {
+        new SimulatedRecovery(this).createParticipant(id).resumeInstallation();
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      return;
+    }
+    ClusterTopology topology = identities.admitNode(id);
     simulation
         .getNode(id)
         .start(
             (environment, transport) -> {
               Store store = storeFactory.apply(environment);
               ReplicaManager manager =
-                  new ReplicaManager(
-                      environment, simulation.getTopology(), transport, store, SHORT_LOG);
+                  new ReplicaManager(environment, topology, transport, store, SHORT_LOG);
               Map<GroupId, CounterStateMachine> machines = new TreeMap<>();
               manager.start(
                   replica -> {
                     machines.put(replica.getGroupId(), new CounterStateMachine(replica));
                     return machines.get(replica.getGroupId());
                   });
-              return processes.put(id, new Process(manager, store, machines));
+              return identities.isLost(id) && topology.getMembership().predecessorIds().isEmpty()
+                  ? null
+                  : processes.put(id, new Process(manager, store, machines));
             });
   }
 
   void startStoppedNodes() {
+    startStoppedNodesExcept(List.of());
+  }
+
+  void startStoppedNodesExcept(List<NodeId> excludedNodes) {
     simulation.getTopology().getNodeIds().stream()
-        .filter(node -> !processes.containsKey(node))
+        .filter(node -> !isRunning(node) && !excludedNodes.contains(node))
         .forEach(node -> startNode(node.value()));
+  }
+
+  boolean isRunning(NodeId node) {
+    return simulation.getNode(node).isRunning();
+  }
+
+  /** Returns whether {@code node} runs in the cluster that the client uses. */
+  boolean isTracked(NodeId node) {
+    return processes.containsKey(node);
+  }
+
+  SimulatedIdentities getIdentities() {
+    return identities;
+  }
+
+  /** See {@link SimulatedRecovery#recoverCluster}. */
+  List<RecoveryPlan.Loss> recoverWithout(int... lostNodes) {
+    return new SimulatedRecovery(this).recoverCluster(toNodeIds(lostNodes));
   }
 
   void crashNode(int node) {
@@ -178,6 +229,7 @@ final class SimulatedCluster {
   /** Reads one counter at its lease holder, checks it, and increments it. */
   private void runClient() {
     simulation.schedule(WRITE_INTERVAL, this::runClient);
+    clientStepCount++;
     if (clientPaused) {
       return;
     }
@@ -200,19 +252,58 @@ final class SimulatedCluster {
     }
     Replica replica = leaseHolders.getFirst();
     checkCounter(key, Mvcc.get(replica.getStore(), key, Mvcc.MAX_TIMESTAMP).value());
-    if (replica.propose(key) instanceof Proposal.Accepted accepted) {
+    Bytes command =
+        proposesTimestamps
+            ? key.concat(
+                CounterState.Timestamps.CODEC.encode(
+                    new CounterState.Timestamps(
+                        clientStepCount, summarizeCopy(replica).lastCommitTimestamp())))
+            : key;
+    if (replica.propose(command) instanceof Proposal.Accepted accepted) {
       proposedCounts.merge(key, 1L, Long::sum);
       accepted
           .outcome()
           .thenAccept(
-              outcome ->
-                  acknowledgedCounts.merge(
-                      key, outcome == ProposalOutcome.APPLIED ? 1L : 0L, Long::sum));
+              outcome -> {
+                if (outcome == ProposalOutcome.APPLIED) {
+                  acknowledgedCounts.merge(key, 1L, Long::sum);
+                  GetResult version = Mvcc.get(replica.getStore(), key, Mvcc.MAX_TIMESTAMP);
+                  committedVersions
+                      .computeIfAbsent(key, _ -> new TreeMap<>())
+                      .put(version.newestTimestamp(), CounterState.decodeCounter(version.value()));
+                }
+              });
     }
   }
 
+  private static CopySummary summarizeCopy(Replica replica) {
+    return new CounterState(replica.getStore(), replica.getGroupId()).summarizeCopy();
+  }
+
+  /**
+   * Returns for the first key of each region the highest closed timestamp of a running copy outside
+   * {@code excludedNodes}.
+   */
+  Map<Bytes, Long> readClosedTimestamps(List<NodeId> excludedNodes) {
+    Map<Bytes, Long> timestamps = new TreeMap<>();
+    processes.forEach(
+        (node, process) -> {
+          for (Replica replica : process.manager().getReplicas()) {
+            IntStream.range(0, REGION_COUNT)
+                .mapToObj(region -> getRegion(region).start())
+                .filter(
+                    key ->
+                        !excludedNodes.contains(node) && replica.getDescriptor().containsKey(key))
+                .forEach(
+                    key ->
+                        timestamps.merge(key, summarizeCopy(replica).closedTimestamp(), Math::max));
+          }
+        });
+    return timestamps;
+  }
+
   private void checkCounter(Bytes key, Bytes value) {
-    assertThat(CounterStateMachine.decodeCounter(value))
+    assertThat(CounterState.decodeCounter(value))
         .as("counter %s", key)
         .isBetween(acknowledgedCounts.getOrDefault(key, 0L), proposedCounts.getOrDefault(key, 0L));
   }
@@ -250,13 +341,54 @@ final class SimulatedCluster {
     }
   }
 
+  /** See {@link CounterState.Timestamps}. */
+  void enableProposedTimestamps() {
+    proposesTimestamps = true;
+  }
+
   void setClientPaused(boolean clientPaused) {
     this.clientPaused = clientPaused;
   }
 
-  /** Allows the loss of the increments that have been acknowledged so far. */
-  void acceptDataLoss() {
-    acknowledgedCounts.clear();
+  /**
+   * Returns the highest applied counter of each key at the running nodes outside {@code
+   * excludedNodes}.
+   */
+  Map<Bytes, Long> readHighestCounters(List<NodeId> excludedNodes) {
+    Map<Bytes, Long> counters = new TreeMap<>();
+    processes.forEach(
+        (node, process) -> {
+          if (!excludedNodes.contains(node)) {
+            proposedCounts
+                .keySet()
+                .forEach(
+                    key ->
+                        counters.merge(
+                            key,
+                            CounterState.decodeCounter(
+                                Mvcc.get(process.store(), key, Mvcc.MAX_TIMESTAMP).value()),
+                            Math::max));
+          }
+        });
+    return counters;
+  }
+
+  /**
+   * Makes the client follow a recovery. It allows the loss of only those increments that are in
+   * {@code losses} and above {@code survivingCounts}.
+   */
+  void acceptLosses(List<RecoveryPlan.Loss> losses, Map<Bytes, Long> survivingCounts) {
+    processes.keySet().removeIf(identities::isLost);
+    committedVersions.forEach(
+        (key, versions) -> {
+          for (RecoveryPlan.Loss loss : losses) {
+            if (SpanSets.findContaining(loss.spans(), key) != null) {
+              versions.tailMap(loss.closedTimestamp(), false).clear();
+              acknowledgedCounts.put(key, versions.isEmpty() ? 0 : versions.lastEntry().getValue());
+            }
+          }
+        });
+    survivingCounts.forEach((key, count) -> acknowledgedCounts.merge(key, count, Math::max));
   }
 
   long getAcknowledgedCount() {
@@ -274,7 +406,7 @@ final class SimulatedCluster {
       simulation.runFor(Duration.ofMillis(200));
     }
     Map<Bytes, Bytes> values = new TreeMap<>();
-    for (GroupRoute route : getManager(1).getDirectory().getLayout().getRoutes()) {
+    for (GroupRoute route : getLayout().getRoutes()) {
       GroupDescriptor descriptor = route.descriptor();
       List<Span> ranges = StoredReplica.getStoreRanges(descriptor);
       Store leaderStore = processes.get(route.leader()).store();
@@ -298,7 +430,7 @@ final class SimulatedCluster {
 
   /** Returns what still has to happen until the cluster is idle and whole, or null. */
   private String findDivergence() {
-    Layout layout = getManager(1).getDirectory().getLayout();
+    Layout layout = getLayout();
     for (Map.Entry<NodeId, Process> entry : processes.entrySet()) {
       ReplicaManager manager = entry.getValue().manager();
       if (!manager.getDirectory().getLayout().getRoutes().equals(layout.getRoutes())) {
@@ -325,6 +457,10 @@ final class SimulatedCluster {
       }
     }
     return null;
+  }
+
+  private Layout getLayout() {
+    return processes.values().iterator().next().manager().getDirectory().getLayout();
   }
 
   private boolean isIdle(GroupRoute route, GroupStatus status) {

@@ -6,6 +6,7 @@ import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
+import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.StoredCatalog;
@@ -22,7 +23,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Starts the rewrites that rebuild the indexes which are not {@link IndexDescriptor#isValid valid}
- * after an upgrade. If a table's rows make one fail, its indexes are tried one by one.
+ * after an upgrade or a recovery. If a table's rows make one fail, its indexes are tried one by
+ * one.
  */
 public final class IndexRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(IndexRebuilder.class);
@@ -44,7 +46,9 @@ public final class IndexRebuilder {
     StoredCatalog cached = cache.getCurrent();
     recordFailures(cached);
     for (TableDescriptor table : cached.catalog().tables().values()) {
-      chooseIndexes(table).ifPresent(indexes -> startRebuild(table.id(), indexes));
+      chooseIndexes(table)
+          .filter(_ -> !RowRewrite.isTableLost(cached.catalog(), table))
+          .ifPresent(indexes -> startRebuild(table.id(), indexes));
     }
   }
 
@@ -81,6 +85,7 @@ public final class IndexRebuilder {
   private void recordFailures(StoredCatalog stored) {
     for (RewriteJob job : stored.rewrites()) {
       if (job.failure() != null
+          && !job.failure().equals(RewriteJob.RECOVERY)
           && job.reason().startsWith(REASON_PREFIX)
           && failedReasons.add(job.reason())) {
         LOG.warn("the {} failed: {}", job.reason(), job.failure().message());

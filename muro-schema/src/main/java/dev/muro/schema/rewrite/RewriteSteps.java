@@ -7,13 +7,14 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteJob.Phase;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.Shadow;
 import dev.muro.common.NodeId;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.types.EvaluationContext;
 
 /** The transitions of a {@link RewriteJob}, as functions of the stored catalog. */
-final class RewriteSteps {
+public final class RewriteSteps {
   private RewriteSteps() {}
 
   /** Adds the job that turns the catalog of {@code stored} into {@code target}. */
@@ -46,7 +47,8 @@ final class RewriteSteps {
    * Starts to undo {@code job} with {@code failure}, unless clients may have used the new form. The
    * new form's constraints end with the resulting version.
    */
-  static StoredCatalog cancelJob(StoredCatalog stored, RewriteJob job, RewriteJob.Failure failure) {
+  public static StoredCatalog cancelJob(
+      StoredCatalog stored, RewriteJob job, RewriteJob.Failure failure) {
     if (job.failure() != null || job.phase().compareTo(Phase.SWITCHED) >= 0) {
       return stored;
     }
@@ -60,8 +62,11 @@ final class RewriteSteps {
    * Ends the phase of {@code job}, whose work is done and whose version no transaction precedes.
    */
   static StoredCatalog finishPhase(StoredCatalog stored, RewriteJob job) {
-    Catalog catalog = stored.catalog();
     boolean isUndone = job.failure() != null;
+    Catalog catalog =
+        job.phase() == Phase.BACKFILLING && !isUndone
+            ? RowRewrite.recordBackfill(stored.catalog(), job.id(), stored.minimumTimestamp())
+            : stored.catalog();
     Phase next =
         switch (job.phase()) {
           case PLACING -> isUndone ? Phase.FINISHED : Phase.DELETE_ONLY;

@@ -188,7 +188,7 @@ public final class SequenceAllocator {
 
   SequenceBlockCache getBlockCache(SequenceDescriptor sequence, Catalog catalog) {
     SequenceBlockCache cache = caches.get(sequence.counterId());
-    if (cache != null && cache.isUsableFor(sequence, catalog)) {
+    if (cache != null && cache.isUsableFor(sequence)) {
       return cache;
     }
     caches
@@ -200,7 +200,7 @@ public final class SequenceAllocator {
     return caches.compute(
         sequence.counterId(),
         (_, current) ->
-            current != null && current.isUsableFor(sequence, catalog)
+            current != null && current.isUsableFor(sequence)
                 ? current
                 : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
   }

@@ -4,7 +4,6 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Clock;
 import dev.muro.common.Futures;
-import dev.muro.raft.log.Fork;
 import dev.muro.schema.sequence.SequenceCounters.Block;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.SqlType;
@@ -51,7 +50,7 @@ final class SequenceBlockCache {
   private final Executor executor;
   private final long maxBlockSize;
   private final boolean usesKeyRanges;
-  private final long recoveryEpoch;
+
   private long blockCount;
   private Block current = Block.NONE;
 
@@ -74,7 +73,7 @@ final class SequenceBlockCache {
       Clock clock,
       Executor executor) {
     this.sequence = sequence;
-    this.recoveryEpoch = Fork.computeEpoch(catalog.version());
+
     this.counters = counters;
     this.clock = clock;
     this.executor = executor;
@@ -90,11 +89,8 @@ final class SequenceBlockCache {
     return sequence;
   }
 
-  /** After a forced recovery of the system group, other nodes can reserve the same blocks. */
-  boolean isUsableFor(SequenceDescriptor definition, Catalog catalog) {
-    return sequence.hasSameValuesAs(definition)
-        && sequence.cacheSize() == definition.cacheSize()
-        && Fork.computeEpoch(catalog.version()) <= recoveryEpoch;
+  boolean isUsableFor(SequenceDescriptor definition) {
+    return sequence.hasSameValuesAs(definition) && sequence.cacheSize() == definition.cacheSize();
   }
 
   long takeValue(@Nullable AttemptAccess attempt) {

@@ -67,6 +67,12 @@ public final class CatalogCache {
     }
   }
 
+  /** Durably replaces the cache on {@code disk}, which no instance may have open. */
+  static void replaceCatalog(Disk disk, Bytes encodedCatalog) throws IOException {
+    disk.delete(CONFIRMATION_FILE_NAME);
+    writeFile(disk, FILE_NAME, encodedCatalog.unwrap());
+  }
+
   private @Nullable Bytes readFile(String name) throws IOException {
     if (!disk.list().contains(name)) {
       return null;
@@ -152,7 +158,12 @@ public final class CatalogCache {
 
   private void writePendingFiles() {
     for (var file = pollPendingFile(); file != null; file = pollPendingFile()) {
-      writeFile(file.getKey(), file.getValue().get().unwrap());
+      try {
+        writeFile(disk, file.getKey(), file.getValue().get().unwrap());
+      } catch (IOException e) {
+        // The caller may have committed the change, and an old cache is safe.
+        LOG.warn("cannot store the catalog cache", e);
+      }
     }
   }
 
@@ -161,24 +172,19 @@ public final class CatalogCache {
     return pendingFiles.pollFirstEntry();
   }
 
-  private void writeFile(String name, byte[] encoded) {
-    try {
-      try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
-        file.truncate(0);
+  private static void writeFile(Disk disk, String name, byte[] encoded) throws IOException {
+    try (DiskFile file = disk.open(TEMPORARY_FILE_NAME)) {
+      file.truncate(0);
 
-        file.write(
-            0,
-            ByteBuffer.allocate(encoded.length + Integer.BYTES)
-                .put(encoded)
-                .putInt(computeChecksum(encoded, encoded.length))
-                .flip());
-        file.sync();
-      }
-      disk.rename(TEMPORARY_FILE_NAME, name);
-    } catch (IOException e) {
-      // The caller may have committed the change, and an old cache is safe.
-      LOG.warn("cannot store the catalog cache", e);
+      file.write(
+          0,
+          ByteBuffer.allocate(encoded.length + Integer.BYTES)
+              .put(encoded)
+              .putInt(computeChecksum(encoded, encoded.length))
+              .flip());
+      file.sync();
     }
+    disk.rename(TEMPORARY_FILE_NAME, name);
   }
 
   private static int computeChecksum(byte[] bytes, int length) {

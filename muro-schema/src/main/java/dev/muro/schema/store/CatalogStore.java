@@ -6,7 +6,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.ClusterTopology;
-import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -15,19 +14,14 @@ import dev.muro.common.SqlState;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
-import dev.muro.raft.log.Fork;
-import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupDirectory;
-import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -49,26 +43,16 @@ public final class CatalogStore {
   private static final List<ReadRequest> CATALOG_READ =
       List.of(new ReadRequest.Get(SystemKeys.CATALOG));
 
-  /** More key spaces than the changes that a forced recovery abandons have allocated. */
-  private static final int SKIPPED_KEY_SPACE_COUNT = 1 << 16;
-
   private final KvClient client;
   private final CatalogCache cache;
   private final ClusterTopology topology;
   private final Transport transport;
 
   private final SingleFlight versionFetch;
-  private final SingleFlight epochChange;
   private final GroupDirectory directory;
-  private final LostCatalogFinder lostCatalogs;
-  private final SingleFlight indexInvalidation;
-
-  /** The losses in the directory's layout. */
-  private volatile List<DataLoss> knownLosses = List.of();
 
   /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
   public CatalogStore(
-      Environment environment,
       KvClient client,
       CatalogCache cache,
       ClusterTopology topology,
@@ -78,26 +62,14 @@ public final class CatalogStore {
     this.directory = directory;
     this.client = client.withoutSampling();
     versionFetch = new SingleFlight(client::applyDeadline);
-    epochChange = new SingleFlight(client::applyDeadline);
-    indexInvalidation = new SingleFlight(client::applyDeadline);
     this.cache = cache;
     this.topology = topology;
     this.transport = transport;
-    lostCatalogs = new LostCatalogFinder(environment, transport, this.client, cache, executor);
 
     client.observeTimestamp(cache.getCurrent().minimumTimestamp());
     transport.register(
         Service.CATALOG,
         (_, _, message) -> executor.execute(() -> adoptCatalog(StoredCatalog.decode(message))));
-    updateKnownLosses();
-    directory.addListener(
-        _ -> {
-          updateKnownLosses();
-          if (cache.getCatalog().version() < getMinimumVersion()
-              || precedesDataLoss(cache.getCurrent())) {
-            var _ = CompletableFuture.runAsync(this::refreshCache, executor);
-          }
-        });
   }
 
   public CatalogCache getCache() {
@@ -108,9 +80,7 @@ public final class CatalogStore {
    * Brings the cache up to the newest committed version, and returns the timestamp of that read.
    */
   public long refreshCache() {
-    while (cache.getCatalog().version() < getMinimumVersion()) {
-      epochChange.runOrJoin(this::skipAbandonedVersions);
-    }
+
     Transactions.Committed<Optional<Bytes>> versionRead = readFresh(SystemKeys.CATALOG_VERSION);
     Bytes version = versionRead.value().orElse(null);
     if (version != null && new BytesReader(version).readLong() > cache.getCatalog().version()) {
@@ -118,82 +88,8 @@ public final class CatalogStore {
       adoptCatalog(
           decodeCatalog(read.value().orElse(null)).raiseMinimumTimestamp(read.timestamp()));
     }
-    while (precedesDataLoss(cache.getCurrent())) {
-      indexInvalidation.runOrJoin(this::invalidateIndexes);
-    }
+
     return versionRead.timestamp();
-  }
-
-  /**
-   * Returns whether a valid index of {@code schema} may disagree with its table after a forced
-   * recovery.
-   */
-  public boolean precedesDataLoss(StoredCatalog schema) {
-    List<DataLoss> losses = knownLosses;
-    return !losses.isEmpty() && !schema.handledLosses().containsAll(losses);
-  }
-
-  private void updateKnownLosses() {
-    knownLosses = DataLoss.listLosses(directory.getLayout());
-  }
-
-  /** Covers all tables, since the recovery may also have abandoned changes of the group's spans. */
-  private void invalidateIndexes() {
-    try {
-      StoredCatalog changed = changeCatalog(stored -> stored.handleLosses(knownLosses));
-      // Not awaited, since other groups may still be blocked. Each rebuild fences its own.
-      var _ = client.fence(List.of(Span.USER), changed.catalog().version());
-    } catch (MuroException e) {
-      throw toNotApplied(e, "the catalog to invalidate indexes after a forced recovery");
-    }
-  }
-
-  /**
-   * Returns a version above all that were issued before the system group's last forced recovery.
-   */
-  private long getMinimumVersion() {
-    GroupRoute route = directory.getLayout().findGroup(GroupDescriptor.SYSTEM_GROUP);
-    return Fork.computeEpoch(Objects.requireNonNull(route).leaderTerm());
-  }
-
-  /**
-   * A forced recovery can take the catalog back, while caches keep its later versions and other
-   * groups the rows of its later key spaces. So neither may be issued again, and a later catalog is
-   * restored if rows depend on it.
-   */
-  private void skipAbandonedVersions() {
-    long version = getMinimumVersion();
-    int skippedCount = SKIPPED_KEY_SPACE_COUNT * (1 + Fork.countLosses(version));
-    long storedVersion =
-        decodeCatalog(readFresh(SystemKeys.CATALOG).value().orElse(null)).catalog().version();
-    Optional<StoredCatalog> lost =
-        lostCatalogs.findRequiredCatalog(
-            storedVersion, topology.getNodeIds(), directory.getLayout());
-    Transactions.Committed<StoredCatalog> committed =
-        Transactions.runWithRetries(
-            client,
-            KvClient.ANY_SCHEMA_VERSION,
-            transaction -> {
-              StoredCatalog stored = readForUpdate(transaction);
-              if (stored.catalog().version() < version) {
-                stored = lost.orElse(stored);
-                Catalog catalog = stored.catalog();
-                stored =
-                    stored.withCatalog(
-                        new Catalog(
-                            version,
-                            catalog.nextKeySpaceId() + skippedCount,
-                            catalog.tables(),
-                            catalog.views(),
-                            catalog.objects()));
-                writeCatalog(transaction, stored);
-                advanceReservedKeySpaces(transaction, skippedCount);
-              }
-              return stored;
-            });
-    announceCatalog(committed.value(), committed.timestamp());
-    // Not awaited, since other groups may still be blocked. Each later change fences its own.
-    var _ = client.fence(List.of(Span.USER), version);
   }
 
   /** Brings the cache up to {@code fencedVersion}, which a group's fence demands. */
@@ -262,16 +158,6 @@ public final class CatalogStore {
 
   /** Returns the newest catalog, which {@code transaction} then holds exclusively. */
   public StoredCatalog lockCatalog(KvTransaction transaction) {
-    StoredCatalog stored = readForUpdate(transaction);
-    if (stored.catalog().version() < getMinimumVersion()) {
-      throw new MuroException(
-          SqlState.SERIALIZATION_FAILURE,
-          "the catalog is being renumbered after a forced recovery");
-    }
-    return stored;
-  }
-
-  private static StoredCatalog readForUpdate(KvTransaction transaction) {
     return decodeCatalog(
         Futures.await(transaction.readForUpdate(CATALOG_READ)).getFirst().getValue());
   }

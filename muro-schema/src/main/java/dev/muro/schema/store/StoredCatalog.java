@@ -11,6 +11,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
+import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.binder.ddl.ReturnBodyBinder;
@@ -19,7 +20,6 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +30,17 @@ import org.jspecify.annotations.Nullable;
  *     table empty too early
  * @param rewrites the running jobs and the most recently finished ones, least recently changed
  *     first
- * @param handledLosses the losses after which the secondary indexes were made invalid
+ * @param handledLosses not empty if a forced recovery of release 0.4.0 has made secondary indexes
+ *     invalid
  */
 public record StoredCatalog(
     Catalog catalog,
     long minimumTimestamp,
     List<RewriteJob> rewrites,
-    @AddedField List<DataLoss> handledLosses) {
+    @AddedField List<HandledLoss> handledLosses) {
+  /** Only releases up to 0.4.0 read its fields. */
+  record HandledLoss(GroupId groupId, int lossCount) {}
+
   public static final StoredCatalog EMPTY =
       new StoredCatalog(Catalog.EMPTY, 0, List.of(), List.of());
 
@@ -58,9 +62,9 @@ public record StoredCatalog(
               + FORMAT_VERSION);
     }
     StoredCatalog stored = CODEC.read(reader);
-    // No earlier release has written a catalog with a loss.
+    // Releases up to 0.3.0 stored no validity, and none of them has written a catalog with a loss.
     Catalog catalog =
-        stored.handledLosses().isEmpty()
+        formatVersion <= RELEASE_0_4_FORMAT_VERSION && stored.handledLosses().isEmpty()
             ? InvalidIndexes.validateReleaseIndependentIndexes(stored.catalog())
             : stored.catalog();
     catalog = StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(catalog));
@@ -76,17 +80,6 @@ public record StoredCatalog(
     BytesWriter writer = new BytesWriter().writeVarInt(FORMAT_VERSION);
     CODEC.write(writer, withCatalog(EnumTypes.omitRepeatedLabels(catalog)));
     return writer.toBytes();
-  }
-
-  /** Returns the next version, without valid secondary indexes, if one of {@code losses} is new. */
-  StoredCatalog handleLosses(List<DataLoss> losses) {
-    return handledLosses.containsAll(losses)
-        ? this
-        : new StoredCatalog(
-            InvalidIndexes.invalidateIndexes(catalog).incrementVersion(),
-            minimumTimestamp,
-            rewrites,
-            Stream.concat(handledLosses.stream(), losses.stream()).distinct().toList());
   }
 
   public StoredCatalog raiseMinimumTimestamp(long timestamp) {

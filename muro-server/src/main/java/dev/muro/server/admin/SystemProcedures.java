@@ -10,6 +10,7 @@ import dev.muro.engine.ProcedureExecutor;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.replica.GroupDirectory;
+import dev.muro.schema.sequence.SequenceAllocator;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.sql.plan.BoundStatement;
@@ -30,7 +31,8 @@ public final class SystemProcedures implements ProcedureExecutor {
       GroupDirectory directory,
       AllocatorControl control,
       CatalogStore catalogStore,
-      PlacementStore placements) {
+      PlacementStore placements,
+      SequenceAllocator sequences) {
     Supplier<Catalog> catalog =
         () -> {
           catalogStore.refreshCache();
@@ -38,6 +40,7 @@ public final class SystemProcedures implements ProcedureExecutor {
         };
     Stream.of(
             new PolicyProcedures(topology, control, placements).defineProcedures(),
+            new RecoveryProcedures(catalogStore, sequences, catalog).defineProcedures(),
             new DryRunProcedures(topology, control, catalog).defineProcedures(),
             new MoveProcedures(
                     topology, directory, control, catalog, catalogStore::checkSystemGroupWritable)

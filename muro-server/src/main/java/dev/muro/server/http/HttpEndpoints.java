@@ -26,10 +26,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/**
- * Serves {@code /health}, {@code /ready}, {@code /metrics} and {@code /recovery}. None reveals user
- * data.
- */
+/** Serves {@code /health}, {@code /ready} and {@code /metrics}. None reveals user data. */
 public final class HttpEndpoints implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT =
       Math.min(256, DescriptorShare.HTTP_CONNECTIONS.computeLimit());
@@ -53,8 +50,7 @@ public final class HttpEndpoints implements AutoCloseable {
       Executor executor,
       StatusService statusService,
       IntSupplier sessionCount,
-      PrometheusMetrics metrics,
-      RecoveryEndpoint recovery)
+      PrometheusMetrics metrics)
       throws IOException {
     this.statusService = statusService;
 
@@ -71,7 +67,7 @@ public final class HttpEndpoints implements AutoCloseable {
                 exchange,
                 HttpURLConnection.HTTP_OK,
                 fetchStatus().map(this::formatGauges).orElse("") + metrics.formatText()));
-    server.createContext("/recovery", recovery);
+
     server.start();
   }
 

@@ -10,6 +10,7 @@ import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.operator.OperatorService;
+import dev.muro.replica.recovery.ForcedRecoveryCheck;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.membership.MembershipProtocol.Adoption;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
@@ -121,8 +122,9 @@ public final class MembershipService implements AutoCloseable {
     return new NoContent();
   }
 
-  private void prepareUpgrade() {
+  private void prepareUpgrade() throws IOException {
     if (identity.getState() == DirectoryState.UNSTAMPED) {
+      ForcedRecoveryCheck.requireFinished(identity.getStore());
       identity.freeze();
     }
   }

@@ -11,6 +11,7 @@ import dev.muro.net.netty.NettyTransport;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.membership.StoredIdentity.Stamp;
 import dev.muro.storage.Store;
+import dev.muro.storage.StoreReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
@@ -143,6 +144,10 @@ public final class NodeIdentity {
     if (stamp.membership().clusterId() == membership.clusterId()) {
       writeIdentity(identity -> identity.withStamp(new Stamp(membership, stamp.binding())));
     }
+  }
+
+  StoreReader getStore() {
+    return store;
   }
 
   void flush() {

@@ -3,22 +3,22 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.catalog.RewriteJob;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.schema.store.CatalogCache;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/**
- * Site 3 has no replica, and keeps the catalog of schema changes that a forced recovery abandons.
- */
+/** Site 3 has no replica, and keeps the catalog of schema changes that the system group loses. */
 class AbandonedCatalogTest {
   private final SqlCluster cluster =
       new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(4, 1));
@@ -33,13 +33,13 @@ class AbandonedCatalogTest {
     for (int index = 0; index < 8; index++) {
       cluster.runStatement(0, "CREATE TABLE drafts" + index + " (id int PRIMARY KEY)");
     }
-    forceRecoveryWithoutTwoDisks();
+    recoverWithoutTwoDisks();
 
     cluster.runStatement(0, "CREATE TABLE payments (id int PRIMARY KEY, payee text)");
     cluster.runStatement(0, "CREATE UNIQUE INDEX ON accounts (iban)");
 
-    assertThatThrownBy(() -> cluster.runStatement(3, "INSERT INTO notes VALUES (7, 'a note')"))
-        .hasMessageContaining("does not exist");
+    cluster.runStatement(3, "INSERT INTO notes VALUES (7, 'a note')");
+    assertThat(cluster.runStatement(0, "SELECT * FROM notes").rows()).hasSize(1);
     assertThatThrownBy(() -> cluster.runStatement(3, "INSERT INTO accounts VALUES (3, 'NL01')"))
         .hasMessageContaining("unique");
     assertThat(cluster.runStatement(3, "SELECT * FROM payments").rows()).isEmpty();
@@ -49,7 +49,7 @@ class AbandonedCatalogTest {
   void intactGroupKeepsTheSchemaThatItsRowsFollow() {
     moveUserGroup(1, 2, 3);
     changeSchemaWithoutSite(2);
-    forceRecoveryWithoutTwoDisks();
+    recoverWithoutTwoDisks();
 
     cluster.runStatement(0, "ALTER TABLE accounts ADD COLUMN overdraft int");
 
@@ -60,19 +60,94 @@ class AbandonedCatalogTest {
   @Test
   void groupThatWentBackTooKeepsTheEarlierSchema() {
     changeSchemaWithoutSite(2);
-    forceRecoveryWithoutTwoDisks();
+    recoverWithoutTwoDisks();
 
     assertOneRowMatches("region = 7");
   }
 
   @Test
-  @ExpectedFailure(bug = "catalog-outlasts-forced-recovery", message = "rows where region = 7")
-  void groupThatAloneWentBackBeforeARewriteServesItsRows() {
+  void tableWhoseCopyPrecedesARewriteFailsUntilItIsTruncated() {
     moveUserGroup(0, 1, 3);
+    cluster.runStatement(0, "CREATE TABLE notes (id int PRIMARY KEY)");
+    cluster.runStatement(0, "INSERT INTO notes VALUES (1)");
+    cluster.runStatement(0, "ALTER TABLE notes ADD COLUMN rank int DEFAULT 5");
     changeSchemaWithoutSite(3);
-    forceRecoveryWithoutTwoDisks();
+    cluster.runStatement(0, "CREATE VIEW regions AS SELECT region FROM accounts");
 
+    recoverWithoutTwoDisks();
+
+    assertAccountsAreLost();
+    assertThat(cluster.runStatement(0, "SELECT id FROM notes WHERE rank = 5").rows()).hasSize(1);
+    cluster.runStatement(0, "TRUNCATE accounts");
+    cluster.runStatement(3, "INSERT INTO accounts VALUES (1, 'NL01', 7)");
     assertOneRowMatches("region = 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void tableWhoseCopyLacksAnAddedDefaultFailsUntilItsLossIsAccepted(boolean inTransaction) {
+    moveUserGroup(0, 1, 3);
+    cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, iban text)");
+    cluster.runStatement(0, "INSERT INTO accounts VALUES (1, 'NL01')");
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(3).getFirst());
+    String change = "ALTER TABLE accounts ADD COLUMN region int DEFAULT 7";
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node ->
+                inTransaction
+                    ? SqlSession.runTransaction(node, false, "CREATE TABLE notes (id int)", change)
+                    : SqlSession.runTransaction(node, false, change)));
+
+    recoverWithoutTwoDisks();
+
+    assertAccountsAreLost();
+    cluster.runStatement(0, "CALL muro.accept_table_loss('accounts')");
+    assertOneRowMatches("region IS NULL");
+  }
+
+  /** The backfill has found no duplicate, because of a deletion that the remaining copy lacks. */
+  @ParameterizedTest
+  @EnumSource(names = {"DELETE_ONLY", "BACKFILLING"})
+  void uniqueIndexThatIsBeingBuiltIsNotCreatedOverDuplicates(RewriteJob.Phase phase) {
+    moveUserGroup(0, 1, 3);
+    cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, iban text)");
+    cluster.runStatement(0, "INSERT INTO accounts VALUES (1, 'NL01'), (2, 'NL01')");
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(3).getFirst());
+    cluster.runStatement(0, "DELETE FROM accounts WHERE id = 2");
+    String creation = "CREATE UNIQUE INDEX by_iban ON accounts (iban)";
+    var _ = cluster.submitTask(0, node -> SqlSession.runTransaction(node, false, creation));
+    CatalogCache cache = cluster.listRunningNodes().getLast().getCatalogStore().getCache();
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> cache.getCurrent().rewrites().stream().anyMatch(job -> job.phase() == phase),
+            SqlCluster.AWAIT_TIMEOUT);
+    cluster.crashNode(cluster.listSiteNodes(0).getFirst());
+
+    recoverWithoutTwoDisks();
+    runForSeconds(30);
+
+    assertThat(cluster.runStatement(0, "SELECT 1 FROM pg_class WHERE relname = 'by_iban'").rows())
+        .isEmpty();
+    assertThatThrownBy(() -> cluster.runStatement(0, creation)).hasMessageContaining("unique");
+  }
+
+  private void assertAccountsAreLost() {
+    for (String sql :
+        List.of(
+            "SELECT count(*) FROM accounts",
+            "SELECT * FROM accounts WHERE id = 1",
+            "INSERT INTO accounts VALUES (2, 'NL02', 7)",
+            "UPDATE accounts SET region = 8",
+            "DELETE FROM accounts",
+            "CREATE INDEX ON accounts (iban)")) {
+      assertThatThrownBy(() -> cluster.runStatement(3, sql))
+          .as(sql)
+          .hasMessageContaining("lacks its last rewrite");
+    }
   }
 
   @Test
@@ -85,7 +160,7 @@ class AbandonedCatalogTest {
     cluster.runStatement(0, "CREATE UNIQUE INDEX ON accounts (iban)");
     cluster.runStatement(0, "CREATE INDEX ON accounts (region)");
     cluster.runStatement(0, "CREATE TABLE cards (iban text REFERENCES accounts (iban))");
-    forceRecoveryWithoutTwoDisks();
+    recoverWithoutTwoDisks();
 
     for (int attempt = 0; attempt < 2; attempt++) {
       assertOneRowMatches("iban = 'NL01'");
@@ -110,7 +185,7 @@ class AbandonedCatalogTest {
     cluster.runStatement(0, "DELETE FROM accounts WHERE id = 3");
     cluster.runStatement(0, "CREATE UNIQUE INDEX ON accounts (iban)");
     cluster.runStatement(0, "CREATE TABLE cards (iban text REFERENCES accounts (iban))");
-    forceRecoveryWithoutTwoDisks();
+    recoverWithoutTwoDisks();
 
     assertOneRowMatches("iban = 'NL01'");
     cluster.runStatement(0, "INSERT INTO cards VALUES ('NL01')");
@@ -132,7 +207,7 @@ class AbandonedCatalogTest {
       cluster.runStatement(3, "SELECT setval('numbers', 1)");
     }
     cluster.runStatement(3, "SELECT nextval('numbers')");
-    forceRecoveryWithoutTwoDisks();
+    recoverWithoutTwoDisks();
 
     assertThat(
             IntStream.of(0, 0, 0, 3)
@@ -176,7 +251,7 @@ class AbandonedCatalogTest {
         .hasSize(1);
   }
 
-  private void forceRecoveryWithoutTwoDisks() {
+  private void recoverWithoutTwoDisks() {
     runForSeconds(1);
     for (int site = 0; site < 2; site++) {
       NodeId node = cluster.listSiteNodes(site).getFirst();
@@ -185,8 +260,7 @@ class AbandonedCatalogTest {
     }
     cluster.startStoppedNodes();
     runForSeconds(20);
-    cluster.listRunningNodes().forEach(node -> node.getData().replicas().forceRecovery());
-    runForSeconds(10);
+    new SqlRecovery(cluster).recoverCluster();
   }
 
   private void runForSeconds(int seconds) {

@@ -6,6 +6,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
+import dev.muro.simenv.SimulatedIdentities;
 import dev.muro.simenv.SimulatedNode;
 import dev.muro.simenv.Simulation;
 import dev.muro.txn.api.StagingLimits;
@@ -24,6 +25,7 @@ final class SqlCluster {
   static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(60);
 
   private final Simulation simulation;
+  private final SimulatedIdentities identities;
   private final StagingLimits stagingLimits;
   private final Map<NodeId, SqlNode> nodes = new TreeMap<>();
   private List<NodeId> disabledNodes = List.of();
@@ -42,6 +44,7 @@ final class SqlCluster {
   SqlCluster(long seed, StagingLimits stagingLimits, ClusterTopology topology) {
     this.stagingLimits = stagingLimits;
     simulation = new Simulation(seed, topology);
+    identities = new SimulatedIdentities(simulation);
     for (int site = 1; site < topology.getSites().size(); site++) {
       for (int other = 0; other < site; other++) {
         Duration roundTrip = Duration.ofMillis(getRandom().nextInt(10, 81));
@@ -54,6 +57,10 @@ final class SqlCluster {
 
   Simulation getSimulation() {
     return simulation;
+  }
+
+  SimulatedIdentities getIdentities() {
+    return identities;
   }
 
   RandomGenerator getRandom() {
@@ -82,14 +89,17 @@ final class SqlCluster {
 
   void startStoppedNodes() {
     for (SimulatedNode machine : simulation.getNodes()) {
-      if (!machine.isRunning() && !disabledNodes.contains(machine.getId())) {
+      if (!machine.isRunning()
+          && !disabledNodes.contains(machine.getId())
+          && !identities.isFrozen(machine.getId())) {
+        ClusterTopology topology = identities.admitNode(machine.getId());
         nodes.put(
             machine.getId(),
             machine.start(
                 (environment, transport) ->
                     new SqlNode(
                         environment,
-                        simulation.getTopology(),
+                        topology,
                         transport,
                         machine.getId().value() % 2 == 0 ? stagingLimits : StagingLimits.DEFAULT)));
       }

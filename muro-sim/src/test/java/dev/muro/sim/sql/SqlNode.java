@@ -22,6 +22,7 @@ import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.server.DataServices;
 import dev.muro.server.SqlServices;
+import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.StagingLimits;
@@ -46,6 +47,7 @@ final class SqlNode {
   private final NodeId id;
   private final EventLoop loop;
   private final LockStepExecutor executor;
+  private final Store store;
   private final DataServices data;
   private final EngineServices services;
   private final Set<CompletableFuture<?>> runningTasks = new LinkedHashSet<>();
@@ -59,13 +61,14 @@ final class SqlNode {
     id = environment.nodeId();
     loop = environment.loop();
     executor = new LockStepExecutor(loop);
+    store = new MemoryStore(environment.disk());
     CatalogCache cache = openCache(environment.disk());
     data =
         DataServices.start(
             environment,
             topology,
             transport,
-            new MemoryStore(environment.disk()),
+            store,
             cache,
             () -> NodeResources.DEFAULT,
             executor,
@@ -87,6 +90,10 @@ final class SqlNode {
 
   NodeId getId() {
     return id;
+  }
+
+  Store getStore() {
+    return store;
   }
 
   DataServices getData() {

@@ -5,6 +5,7 @@ import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -162,10 +163,13 @@ public final class NameResolver {
     if (isSystemRelation(resolved)) {
       throw SqlErrors.createUnsupported("system catalog " + resolved);
     }
-    return catalog
-        .findTable(resolved.name())
-        .filter(_ -> isUserObject(resolved))
-        .orElseThrow(() -> createUndefinedRelationError(name));
+    TableDescriptor table =
+        catalog
+            .findTable(resolved.name())
+            .filter(_ -> isUserObject(resolved))
+            .orElseThrow(() -> createUndefinedRelationError(name));
+    RowRewrite.checkNotLost(catalog, table);
+    return table;
   }
 
   /** Returns the sequence that {@code text} names, or fails with 42P01, 42809 or 42602. */

@@ -17,7 +17,6 @@ import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.admin.AdminProtocol.ChangeReplicas;
 import dev.muro.replica.host.admin.AdminProtocol.Changed;
 import dev.muro.replica.host.admin.AdminProtocol.Outcome;
-import dev.muro.replica.host.admin.AdminProtocol.ReplicaState;
 import dev.muro.replica.host.admin.AdminProtocol.Request;
 import dev.muro.replica.host.admin.AdminProtocol.Response;
 import dev.muro.replica.host.admin.AdminProtocol.SetReadLeaseHolders;
@@ -145,10 +144,10 @@ public final class AdminClient implements GroupAdmin {
   }
 
   /** Merges the routes of {@code nodes}, and returns the replicas of those that answer. */
-  public CompletableFuture<Map<NodeId, List<ReplicaState>>> fetchReplicas(
+  public CompletableFuture<Map<NodeId, List<GroupDescriptor>>> fetchReplicas(
       GroupId groupId, List<NodeId> nodes) {
     Request request = new AdminProtocol.ListReplicas(groupId);
-    Map<NodeId, List<ReplicaState>> replicasByNode = new TreeMap<>();
+    Map<NodeId, List<GroupDescriptor>> replicasByNode = new TreeMap<>();
     List<CompletableFuture<Boolean>> calls = new ArrayList<>();
     for (NodeId node : nodes) {
       calls.add(

@@ -4,7 +4,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
-import dev.muro.raft.log.Fork;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
@@ -99,13 +98,9 @@ public final class AdminProtocol {
     static final VoterRecords NONE = new VoterRecords(List.of());
   }
 
-  public record Membership(boolean member, @Nullable Fork fork, GroupDescriptor descriptor)
-      implements Outcome {}
+  public record Membership(boolean member, GroupDescriptor descriptor) implements Outcome {}
 
-  record Replicas(List<ReplicaState> replicas) implements Outcome {}
-
-  /** {@code listed} is whether the responder's directory has the same descriptor. */
-  public record ReplicaState(GroupDescriptor descriptor, boolean leaseholder, boolean listed) {}
+  record Replicas(List<GroupDescriptor> replicas) implements Outcome {}
 
   /** The requested change is running. It is aborted if the client stops polling. */
   record Running(long copiedBytes) implements Outcome {}

@@ -34,7 +34,6 @@ import dev.muro.replica.host.lifecycle.CatchUpTracker;
 import dev.muro.replica.host.lifecycle.HostedReplica;
 import dev.muro.replica.host.lifecycle.InitialLayout;
 import dev.muro.replica.host.lifecycle.ReplicaSet;
-import dev.muro.replica.host.recovery.AbandonedRoutes;
 import dev.muro.replica.host.snapshot.SnapshotSender;
 import dev.muro.storage.Store;
 import dev.muro.storage.mvcc.SpanStatistics;
@@ -125,7 +124,6 @@ public final class AdminServer {
                       new Membership(
                           replica.getAppliedConfiguration().isMember(source)
                               || replica.getRaftGroup().getConfiguration().isMember(source),
-                          replica.getRaftGroup().getFork(),
                           replica.getDescriptor())));
       case ListReplicas _ ->
           CompletableFuture.completedFuture(
@@ -147,17 +145,7 @@ public final class AdminServer {
       Request request, Function<HostedReplica, GroupOperation> createOperation) {
     return runOnLeader(
         request.groupId(),
-        replica ->
-            hasAbandonedRoute(replica)
-                ? CompletableFuture.completedFuture(new AdminProtocol.Busy())
-                : operations.poll(replica, request, () -> createOperation.apply(replica)));
-  }
-
-  /**
-   * Other changes must not overtake such a route before {@link AbandonedRoutes} has resolved it.
-   */
-  private static boolean hasAbandonedRoute(HostedReplica leader) {
-    return leader.getRaftGroup().getFork() != null && !leader.describeState().listed();
+        replica -> operations.poll(replica, request, () -> createOperation.apply(replica)));
   }
 
   private CompletableFuture<Outcome> readStatistics(Request request, Callable<Outcome> read) {

@@ -94,8 +94,7 @@ final class MergeOperation implements GroupOperation {
     return replica.proposeFreeze(
         new Command.Freeze(
             source.generation(),
-            new GroupDescriptor.Freeze(
-                targetId, target.generation(), handoffTimestamp, replica.getRaftGroup().getFork())),
+            new GroupDescriptor.Freeze(targetId, target.generation(), handoffTimestamp)),
         absentVoters);
   }
 

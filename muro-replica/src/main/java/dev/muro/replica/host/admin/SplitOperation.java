@@ -18,11 +18,6 @@ import org.jspecify.annotations.Nullable;
 /** Drains the moved spans and proposes the split, in one term. */
 final class SplitOperation implements GroupOperation {
 
-  /** Random identifiers need no coordination. They stay exact as JSON numbers. */
-  private static final long MIN_GROUP_ID = 1L << 32;
-
-  private static final long MAX_GROUP_ID = 1L << 53;
-
   private final NodeContext context;
   private final HostedReplica replica;
   private final long expectedGeneration;
@@ -77,8 +72,7 @@ final class SplitOperation implements GroupOperation {
   }
 
   private Proposal proposeSplit(long generation) {
-    GroupId newGroupId =
-        new GroupId(context.environment().random().nextLong(MIN_GROUP_ID, MAX_GROUP_ID));
+    GroupId newGroupId = GroupDescriptor.drawGroupId(context.environment().random());
     return replica.proposeCommand(new Command.Split(generation, newGroupId, spans, provisional));
   }
 

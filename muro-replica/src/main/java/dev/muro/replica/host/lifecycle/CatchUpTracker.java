@@ -10,6 +10,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.directory.GossipDirectory;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.util.List;
 import java.util.Objects;
@@ -41,12 +42,18 @@ public final class CatchUpTracker {
     this.raft = raft;
     this.replicas = replicas;
     this.transport = transport;
-    Bytes state = context.store().get(KEY);
-    if (state == null) {
-      state = StoredReplica.readAll(context.store()).isEmpty() ? LOST : NOT_LOST;
-      writeState(state);
-    }
-    raft.setDiskLost(state.equals(LOST));
+    raft.setDiskLost(isDiskLost(context.store()));
+    writeState(raft.isDiskLost());
+  }
+
+  /** Returns whether the node of {@code store} started without data and has not caught up since. */
+  public static boolean isDiskLost(StoreReader store) {
+    Bytes state = store.get(KEY);
+    return state == null ? StoredReplica.readAll(store).isEmpty() : state.equals(LOST);
+  }
+
+  public static void writeDiskLost(WriteBatch batch, boolean diskLost) {
+    batch.put(KEY, diskLost ? LOST : NOT_LOST);
   }
 
   /** Polls until this node has the current layout, and an intact replica in all its groups. */
@@ -72,14 +79,14 @@ public final class CatchUpTracker {
   /** Records that this node has caught up, or that its cluster is new and so has lost nothing. */
   public void clearDiskLost() {
     if (raft.isDiskLost()) {
-      writeState(NOT_LOST);
+      writeState(false);
       context.background().continueOrHalt(context.flusher().flush(), () -> raft.setDiskLost(false));
     }
   }
 
-  private void writeState(Bytes state) {
+  private void writeState(boolean diskLost) {
     WriteBatch batch = context.store().createBatch();
-    batch.put(KEY, state);
+    writeDiskLost(batch, diskLost);
     context.store().write(batch);
   }
 

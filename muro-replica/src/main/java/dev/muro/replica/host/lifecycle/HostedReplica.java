@@ -3,13 +3,10 @@ package dev.muro.replica.host.lifecycle;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
-import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
-import dev.muro.common.Span;
-import dev.muro.common.SpanSets;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.RaftGroup;
@@ -23,14 +20,12 @@ import dev.muro.replica.Replica;
 import dev.muro.replica.ReplicaStateMachine;
 import dev.muro.replica.host.Command;
 import dev.muro.replica.host.NodeContext;
-import dev.muro.replica.host.admin.AdminProtocol;
 import dev.muro.replica.host.admin.VoterRecordStore;
 import dev.muro.replica.host.lifecycle.StoredReplica.AppliedPosition;
 import dev.muro.replica.host.recovery.MoveWitnesses;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -48,7 +43,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class HostedReplica implements Replica, StateMachine {
 
-  private static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
+  /** The encoding of log entries. */
+  public static final Codec<Command> COMMAND_CODEC = Codec.ofStored(Command.class);
 
   private final NodeContext context;
 
@@ -78,9 +74,6 @@ public final class HostedReplica implements Replica, StateMachine {
 
   /** For other threads: true whenever {@link #isFrozen} is, at a leader. */
   private volatile boolean mayBeFrozen;
-
-  /** Whether another group leads keys of this one, which then serves nothing. */
-  private volatile boolean contested;
 
   /** The source of the merge at the next index, if this node does not have it. */
   private @Nullable GroupDescriptor missingSource;
@@ -127,12 +120,6 @@ public final class HostedReplica implements Replica, StateMachine {
     getRaftGroup().installSnapshot(snapshot.metadata());
   }
 
-  public AdminProtocol.ReplicaState describeState() {
-    GroupRoute route = context.directory().findNewestRoute(getGroupId());
-    return new AdminProtocol.ReplicaState(
-        descriptor, hasUnfrozenLease(), route != null && route.descriptor().equals(descriptor));
-  }
-
   /** Describes the state that the store holds now. */
   public StoredReplica describeAppliedState() {
     SnapshotMetadata metadata = getRaftGroup().getAppliedMetadata();
@@ -143,37 +130,32 @@ public final class HostedReplica implements Replica, StateMachine {
   @Override
   public void apply(long index, long term, Bytes encoded) {
     WriteBatch batch = context.store().createBatch();
-    switch (COMMAND_CODEC.decode(encoded)) {
-      case Command.Application application -> {
-        getStateMachine().apply(index, application.payload(), batch);
-        finishEntry(index, term, batch, descriptor);
+    Command command = COMMAND_CODEC.decode(encoded);
+    if (command instanceof Command.Application application) {
+      getStateMachine().apply(index, application.payload(), batch);
+      finishEntry(index, term, batch, descriptor);
+      return;
+    }
+    GroupDescriptor next =
+        DescriptorTransitions.applyCommand(descriptor, appliedConfiguration, command);
+    boolean changed = next.generation() != descriptor.generation();
+    switch (command) {
+      case Command.Split split when changed -> applySplit(index, term, split, next, batch);
+      case Command.Merge merge when !next.mergedGroups().equals(descriptor.mergedGroups()) ->
+          applyMerge(index, term, merge.source(), next, batch);
+      case Command.ReclaimSpans reclaim when changed -> {
+        StoredReplica.getStoreRanges(List.of(), reclaim.releasedSpans())
+            .forEach(batch::deleteRange);
+        finishEntry(index, term, batch, next);
       }
-      case Command.Split split -> applySplit(index, term, split, batch);
-      case Command.SetReadLeaseHolders(long generation, List<NodeId> holders) ->
-          finishEntry(
-              index,
-              term,
-              batch,
-              isChangeable(generation) ? descriptor.withReadLeaseHolders(holders) : descriptor);
-      case Command.AdvanceGeneration(long generation) ->
-          finishEntry(
-              index,
-              term,
-              batch,
-              isChangeable(generation) ? descriptor.withFreeze(null) : descriptor);
-      case Command.Freeze freeze -> applyFreeze(index, term, freeze, batch);
-      case Command.Unfreeze(long generation) ->
-          finishEntry(
-              index,
-              term,
-              batch,
-              generation == descriptor.generation() ? descriptor.withFreeze(null) : descriptor);
-      case Command.Merge merge -> applyMerge(index, term, merge, batch);
-      case Command.RecordVoters command -> {
-        VoterRecordStore.applyRecords(command.records(), context.store(), batch);
-        finishEntry(index, term, batch, descriptor);
+      case Command.RecordVoters voters -> {
+        VoterRecordStore.applyRecords(voters.records(), context.store(), batch);
+        finishEntry(index, term, batch, next);
       }
-      case Command.ReclaimSpans reclaim -> applyReclaim(index, term, reclaim, batch);
+      default -> finishEntry(index, term, batch, next);
+    }
+    if (changed && command instanceof Command.Freeze && leading) {
+      host.finishMerge(this, /* inherited= */ false);
     }
   }
 
@@ -183,55 +165,14 @@ public final class HostedReplica implements Replica, StateMachine {
         && getStateMachine().mayApply(getAppliedIndex() + 1);
   }
 
-  private boolean isChangeable(long expectedGeneration) {
-    return expectedGeneration == descriptor.generation() && descriptor.freeze() == null;
-  }
-
-  /** A learner may lack the other group of a merge, so none may exist during one. */
-  private boolean hasOnlyVoters() {
-    return !appliedConfiguration.isJoint() && appliedConfiguration.learners().isEmpty();
-  }
-
-  private void applyFreeze(long index, long term, Command.Freeze command, WriteBatch batch) {
-    boolean valid = isChangeable(command.expectedGeneration()) && hasOnlyVoters();
-    finishEntry(index, term, batch, valid ? descriptor.withFreeze(command.freeze()) : descriptor);
-    if (valid && leading) {
-      host.finishMerge(this, /* inherited= */ false);
-    }
-  }
-
-  private void applyReclaim(long index, long term, Command.ReclaimSpans reclaim, WriteBatch batch) {
-    if (!isChangeable(reclaim.expectedGeneration())) {
-      finishEntry(index, term, batch, descriptor);
-      return;
-    }
-    List<Span> spans =
-        SpanSets.union(
-            SpanSets.subtract(descriptor.spans(), reclaim.releasedSpans()), reclaim.addedSpans());
-    GroupId conflict = host.findConflict(descriptor.withSpans(spans));
-    if (conflict != null) {
-      throw new UncheckedIOException(
-          new CorruptDataException(
-              "a forced recovery gave %s the keys of %s, whose copy on %s may be the only one"
-                  .formatted(getGroupId(), conflict, context.self())));
-    }
-    StoredReplica.getStoreRanges(List.of(), reclaim.releasedSpans()).forEach(batch::deleteRange);
-    finishEntry(index, term, batch, descriptor.withAbandonedGroups(reclaim.groups(), spans));
-  }
-
-  private void applyMerge(long index, long term, Command.Merge merge, WriteBatch batch) {
-    GroupDescriptor source = merge.source();
-    if (!isChangeable(merge.expectedGeneration())) {
-      finishEntry(index, term, batch, descriptor);
-    } else if (!hasOnlyVoters()) {
-      // The new generation tells the source that its merge has failed.
-      finishEntry(index, term, batch, descriptor.withFreeze(null));
-    } else if (hasRows() && host.holdsReplica(source)) {
+  private void applyMerge(
+      long index, long term, GroupDescriptor source, GroupDescriptor merged, WriteBatch batch) {
+    if (hasRows() && host.holdsReplica(source)) {
       host.closeMergedReplica(source.groupId());
       batch.deleteRange(StoreKeys.getReplicaRange(source.groupId()));
       long handoffTimestamp = Objects.requireNonNull(source.freeze()).handoffTimestamp();
       getStateMachine().applyMerge(source.groupId(), handoffTimestamp, batch);
-      finishEntry(index, term, batch, descriptor.withMergedGroup(source));
+      finishEntry(index, term, batch, merged);
     } else {
       // This disk was wiped or rolled back, or this node was away or no voter at the time.
       missingSource = source;
@@ -268,13 +209,8 @@ public final class HostedReplica implements Replica, StateMachine {
     }
   }
 
-  private void applySplit(long index, long term, Command.Split split, WriteBatch batch) {
-    if (!isChangeable(split.expectedGeneration()) || appliedConfiguration.isJoint()) {
-      finishEntry(index, term, batch, descriptor);
-      return;
-    }
-    GroupDescriptor remainder =
-        descriptor.withSpans(SpanSets.subtract(descriptor.spans(), split.movedSpans()));
+  private void applySplit(
+      long index, long term, Command.Split split, GroupDescriptor remainder, WriteBatch batch) {
     GroupDescriptor child =
         descriptor.createChild(split.newGroupId(), split.movedSpans(), split.provisional());
     if (child.voters().contains(context.self())
@@ -296,15 +232,10 @@ public final class HostedReplica implements Replica, StateMachine {
   @Override
   public void applyConfiguration(long index, long term, Configuration configuration) {
     appliedConfiguration = configuration;
-    boolean votersChanged =
-        !configuration.isJoint() && !configuration.voters().equals(descriptor.voters());
     WriteBatch batch = context.store().createBatch();
     StoredReplica.writeDefinition(batch, descriptor, configuration);
     finishEntry(
-        index,
-        term,
-        batch,
-        votersChanged ? descriptor.withVoters(configuration.voters()) : descriptor);
+        index, term, batch, DescriptorTransitions.applyConfiguration(descriptor, configuration));
   }
 
   @Override
@@ -462,19 +393,6 @@ public final class HostedReplica implements Replica, StateMachine {
     return leading && getRaftGroup().hasLease();
   }
 
-  /** Like {@link #hasLease}, but also true for a contested group. */
-  public boolean hasUnfrozenLease() {
-    return !isFrozen() && hasRaftLease();
-  }
-
-  public boolean isContested() {
-    return contested;
-  }
-
-  public void setContested(boolean contested) {
-    this.contested = contested;
-  }
-
   public Proposal proposeCommand(Command command) {
     return getRaftGroup().propose(encoder.encode(command));
   }
@@ -522,13 +440,13 @@ public final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public boolean hasLease() {
-    return !contested && hasUnfrozenLease();
+    return !isFrozen() && hasRaftLease();
   }
 
   @Override
   public BooleanSupplier createLeaseCheck() {
     BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
-    return () -> !mayBeFrozen && !contested && raftLease.getAsBoolean();
+    return () -> !mayBeFrozen && raftLease.getAsBoolean();
   }
 
   @Override
@@ -543,7 +461,7 @@ public final class HostedReplica implements Replica, StateMachine {
 
   @Override
   public boolean reserveLease(long untilNanos) {
-    return getRaftGroup().reserveLease(untilNanos) && !contested;
+    return getRaftGroup().reserveLease(untilNanos);
   }
 
   @Override

@@ -5,7 +5,6 @@ import dev.muro.common.NodeId;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.host.admin.VoterRecordClient;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /** What a replica needs from the node that hosts it. */
 interface ReplicaHost {
@@ -19,9 +18,6 @@ interface ReplicaHost {
 
   /** Returns whether the local replica of {@code source} has exactly that descriptor. */
   boolean holdsReplica(GroupDescriptor source);
-
-  /** Returns a local group that overlaps {@code descriptor} and is no part of it, or null. */
-  @Nullable GroupId findConflict(GroupDescriptor descriptor);
 
   /** Closes the replica of {@code sourceId}, whose state a merge is taking over in this turn. */
   void closeMergedReplica(GroupId sourceId);

@@ -4,8 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
-import dev.muro.common.Span;
-import dev.muro.common.SpanSets;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
 import dev.muro.raft.SnapshotMetadata;
@@ -14,7 +12,6 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.admin.AdminClient;
 import dev.muro.replica.host.admin.AdminProtocol;
-import dev.muro.replica.host.recovery.AbandonedRoutes;
 import dev.muro.replica.host.recovery.LastCopyGuard;
 import dev.muro.replica.host.snapshot.SnapshotProtocol;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Request;
@@ -51,9 +48,6 @@ public final class ReplicaReconciler {
   /** The missing replicas that no leader has started to send in time. */
   private final Map<GroupId, GroupDescriptor> overdueGroups = new LinkedHashMap<>();
 
-  /** The missing replicas whose recovery an operator has forced. */
-  private final Set<GroupId> forcedGroups = new LinkedHashSet<>();
-
   /** How often each missing replica has been solicited. */
   private final Map<GroupId, Integer> attemptCounts = new LinkedHashMap<>();
 
@@ -76,21 +70,14 @@ public final class ReplicaReconciler {
 
   /**
    * Removes the replicas that have left their groups. Neither the directory nor the replica's own
-   * log can prove that, since the node may have been added again; only the lease holder can. The
-   * same holds for a merge, which a forced recovery may have abandoned.
+   * log can prove that, since the node may have been added again; only the lease holder can.
    */
   public void removeSurplusReplicas() {
     for (HostedReplica replica : replicas.getActiveReplicas()) {
       GroupId groupId = replica.getGroupId();
       GroupRoute owner = context.directory().findNewestOrSuccessor(groupId);
-      if (owner == null) {
-        if (replica.hasRows()) {
-          relistGroup(replica.getDescriptor());
-        }
-        continue;
-      }
-      replica.getRaftGroup().checkFork(owner.descriptor().findMergedFork(groupId));
-      if (isListedAsVoter(groupId)
+      if (owner == null
+          || isListedAsVoter(groupId)
           || isAwaitedByTarget(replica.getDescriptor())
           || !runningChecks.add(groupId)) {
         continue;
@@ -115,39 +102,19 @@ public final class ReplicaReconciler {
     }
   }
 
-  /**
-   * Lists a group whose merge a forced recovery has abandoned. If other listed groups own keys of
-   * {@code local}, it has missed a split. The route omits those keys, so that {@link
-   * AbandonedRoutes} treats this copy as the older one.
-   */
-  private void relistGroup(GroupDescriptor local) {
-    List<Span> spans = local.spans();
-    for (GroupRoute other : context.directory().listNewestRoutes()) {
-      spans = SpanSets.subtract(spans, other.descriptor().spans());
-    }
-    GroupDescriptor listed = spans.equals(local.spans()) ? local : local.withSpans(spans);
-    context
-        .directory()
-        .announceRoutes(
-            List.of(new GroupRoute(listed, context.self(), SnapshotMetadata.INITIAL_TERM)));
-  }
-
   private void removeIfSurplus(
       HostedReplica replica, long lastIndexAtRequest, AdminProtocol.Membership answer) {
     GroupId groupId = replica.getGroupId();
     GroupDescriptor owner = answer.descriptor();
-    if (owner.mergedGroups().contains(groupId) && context.directory().isMerged(groupId)) {
-      replica.getRaftGroup().checkFork(owner.findMergedFork(groupId));
-    } else if (owner.groupId().equals(groupId)
-        && !answer.member()
-        // To become a voter again since that answer, its log would have had to grow.
-        && replica.getLastIndex() == lastIndexAtRequest
-        && !isListedAsVoter(groupId)) {
-      replica.getRaftGroup().checkFork(answer.fork());
-    } else {
-      return;
-    }
-    if (lastCopies.mayDeleteKeys(replica.getDescriptor(), owner)) {
+    boolean isMerged =
+        owner.mergedGroups().contains(groupId) && context.directory().isMerged(groupId);
+    boolean hasLeft =
+        owner.groupId().equals(groupId)
+            && !answer.member()
+            // To become a voter again since that answer, its log would have had to grow.
+            && replica.getLastIndex() == lastIndexAtRequest
+            && !isListedAsVoter(groupId);
+    if ((isMerged || hasLeft) && lastCopies.mayDeleteKeys(replica.getDescriptor(), owner)) {
       replicas.removeReplica(replica);
     }
   }
@@ -210,10 +177,7 @@ public final class ReplicaReconciler {
         sinceNanos.put(groupId, due ? nowNanos : missingNanos);
         if (due) {
           overdueGroups.put(groupId, route.descriptor());
-        }
-        if (forcedGroups.contains(groupId)) {
-          solicitFromNextVoter(route.descriptor());
-        } else if (due) {
+
           solicitIfCurrent(route.descriptor());
         }
       }
@@ -221,26 +185,10 @@ public final class ReplicaReconciler {
     missingSinceNanos = sinceNanos;
     attemptCounts.keySet().retainAll(sinceNanos.keySet());
     overdueGroups.keySet().retainAll(sinceNanos.keySet());
-    forcedGroups.removeIf(groupId -> !isListedAsVoter(groupId) || tryForceRecovery(groupId));
   }
 
   public List<GroupDescriptor> getOverdueGroups() {
     return List.copyOf(overdueGroups.values());
-  }
-
-  /** Forces the recovery of the local replica. A missing one is first copied from any voter. */
-  public void forceRecovery(GroupId groupId) {
-    if (!tryForceRecovery(groupId)) {
-      forcedGroups.add(groupId);
-    }
-  }
-
-  private boolean tryForceRecovery(GroupId groupId) {
-    HostedReplica replica = replicas.findActiveReplica(groupId);
-    if (replica != null) {
-      replica.getRaftGroup().forceRecovery();
-    }
-    return replica != null;
   }
 
   /**
@@ -315,9 +263,8 @@ public final class ReplicaReconciler {
   }
 
   /** Returns -1 if {@code states} has no replica of {@code groupId}. */
-  private static long findGeneration(List<AdminProtocol.ReplicaState> states, GroupId groupId) {
+  private static long findGeneration(List<GroupDescriptor> states, GroupId groupId) {
     return states.stream()
-        .map(AdminProtocol.ReplicaState::descriptor)
         .filter(descriptor -> descriptor.groupId().equals(groupId))
         .mapToLong(GroupDescriptor::generation)
         .findFirst()

@@ -13,7 +13,6 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.replica.ReplicaStateMachine;
 import dev.muro.replica.directory.PendingMove;
 import dev.muro.replica.host.NodeContext;
-import dev.muro.replica.host.admin.AdminProtocol;
 import dev.muro.replica.host.admin.MergeCoordinator;
 import dev.muro.replica.host.admin.VoterRecordClient;
 import dev.muro.replica.host.snapshot.SnapshotDelegator;
@@ -220,12 +219,7 @@ public final class ReplicaSet implements ReplicaHost {
     if (StoredReplica.listRecordOwners(descriptor).stream().anyMatch(reservations::containsKey)) {
       return "the group is being created, replaced or deleted";
     }
-    for (GroupDescriptor.MergedFork merged : descriptor.mergedForks()) {
-      HostedReplica replaced = replicas.get(merged.groupId());
-      if (replaced != null && !merged.fork().isPartOf(replaced.getRaftGroup().getFork())) {
-        return "the local replica of " + merged.groupId() + " has missed a forced recovery";
-      }
-    }
+
     HostedReplica existing = replicas.get(descriptor.groupId());
     if (existing != null && existing.getAppliedIndex() >= snapshot.metadata().index()) {
       return "the replica has applied index " + existing.getAppliedIndex();
@@ -357,8 +351,8 @@ public final class ReplicaSet implements ReplicaHost {
     context.store().write(batch);
   }
 
-  @Override
-  public @Nullable GroupId findConflict(GroupDescriptor descriptor) {
+  /** Returns a local group that overlaps {@code descriptor} and is no part of it, or null. */
+  private @Nullable GroupId findConflict(GroupDescriptor descriptor) {
     Map<GroupId, List<Span>> spansByGroup = new LinkedHashMap<>();
     replicas.forEach((id, replica) -> spansByGroup.put(id, replica.getDescriptor().spans()));
     spansByGroup.putAll(reservations);
@@ -381,8 +375,8 @@ public final class ReplicaSet implements ReplicaHost {
     return replica != null && replica.isActive() ? replica : null;
   }
 
-  public List<AdminProtocol.ReplicaState> describeReplicas() {
-    return replicas.values().stream().map(HostedReplica::describeState).toList();
+  public List<GroupDescriptor> describeReplicas() {
+    return replicas.values().stream().map(HostedReplica::getDescriptor).toList();
   }
 
   public List<PendingMove> listPendingMoves() {

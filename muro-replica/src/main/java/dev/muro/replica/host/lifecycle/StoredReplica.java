@@ -6,6 +6,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.SnapshotMetadata;
+import dev.muro.raft.log.LogPosition;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
@@ -63,7 +64,16 @@ public record StoredReplica(GroupDescriptor descriptor, SnapshotMetadata metadat
     return replicas;
   }
 
-  void write(WriteBatch batch) {
+  public GroupId getGroupId() {
+    return descriptor.groupId();
+  }
+
+  /** Returns the position of the last applied entry. */
+  public LogPosition getPosition() {
+    return new LogPosition(metadata.term(), metadata.index());
+  }
+
+  public void write(WriteBatch batch) {
     writeDefinition(batch, descriptor, metadata.configuration());
     writePosition(
         batch,
@@ -88,7 +98,7 @@ public record StoredReplica(GroupDescriptor descriptor, SnapshotMetadata metadat
   }
 
   /** Returns the store ranges of the records of {@code groupIds} and the rows in {@code spans}. */
-  static List<Span> getStoreRanges(Collection<GroupId> groupIds, List<Span> spans) {
+  public static List<Span> getStoreRanges(Collection<GroupId> groupIds, List<Span> spans) {
     List<Span> ranges = new ArrayList<>();
     for (GroupId groupId : groupIds) {
       ranges.add(StoreKeys.getReplicaRange(groupId));

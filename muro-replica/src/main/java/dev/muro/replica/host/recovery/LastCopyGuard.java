@@ -39,7 +39,7 @@ public final class LastCopyGuard {
     List<GroupDescriptor> unchecked =
         context.directory().listNewestRoutes().stream()
             .map(GroupRoute::descriptor)
-            .filter(owner -> RouteConflict.overlapsSpans(owner, spans))
+            .filter(owner -> owner.overlapsSpans(spans))
             .filter(owner -> !checkedGroups.contains(owner.groupId()))
             .toList();
     unchecked.forEach(this::checkGroup);
@@ -60,7 +60,7 @@ public final class LastCopyGuard {
               if (2 * replicasByNode.size() <= group.voters().size()
                   || replicasByNode.values().stream()
                       .flatMap(List::stream)
-                      .anyMatch(replica -> replica.descriptor().groupId().equals(groupId))) {
+                      .anyMatch(replica -> replica.groupId().equals(groupId))) {
                 checkedGroups.add(groupId);
                 context.schedule(VALIDITY_NANOS, () -> checkedGroups.remove(groupId));
               }

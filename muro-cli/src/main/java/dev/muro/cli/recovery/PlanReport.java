@@ -1,0 +1,94 @@
+package dev.muro.cli.recovery;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Member;
+import dev.muro.common.MemberState;
+import dev.muro.common.Membership;
+import dev.muro.replica.recovery.RecoveryPlan;
+import dev.muro.schema.store.RecoveredSchema;
+import dev.muro.types.Identifiers;
+import java.io.PrintWriter;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Describes a recovery plan for the operator. */
+public final class PlanReport {
+  private PlanReport() {}
+
+  public static void printPlan(RecoveryPlan plan, PrintWriter out) {
+    Membership membership = plan.membership();
+    out.println("members: " + formatNames(membership.listCurrentMembers().stream()));
+    out.println(
+        "removed: "
+            + formatNames(
+                membership.members().stream()
+                    .filter(member -> member.state() == MemberState.REMOVED)));
+    out.printf(
+        "%d of %d groups keep every acknowledged commit%n",
+        plan.groups().size() - plan.losses().size(), plan.groups().size());
+    for (RecoveryPlan.Group group : plan.groups()) {
+      plan.losses().stream()
+          .filter(loss -> loss.spans().equals(group.getSpans()))
+          .forEach(
+              loss ->
+                  out.printf(
+                      "group %d%s %s, on %s: %s%n",
+                      group.replica().getGroupId().value(),
+                      group.equals(plan.getSystemGroup()) ? " (catalog and settings)" : "",
+                      group.source() instanceof RecoveryPlan.LocalCopy
+                          ? "continues from the copy on "
+                              + membership.getMember(group.sourceNode()).name()
+                          : "has no copy and starts empty",
+                      formatNames(
+                          group.replica().descriptor().voters().stream()
+                              .map(membership::getMember)),
+                      formatWindow(loss.closedTimestamp())));
+    }
+    printRelations(RecoveredSchema.decodeFrom(plan), out);
+  }
+
+  private static void printRelations(RecoveredSchema schema, PrintWriter out) {
+    Catalog catalog = schema.decodeCatalog();
+    for (RecoveredSchema.RelationLoss loss : schema.losses()) {
+      out.printf(
+          "%s %s: %s, in %d of its %d groups%n",
+          catalog.findTable(loss.name()).isPresent() ? "table" : "sequence",
+          Identifiers.quoteIfNeeded(loss.name()),
+          formatWindow(loss.closedTimestamp()),
+          loss.damagedGroupCount(),
+          loss.groupCount());
+    }
+    for (RecoveredSchema.Sharer sharer : schema.sharers()) {
+      out.printf(
+          "table %s: its intact groups shared commits with those groups, and keep their part of them; %d undecided ones may abort%n",
+          Identifiers.quoteIfNeeded(sharer.tableName()), sharer.undecidedCount());
+    }
+    Set<String> affectedNames = schema.listAffectedNames();
+    for (TableDescriptor table : catalog.tables().values()) {
+      String name = Identifiers.quoteIfNeeded(table.name());
+      if (RowRewrite.isTableLost(catalog, table)) {
+        out.printf(
+            "table %s: a copy lacks its last rewrite, so rows of any age may be lost; it fails with XX001%n",
+            name);
+      } else if (!affectedNames.contains(table.name())) {
+        out.printf("table %s: no commit is lost%n", name);
+      }
+    }
+  }
+
+  private static String formatWindow(long closedTimestamp) {
+    return closedTimestamp == 0
+        ? "all commits may be lost"
+        : "commits after "
+            + Instant.EPOCH.plusNanos(closedTimestamp).truncatedTo(ChronoUnit.MILLIS)
+            + " may be lost";
+  }
+
+  private static String formatNames(Stream<Member> members) {
+    return members.map(Member::name).reduce((left, right) -> left + ", " + right).orElse("none");
+  }
+}

@@ -1,0 +1,293 @@
+package dev.muro.schema.store;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.InvalidIndexes;
+import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePlacement;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
+import dev.muro.replica.recovery.RecoveryPlan;
+import dev.muro.replica.recovery.RecoveryPlanner;
+import dev.muro.replica.recovery.Survey;
+import dev.muro.schema.rewrite.RewriteSteps;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.state.OfflineGroupState;
+import dev.muro.txn.state.SchemaFences;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Completes a recovery plan with the catalog of the new cluster, as a pure function. The plan
+ * writes it to the system group and to every cache, so no statement can use an index that a loss
+ * affects.
+ */
+public final class CatalogRecovery {
+  /** More key spaces than the lost schema changes and loads can have filled. */
+  private static final int SKIPPED_KEY_SPACE_COUNT = 1 << 16;
+
+  private final RecoveryPlan plan;
+
+  private CatalogRecovery(RecoveryPlan plan) {
+    this.plan = plan;
+  }
+
+  /** Returns the whole plan for {@code survey}. Its details are a {@link RecoveredSchema}. */
+  public static RecoveryPlan computePlan(Survey survey) {
+    // Caches go first and win ties, since only they have the commit timestamp.
+    List<CatalogReport> reports =
+        survey.reports().values().stream()
+            .map(report -> CatalogReport.decode(report.details()))
+            .toList();
+    StoredCatalog newest =
+        Stream.concat(
+                reports.stream().map(CatalogReport::cachedCatalog),
+                reports.stream().map(CatalogReport::storedCatalog))
+            .distinct()
+            .map(StoredCatalog::decode)
+            .max(Comparator.comparingLong(stored -> stored.catalog().version()))
+            .orElseThrow();
+    RecoveryPlan plan =
+        RecoveryPlanner.computePlan(
+            survey, createPlacementRule(newest.catalog(), survey.membership()));
+    if (plan.losses().isEmpty()) {
+      return plan.withApplicationPart(
+          List.of(),
+          RecoveredSchema.CODEC.encode(new RecoveredSchema(newest.encode(), List.of(), List.of())));
+    }
+    RecoveryPlan.Group system = plan.getSystemGroup();
+    return new CatalogRecovery(plan)
+        .addCatalog(
+            newest,
+            CatalogReport.decode(
+                system.source() instanceof RecoveryPlan.LocalCopy
+                    ? Objects.requireNonNull(survey.reports().get(system.sourceNode())).details()
+                    : Bytes.EMPTY));
+  }
+
+  private static Function<List<Span>, Predicate<NodeId>> createPlacementRule(
+      Catalog catalog, Membership membership) {
+    Map<List<Span>, List<SiteId>> allowedSites = new LinkedHashMap<>();
+    Function<TableDescriptor, Optional<TablePlacement>> placements =
+        TablePlacement.createFinder(catalog);
+    for (TableDescriptor table : catalog.tables().values()) {
+      placements
+          .apply(table)
+          .filter(placement -> !placement.allowedSites().isEmpty())
+          .ifPresent(placement -> allowedSites.put(table.listSpans(), placement.allowedSites()));
+    }
+    return spans -> {
+      List<List<SiteId>> constraints =
+          allowedSites.entrySet().stream()
+              .filter(table -> overlaps(table.getKey(), spans))
+              .map(Map.Entry::getValue)
+              .toList();
+      return node ->
+          constraints.stream().allMatch(sites -> sites.contains(membership.getMember(node).site()));
+    };
+  }
+
+  private RecoveryPlan addCatalog(StoredCatalog newest, CatalogReport system) {
+    StoredCatalog stored = StoredCatalog.decode(system.storedCatalog());
+    // If all rows went back to before a rewrite, the catalog that went back with them still reads
+    // them.
+    boolean goesBack =
+        !listLostTables(newest.catalog()).isEmpty()
+            && plan.getSystemGroup().source() instanceof RecoveryPlan.LocalCopy
+            && findHighestFence(List.of(Span.USER)) <= stored.catalog().version()
+            && listGroups(List.of(Span.USER)).stream()
+                .allMatch(group -> !listLosses(group.getSpans()).isEmpty());
+    StoredCatalog chosen = goesBack ? stored : newest;
+
+    long timestamp =
+        1
+            + plan.groups().stream()
+                .mapToLong(group -> group.source().summary().getProgressTimestamp())
+                .reduce(newest.minimumTimestamp(), Math::max);
+    StoredCatalog repaired = repairCatalog(chosen);
+    long version =
+        1
+            + Math.max(
+                Math.max(newest.catalog().version(), repaired.catalog().version()),
+                findHighestFence(List.of(Span.ALL)));
+    // Each recovery skips further, since the counters that an earlier one has raised can be lost.
+    int skippedCount = SKIPPED_KEY_SPACE_COUNT * plan.membership().predecessorIds().size();
+    RecoveredSchema report = describeLosses(chosen.catalog());
+    Bytes encoded =
+        repaired
+            .withCatalog(
+                repaired
+                    .catalog()
+                    .withVersion(version)
+                    .raiseNextKeySpaceId(newest.catalog().nextKeySpaceId() + skippedCount))
+            .raiseMinimumTimestamp(timestamp)
+            .encode();
+
+    List<Bytes> commands = new ArrayList<>();
+    for (CatalogReport.Prepare prepare : system.prepares()) {
+      // Resolved later, it would overwrite the new catalog. A node has its version only if it is
+      // committed.
+      boolean isCommitted =
+          prepare.version() != null
+              && prepare.version() > stored.catalog().version()
+              && prepare.version() <= chosen.catalog().version();
+      commands.add(
+          OfflineGroupState.encodeResolve(
+              prepare.id(), isCommitted ? timestamp - 1 : Request.Resolve.ABORTED));
+    }
+    commands.add(
+        OfflineGroupState.encodeCommit(
+            new TreeMap<>(
+                Map.of(
+                    SystemKeys.CATALOG, encoded,
+                    SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes(),
+                    SystemKeys.RESERVED_KEY_SPACES,
+                        new BytesWriter()
+                            .writeInt(system.nextReservedKeySpaceId() + skippedCount)
+                            .toBytes())),
+            timestamp));
+    return plan.withApplicationPart(
+        commands,
+        RecoveredSchema.CODEC.encode(
+            new RecoveredSchema(encoded, report.losses(), report.sharers())));
+  }
+
+  /**
+   * Marks the lost tables, and invalidates the indexes of all affected ones. It cancels every
+   * rewrite that has not switched, since the rows that a backfill has checked or copied may be
+   * gone.
+   */
+  private StoredCatalog repairCatalog(StoredCatalog chosen) {
+    StoredCatalog result = chosen;
+    for (RewriteJob job : chosen.rewrites()) {
+      result = RewriteSteps.cancelJob(result, job, RewriteJob.RECOVERY);
+    }
+    Catalog catalog = result.catalog();
+    List<TableDescriptor> lostTables = listLostTables(catalog);
+    for (TableDescriptor table : lostTables) {
+      catalog = new RowRewrite(table.id(), 0, true).addTo(catalog);
+    }
+    return result.withCatalog(
+        InvalidIndexes.invalidateIndexes(
+            catalog,
+            catalog.tables().values().stream()
+                .filter(
+                    table ->
+                        !listLosses(table.listSpans()).isEmpty()
+                            || hasUndecidedCommits(table)
+                            || lostTables.contains(table))
+                .toList()));
+  }
+
+  /**
+   * Returns the tables with a copy from before their last rewrite, or from after schema changes
+   * that {@code catalog} lacks. The fence of the next version alone proves none, since it precedes
+   * the commit.
+   */
+  private List<TableDescriptor> listLostTables(Catalog catalog) {
+    return catalog.tables().values().stream()
+        .filter(
+            table -> {
+              long rewriteTimestamp =
+                  RowRewrite.findFor(catalog, table).map(RowRewrite::timestamp).orElse(0L);
+              return listLosses(listRowSpans(table)).stream()
+                      .anyMatch(
+                          loss ->
+                              loss.closedTimestamp() > 0
+                                  && loss.closedTimestamp() < rewriteTimestamp)
+                  || findHighestFence(listRowSpans(table)) > catalog.version() + 1;
+            })
+        .toList();
+  }
+
+  /** Returns the schema's report without its catalog. */
+  private RecoveredSchema describeLosses(Catalog catalog) {
+    Map<String, List<Span>> spansByName = new TreeMap<>();
+    catalog.tables().values().forEach(table -> spansByName.put(table.name(), listRowSpans(table)));
+    for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
+      // A sequence that is unused since an upgrade has its counter in every copy of the system
+      // group.
+      boolean hasSystemCopy = plan.getSystemGroup().source() instanceof RecoveryPlan.LocalCopy;
+      spansByName.put(
+          sequence.name(),
+          List.of(hasSystemCopy ? Span.ofKey(sequence.getCounterKey()) : Span.SYSTEM));
+    }
+    List<RecoveredSchema.RelationLoss> relationLosses = new ArrayList<>();
+    List<RecoveredSchema.Sharer> tableSharers = new ArrayList<>();
+    spansByName.forEach(
+        (name, spans) -> {
+          List<RecoveryPlan.Loss> losses = listLosses(spans);
+          losses.stream()
+              .mapToLong(RecoveryPlan.Loss::closedTimestamp)
+              .min()
+              .ifPresent(
+                  closed ->
+                      relationLosses.add(
+                          new RecoveredSchema.RelationLoss(
+                              name, closed, losses.size(), listGroups(spans).size())));
+          List<RecoveryPlan.Sharer> sharers =
+              plan.losses().stream()
+                  .flatMap(loss -> loss.sharers().stream())
+                  .filter(sharer -> overlaps(sharer.spans(), spans))
+                  .toList();
+          if (!sharers.isEmpty()) {
+            tableSharers.add(
+                new RecoveredSchema.Sharer(
+                    name, sharers.stream().mapToInt(RecoveryPlan.Sharer::undecidedCount).sum()));
+          }
+        });
+    return new RecoveredSchema(Bytes.EMPTY, relationLosses, tableSharers);
+  }
+
+  private boolean hasUndecidedCommits(TableDescriptor table) {
+    return plan.losses().stream()
+        .flatMap(loss -> loss.sharers().stream())
+        .anyMatch(
+            sharer -> sharer.undecidedCount() > 0 && overlaps(sharer.spans(), table.listSpans()));
+  }
+
+  private long findHighestFence(List<Span> spans) {
+    return listGroups(spans).stream()
+        .flatMap(
+            group -> OfflineGroupState.decodeFences(group.source().summary()).fences().stream())
+        .filter(fence -> overlaps(fence.spans(), spans))
+        .mapToLong(SchemaFences.Fence::schemaVersion)
+        .max()
+        .orElse(0);
+  }
+
+  private List<RecoveryPlan.Group> listGroups(List<Span> spans) {
+    return plan.groups().stream().filter(group -> overlaps(group.getSpans(), spans)).toList();
+  }
+
+  private List<RecoveryPlan.Loss> listLosses(List<Span> spans) {
+    return plan.losses().stream().filter(loss -> overlaps(loss.spans(), spans)).toList();
+  }
+
+  private static List<Span> listRowSpans(TableDescriptor table) {
+    return Stream.concat(Stream.of(table.id()), table.layout().listKeySpaces().stream())
+        .map(StorageKeys::createSpan)
+        .toList();
+  }
+
+  private static boolean overlaps(List<Span> left, List<Span> right) {
+    return !SpanSets.intersect(left, right).isEmpty();
+  }
+}

@@ -1,0 +1,57 @@
+package dev.muro.schema.store;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.Disk;
+import dev.muro.replica.recovery.RecoveryPlan;
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/**
+ * The schema's part of a recovery plan.
+ *
+ * @param encodedCatalog what each node caches before it starts
+ * @param losses of the tables and sequences that may lack acknowledged commits
+ * @param sharers the tables that keep their part of commits whose other part may be lost
+ */
+public record RecoveredSchema(
+    Bytes encodedCatalog, List<RelationLoss> losses, List<Sharer> sharers) {
+  /**
+   * A table or sequence that may lack the commits above {@code closedTimestamp}.
+   *
+   * @param damagedGroupCount how many of the {@code groupCount} groups with its rows may
+   */
+  public record RelationLoss(
+      String name, long closedTimestamp, int damagedGroupCount, int groupCount) {}
+
+  /** See {@link RecoveryPlan.Sharer}. The counts are those of the groups that store the table. */
+  public record Sharer(String tableName, int undecidedCount) {}
+
+  static final Codec<RecoveredSchema> CODEC = Codec.ofStored(RecoveredSchema.class);
+
+  public static RecoveredSchema decodeFrom(RecoveryPlan plan) {
+    return CODEC.decode(plan.details());
+  }
+
+  public Catalog decodeCatalog() {
+    return StoredCatalog.decode(encodedCatalog).catalog();
+  }
+
+  /** Returns the tables and sequences that may disagree with others. */
+  public Set<String> listAffectedNames() {
+    return Stream.concat(
+            losses.stream().map(RelationLoss::name),
+            sharers.stream().filter(sharer -> sharer.undecidedCount() > 0).map(Sharer::tableName))
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Replaces the catalog cache on {@code cacheDisk}. */
+  public void writeCache(Disk cacheDisk) throws IOException {
+    CatalogCache.replaceCatalog(cacheDisk, encodedCatalog);
+  }
+}

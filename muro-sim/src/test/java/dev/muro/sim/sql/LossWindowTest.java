@@ -1,0 +1,179 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
+import dev.muro.net.Service;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupDescriptor;
+import dev.muro.schema.store.RecoveredSchema;
+import dev.muro.table.delta.RowTransformer;
+import dev.muro.txn.api.StagingLimits;
+import dev.muro.txn.state.OfflineGroupState;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/**
+ * Clients commit to two tables in different groups, and most voters of one group are lost. Each
+ * acknowledged commit outside the reported window must remain in both.
+ */
+class LossWindowTest {
+  /** The closed timestamp is logged about twice a second, and lags by the commits in flight. */
+  private static final long MAX_WINDOW_NANOS = Duration.ofSeconds(2).toNanos();
+
+  private SqlCluster cluster;
+
+  /** The wall time at which each commit was acknowledged, by its identifier. */
+  private final Map<Long, Long> acknowledgedNanos = new TreeMap<>();
+
+  private long lastId;
+
+  static LongStream listSeeds() {
+    return LongStream.rangeClosed(1, 6);
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void commitsOutsideTheWindowRemain(long seed) {
+    cluster = new SqlCluster(seed, StagingLimits.DEFAULT, ClusterTopology.createUniform(5, 1));
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    createTable("damaged", 0, 1, 3);
+    createTable("intact", 2, 3, 4);
+    for (int count = 0; count < 8; count++) {
+      cluster.startClient(Duration.ofMillis(20), this::commitToBothTables);
+    }
+    runForMillis(2000 + cluster.getRandom().nextInt(1000));
+    long outageNanos = getWallNanos();
+    List<NodeId> lostNodes = listNodes(seed % 2 == 0 ? new int[] {0, 1} : new int[] {0, 1, 2});
+
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setMessageFilter(
+            (source, destination, service, _) ->
+                service == Service.RAFT
+                    && listNodes(0, 1).contains(source)
+                    && listNodes(3).contains(destination));
+    runForMillis(cluster.getRandom().nextInt(1500));
+    lostNodes.forEach(cluster::crashNode);
+    runForMillis(cluster.getRandom().nextInt(5000));
+    cluster.stopClients();
+
+    RecoveredSchema schema = RecoveredSchema.decodeFrom(new SqlRecovery(cluster).recoverCluster());
+
+    assertThat(schema.losses())
+        .extracting(RecoveredSchema.RelationLoss::name)
+        .containsExactly("damaged");
+    assertThat(schema.sharers())
+        .extracting(RecoveredSchema.Sharer::tableName)
+        .containsExactly("intact");
+    long closedTimestamp = schema.losses().getFirst().closedTimestamp();
+    assertThat(closedTimestamp).isGreaterThan(outageNanos - MAX_WINDOW_NANOS);
+    List<Long> safeIds =
+        acknowledgedNanos.keySet().stream()
+            .filter(id -> acknowledgedNanos.get(id) <= closedTimestamp)
+            .toList();
+    assertThat(listIds("damaged")).containsAll(safeIds);
+    List<Long> intactIds = listIds("intact");
+    assertThat(intactIds).containsAll(safeIds).containsAll(listIds("damaged"));
+    assertThat(acknowledgedNanos.keySet().stream().filter(id -> !intactIds.contains(id)))
+        .hasSizeLessThanOrEqualTo(schema.sharers().getFirst().undecidedCount());
+  }
+
+  /** The intact group has a prepare that names a group of which no copy remains. */
+  @Test
+  void prepareThatNamesALostGroupIsResolved() {
+    cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(6, 1));
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    createTable("intact", 3, 4, 5);
+    cluster.runStatement(0, "CREATE TABLE damaged (id bigint PRIMARY KEY)");
+    cluster.crashNode(listNodes(2).getFirst());
+    runForMillis(3000);
+    splitTable("damaged");
+    cluster.startClient(Duration.ofMillis(1), this::commitToBothTables);
+    SqlNode survivor = cluster.listRunningNodes().getLast();
+    GroupId intactId = survivor.getData().replicas().getReplicas().getFirst().getGroupId();
+    cluster
+        .getSimulation()
+        .runUntil(
+            () ->
+                !new OfflineGroupState(survivor.getStore(), intactId, new RowTransformer())
+                    .listPrepares()
+                    .isEmpty(),
+            SqlCluster.AWAIT_TIMEOUT);
+    cluster.setDisabledNodes(listNodes(0, 1));
+    listNodes(3, 4, 5).forEach(cluster::crashNode);
+    cluster.stopClients();
+    cluster.startStoppedNodes();
+    runForMillis(5000);
+
+    new SqlRecovery(cluster).recoverCluster();
+
+    assertThat(listIds("intact")).isEmpty();
+    assertThat(listIds("damaged")).isEmpty();
+  }
+
+  private CompletableFuture<?> commitToBothTables() {
+    long id = ++lastId;
+    return cluster
+        .submitTask(
+            cluster.pickSite(),
+            node ->
+                SqlSession.runTransaction(
+                    node,
+                    false,
+                    "INSERT INTO damaged VALUES (" + id + ")",
+                    "INSERT INTO intact VALUES (" + id + ")"))
+        .thenRun(() -> acknowledgedNanos.put(id, getWallNanos()));
+  }
+
+  private void createTable(String name, int... sites) {
+    cluster.runStatement(0, "CREATE TABLE " + name + " (id bigint PRIMARY KEY)");
+    cluster.await(
+        getAdmin().changeReplicas(splitTable(name), GroupAdmin.ANY_GENERATION, listNodes(sites)));
+  }
+
+  private GroupId splitTable(String name) {
+    return cluster
+        .await(
+            getAdmin()
+                .split(
+                    GroupDescriptor.INITIAL_USER_GROUP,
+                    GroupAdmin.ANY_GENERATION,
+                    cluster.getFirstNode().getCatalog().getTable(name).listSpans()))
+        .newGroup()
+        .groupId();
+  }
+
+  private GroupAdmin getAdmin() {
+    return cluster.getFirstNode().getData().replicas().getAdmin();
+  }
+
+  private List<Long> listIds(String table) {
+    return cluster.runStatement(4, "SELECT id FROM " + table).rows().stream()
+        .map(row -> (Long) row[0])
+        .toList();
+  }
+
+  private List<NodeId> listNodes(int... sites) {
+    return IntStream.of(sites).mapToObj(site -> cluster.listSiteNodes(site).getFirst()).toList();
+  }
+
+  private long getWallNanos() {
+    return cluster.getSimulation().getNode(listNodes(4).getFirst()).getClock().getWallNanos();
+  }
+
+  private void runForMillis(int millis) {
+    cluster.getSimulation().runFor(Duration.ofMillis(millis));
+  }
+}
