@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.TypeKind;
+import dev.muro.types.aggregate.AggregateBuilder;
+import dev.muro.types.window.WindowFunction;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
 import java.util.List;
@@ -38,7 +40,7 @@ public final class UnsupportedBuiltIns {
 
   /** Returns whether PostgreSQL accepts a call for which the registry has no overload. */
   static boolean containsCall(String name, List<TypeKind> arguments) {
-    return (NAMES.contains(name) && FunctionRegistry.listOverloads(name).isEmpty())
+    return (NAMES.contains(name) && !isImplemented(name))
         || OVERLOADS.stream()
             .filter(overload -> overload.startsWith(name + "("))
             .map(UnsupportedBuiltIns::parseParameterKinds)
@@ -52,6 +54,12 @@ public final class UnsupportedBuiltIns {
                                         arguments.get(index),
                                         parameters.get(index),
                                         CastContext.IMPLICIT)));
+  }
+
+  private static boolean isImplemented(String name) {
+    return !FunctionRegistry.listOverloads(name).isEmpty()
+        || AggregateBuilder.isAggregate(name)
+        || WindowFunction.findByName(name).isPresent();
   }
 
   private static List<TypeKind> parseParameterKinds(String overload) {
