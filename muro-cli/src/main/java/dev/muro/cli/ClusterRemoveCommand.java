@@ -18,7 +18,7 @@ final class ClusterRemoveCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   ClusterOption cluster = new ClusterOption();
 
-  @Parameters(paramLabel = "TARGET", description = "A node or a site that does not run.")
+  @Parameters(paramLabel = "TARGET", description = "A node or a site that no other member reaches.")
   String target = "";
 
   @Override

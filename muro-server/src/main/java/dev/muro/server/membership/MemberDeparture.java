@@ -17,6 +17,7 @@ import dev.muro.server.membership.DepartureProtocol.Query;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
@@ -72,7 +73,10 @@ public final class MemberDeparture {
   public Membership removeMembers(Duration requiredSilence)
       throws IOException, InterruptedException {
     if (!targetIds.isEmpty()) {
-      Replies<Inspection> inspections = inspectTargets(targetIds, listAdmittedNames());
+      // A target that is cut off from the members may still answer this command.
+      List<String> survivorNames = new ArrayList<>(listAdmittedNames());
+      targetIds.forEach(node -> survivorNames.remove(membership.getMember(node).name()));
+      Replies<Inspection> inspections = inspectTargets(targetIds, survivorNames);
       requireMajority(inspections);
       Optional<String> refusal =
           DepartureRules.findRemovalRefusal(

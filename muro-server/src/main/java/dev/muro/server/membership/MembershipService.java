@@ -16,6 +16,7 @@ import dev.muro.server.membership.MembershipProtocol.Adoption;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import dev.muro.server.membership.MembershipProtocol.Origin;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -192,10 +193,23 @@ public final class MembershipService implements AutoCloseable {
 
   /** Stores {@code membership}, and flushes if log entries may now name or omit other nodes. */
   private void cacheMembership(Membership membership) {
+    if (membership.getMember(identity.getNodeId()).state().isRevoked()) {
+      retireNode();
+      return;
+    }
     List<MemberState> previousStates = listStates(requireNonNull(identity.findMembership()));
     identity.cacheMembership(membership);
     if (!listStates(membership).equals(previousStates)) {
       executor.execute(identity::flush);
+    }
+  }
+
+  /** Ends a node that has received its own revocation on a connection that was just opening. */
+  private void retireNode() {
+    try {
+      termination.retireNode();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
@@ -208,6 +222,7 @@ public final class MembershipService implements AutoCloseable {
     MembershipStore store = new MembershipStore(node);
     NodeId self = node.environment().nodeId();
     while (!closed) {
+
       Membership local = node.topology().getMembership();
       boolean isRegistered = registerNode(local, self).equals(local);
       Thread.sleep(isRegistered ? SYNCHRONIZATION_INTERVAL : REGISTRATION_RETRY_DELAY);
