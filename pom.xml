@@ -28,6 +28,7 @@
     <module>muro-planner</module>
     <module>muro-allocator</module>
     <module>muro-pgwire</module>
+    <module>muro-jobs</module>
     <module>muro-schema</module>
     <module>muro-engine</module>
     <module>muro-server</module>
@@ -225,6 +226,11 @@
       <dependency>
         <groupId>dev.muro</groupId>
         <artifactId>muro-pgwire</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.muro</groupId>
+        <artifactId>muro-jobs</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

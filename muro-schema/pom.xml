@@ -17,6 +17,10 @@
     </dependency>
     <dependency>
       <groupId>dev.muro</groupId>
+      <artifactId>muro-jobs</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.muro</groupId>
       <artifactId>muro-pgwire</artifactId>
     </dependency>
     <dependency>

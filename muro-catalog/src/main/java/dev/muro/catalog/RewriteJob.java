@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param id the catalog version that started it
  * @param tableName the table that the change names; a new path also rewrites its descendants
  * @param isAutomatic whether it is cancelled when a client's schema change needs its tables
- * @param coordinator the node that started it; the system group's leader resumes it if that stops
+ * @param coordinator the node that started it; the job record with this {@code id} names its owner
  * @param phaseVersion the catalog version at which it entered {@code phase}
  * @param failure why it is being undone or was undone, or null
  * @param copiedBytes the keys and values that the backfill wrote, known from the switch on

@@ -21,7 +21,7 @@ class ArchitectureTest {
           List.of("server", "engine", "schema", "pgwire"),
           List.of("allocator", "planner", "cost"),
           List.of("exec", "sql"),
-          List.of("table", "catalog", "txn", "replica", "raft", "storage"),
+          List.of("jobs", "table", "catalog", "txn", "replica", "raft", "storage"),
           List.of("types", "net", "common"));
 
   static final JavaClasses CLASSES =

@@ -20,5 +20,7 @@ public enum Service {
   HINTS,
   SEQUENCES,
   SESSIONS,
-  LOST_CATALOG
+  LOST_CATALOG,
+  JOBS,
+  SPAN_PASS
 }

@@ -7,6 +7,7 @@ import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
+import dev.muro.jobs.JobService;
 import dev.muro.net.Transport;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.lease.CatalogLeases;
@@ -34,6 +35,7 @@ public record DataServices(
     StatusService status,
     CatalogStore catalogStore,
     CatalogLeases leases,
+    JobService jobs,
     RewriteService rewrites) {
 
   /**
@@ -75,11 +77,14 @@ public record DataServices(
     CatalogLeases leases =
         CatalogLeases.create(
             environment, transport, replicas.getDirectory(), catalogStore, executor);
+    JobService jobs =
+        new JobService(
+            environment, transport, transactions.getClient(), replicas.getDirectory(), executor);
     RewriteService rewrites =
         new RewriteService(
             environment,
             transport,
-            transactions.getClient(),
+            jobs,
             catalogStore,
             leases.openTransactions(),
             replicas,
@@ -105,6 +110,7 @@ public record DataServices(
         new StatusService(environment, topology, transport, replicas),
         catalogStore,
         leases,
+        jobs,
         rewrites);
   }
 }

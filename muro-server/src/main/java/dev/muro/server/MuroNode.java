@@ -5,7 +5,6 @@ import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
-import dev.muro.common.MuroException;
 import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
@@ -17,6 +16,7 @@ import dev.muro.exec.block.BlockLimits;
 import dev.muro.exec.block.ColumnStore;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.operator.spill.SpillExecutor;
+import dev.muro.jobs.FailureLog;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
@@ -351,13 +351,14 @@ public final class MuroNode implements AutoCloseable {
     var _ =
         background.submit(
             () -> {
+              FailureLog failures = new FailureLog("refreshing the " + subject, System::nanoTime);
               while (!background.isShutdown()) {
                 try {
                   refresh.run();
-                } catch (MuroException e) {
-                  LOG.debug("refreshing the {} failed: {}", subject, e.getMessage());
                 } catch (RuntimeException e) {
-                  LOG.warn("refreshing the {} failed", subject, e);
+                  if (!closed) {
+                    failures.logFailure(e);
+                  }
                 }
                 Thread.sleep(
                     subject.equals(SqlServices.CATALOG_TASK)

@@ -95,6 +95,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             placements,
             data.status(),
             new StatementView(environment, topology, transport, executor, statements),
+            data.jobs(),
             sessions);
     SequenceAllocator sequences =
         new SequenceAllocator(environment, transport, data.client(), groups, executor);
@@ -117,7 +118,8 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
     refreshTasks.put(CATALOG_TASK, data.leases().catalog()::refreshCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
-    refreshTasks.put("rewrites", data.rewrites()::resumeRewrites);
+    refreshTasks.put("jobs", data.jobs()::maintainJobs);
+    refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
     refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);
     refreshTasks.put("sequences", () -> sequences.retainCounters(catalog.getCatalog()));
@@ -145,7 +147,13 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             statistics,
             hints,
             new SystemProcedures(
-                topology, groups, data.allocatorControl(), catalogStore, placements, sequences),
+                topology,
+                groups,
+                data.allocatorControl(),
+                catalogStore,
+                data.jobs(),
+                placements,
+                sequences),
             sessions,
             views.listViews()),
         refreshTasks);

@@ -14,7 +14,6 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.StoredCatalog;
-import dev.muro.schema.store.SystemKeys;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.SchemaChange;
 import dev.muro.txn.api.KvTransaction;
@@ -89,8 +88,6 @@ public final class PostponedRewrites {
         transaction,
         new DroppedSpanCollector.DroppedSpans(
             result.version(), Rewrites.listShadowSpans(catalog, rewriteId)));
-    transaction.delete(SystemKeys.createSessionKey(rewriteId));
-    transaction.delete(SystemKeys.createCheckpointKey(rewriteId));
     return stored
         .withCatalog(result)
         .withRewrite(

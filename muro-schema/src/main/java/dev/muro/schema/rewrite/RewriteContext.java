@@ -3,6 +3,7 @@ package dev.muro.schema.rewrite;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
+import dev.muro.jobs.Timers;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
@@ -37,16 +38,12 @@ public record RewriteContext(
 
   /** Blocks on the node's timer, which the simulator controls too. */
   void sleepFor(Duration duration) {
-    CompletableFuture<Boolean> timer = new CompletableFuture<>();
-    environment.loop().schedule(duration.toNanos(), () -> timer.complete(true));
-    Futures.await(timer);
+    Timers.sleepFor(environment, duration);
   }
 
   /** Returns whether {@code future} completes normally within {@code timeout}. Blocks. */
   boolean awaitSuccess(CompletableFuture<?> future, Duration timeout) {
-    CompletableFuture<Boolean> outcome = future.handle((_, failure) -> failure == null);
-    environment.loop().schedule(timeout.toNanos(), () -> outcome.complete(false));
-    return Futures.await(outcome);
+    return Timers.awaitSuccess(environment, future, timeout);
   }
 
   /** Returns the answer of {@code node}, or empty if none arrives within {@code timeout}. */

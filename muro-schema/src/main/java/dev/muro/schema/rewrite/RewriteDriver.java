@@ -10,13 +10,17 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.jobs.JobContext;
+import dev.muro.jobs.JobError;
+import dev.muro.jobs.SpanPass;
 import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.schema.rewrite.RewriteProtocol.CountTransactions;
+import dev.muro.schema.rewrite.RewriteProtocol.PassResult;
+import dev.muro.schema.rewrite.RewriteProtocol.RunPass;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
 import dev.muro.schema.store.StoredCatalog;
-import dev.muro.schema.store.SystemKeys;
 import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvSnapshot;
@@ -30,8 +34,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Takes one rewrite through its phases. In each, it waits for the transactions of earlier versions,
- * fences those versions, does the phase's work and commits the next phase. Every step is idempotent
- * and conditional on the phase, so several nodes may drive one job at a time.
+ * fences those versions, does the phase's work and commits the next phase. Every step is
+ * idempotent, and only the owner of the job can commit a phase.
  */
 final class RewriteDriver {
   private static final Logger LOG = LoggerFactory.getLogger(RewriteDriver.class);
@@ -48,60 +52,66 @@ final class RewriteDriver {
   private final RewriteContext context;
   private final CatalogStore store;
   private final long rewriteId;
-  private final boolean isResumed;
+  private final JobContext execution;
+  private final SpanPass<RunPass, PassResult> backfill;
 
   /** Older versions are fenced, so their transactions need not be waited for again. */
   private long fencedVersion;
 
-  private volatile @Nullable MuroException obstacle;
+  private boolean hasFinishedJob;
 
-  /** The result of the finished copy pass, which a repeated verification does not run again. */
-  private PassCoordinator.@Nullable Result copyResult;
-
-  RewriteDriver(RewriteContext context, long rewriteId, boolean isResumed) {
-    this.isResumed = isResumed;
+  RewriteDriver(
+      RewriteContext context, JobContext execution, SpanPass<RunPass, PassResult> backfill) {
     this.context = context;
     this.store = context.store();
-    this.rewriteId = rewriteId;
+    this.rewriteId = execution.getJob().id();
+    this.execution = execution;
+    this.backfill = backfill;
   }
 
-  /** Returns the 57P03 of the last attempt at a step, or null if that attempt had none. */
-  @Nullable MuroException getObstacle() {
-    return obstacle;
-  }
-
-  /** Blocks until the job has finished. */
-  void runJob() {
-    while (true) {
+  /** Blocks until the rewrite and its job have finished. */
+  void runPhases() {
+    boolean isResumed = execution.getJob().epoch() > 1;
+    if (isResumed) {
+      store.refreshCache();
+    }
+    while (!hasFinishedJob) {
       StoredCatalog stored = store.getCache().getCurrent();
       RewriteJob job = stored.findRewrite(rewriteId);
-      if (job == null || job.isFinished() || job.isPostponed()) {
+      if (job == null || hasEnded(job)) {
+        store.writeSystemKeys(transaction -> execution.finishJob(transaction, findError(job)));
         return;
       }
-      try {
-        if (isResumed && job.layoutChange() != null && !job.isResumed()) {
-          store.changeCatalog(newest -> PostponedRewrites.markResumed(newest, rewriteId));
-        }
-        runPhase(stored.catalog(), job);
-        obstacle = null;
-      } catch (MuroException e) {
-        LOG.info("rewrite {} repeats phase {}: {}", rewriteId, job.phase(), e.getMessage());
-        obstacle = e.getSqlState() == SqlState.CANNOT_CONNECT_NOW ? e : null;
-        context.sleepFor(RETRY_INTERVAL);
+      if (isResumed && job.layoutChange() != null && !job.isResumed()) {
+        store.changeCatalog(newest -> PostponedRewrites.markResumed(newest, rewriteId));
       }
+      runPhase(stored.catalog(), job);
+      execution.reportProgress();
     }
   }
 
-  private PassCoordinator.Result placeAtAllowedSites(Catalog catalog) {
+  private static boolean hasEnded(@Nullable RewriteJob job) {
+    return job == null || job.isFinished() || job.isPostponed();
+  }
+
+  /** Returns the error of a rewrite that has ended, or null if it has succeeded. */
+  private static @Nullable JobError findError(@Nullable RewriteJob job) {
+    if (job == null || job.isPostponed()) {
+      return new JobError(SqlState.QUERY_CANCELED, "the rewrite was postponed or replaced");
+    }
+    return job.failure() == null ? null : JobError.of(job.failure().toException());
+  }
+
+  private PassResult placeAtAllowedSites(Catalog catalog) {
     try {
       for (TableDescriptor table : Rewrites.listTables(catalog, rewriteId)) {
         List<Span> oldSpans = table.listKeySpaces().stream().map(StorageKeys::createSpan).toList();
         new AllowedSitePlacer(context, catalog)
             .placeKeySpaces(table, span -> !oldSpans.contains(span));
       }
-      return PassCoordinator.Result.EMPTY;
+      return PassResult.EMPTY;
     } catch (MuroException e) {
-      return new PassCoordinator.Result(0, 0, RewriteJob.Failure.of(e));
+      return PassResult.ofFailure(e);
     }
   }
 
@@ -117,36 +127,36 @@ final class RewriteDriver {
       fencedVersion = job.phaseVersion();
     }
     long fencedNanos = context.getNowNanos();
-    PassCoordinator.Result result =
+    PassResult result =
         switch (job.phase()) {
           case PLACING -> {
             new KeySpacePlacer(context, catalog, job).placeKeySpaces();
-            yield job.failure() == null
-                ? placeAtAllowedSites(catalog)
-                : PassCoordinator.Result.EMPTY;
+            yield job.failure() == null ? placeAtAllowedSites(catalog) : PassResult.EMPTY;
           }
           case BACKFILLING -> backfillShadows(catalog, job);
           case RETIRED ->
-              new PassCoordinator(context, catalog, job, TableBackfill.Pass.TRIM).runPass();
-          case DELETE_ONLY, BACKFILLED, SWITCHED, CLEARING, FINISHED, POSTPONED ->
-              PassCoordinator.Result.EMPTY;
+              new RewritePass(
+                      store.getCache(), execution, backfill, catalog, job, TableBackfill.Pass.TRIM)
+                  .runPass();
+          case DELETE_ONLY, BACKFILLED, SWITCHED, CLEARING, FINISHED, POSTPONED -> PassResult.EMPTY;
         };
     DroppedSpans uncleared = job.phase() == Phase.CLEARING ? clearShadow(catalog, job) : null;
-    store.changeCatalogAndKeys(
-        (stored, transaction) -> {
-          StoredCatalog next = finishPhase(stored, job, result);
-          RewriteJob nextJob = next.findRewrite(rewriteId);
-          if (nextJob != null && (nextJob.isFinished() || nextJob.isPostponed())) {
-            transaction.delete(SystemKeys.createSessionKey(rewriteId));
-          }
-          if (job.phase() == Phase.BACKFILLING || job.phase() == Phase.RETIRED) {
-            transaction.delete(SystemKeys.createCheckpointKey(rewriteId));
-          }
-          if (uncleared != null) {
-            DroppedSpanCollector.recordSpans(transaction, uncleared);
-          }
-          return next;
-        });
+    StoredCatalog committed =
+        store.changeCatalogAndKeys(
+            (stored, transaction) -> {
+              StoredCatalog next = finishPhase(stored, job, result);
+              RewriteJob nextJob = next.findRewrite(rewriteId);
+              if (hasEnded(nextJob)) {
+                execution.finishJob(transaction, findError(nextJob));
+              } else {
+                execution.getJob().getFence().guardTransaction(transaction);
+              }
+              if (uncleared != null) {
+                DroppedSpanCollector.recordSpans(transaction, uncleared);
+              }
+              return next;
+            });
+    hasFinishedJob = hasEnded(committed.findRewrite(rewriteId));
     LOG.info(
         "rewrite {} of {} ends phase {}: drain {} ms, fence {} ms, work {} ms",
         rewriteId,
@@ -158,13 +168,11 @@ final class RewriteDriver {
   }
 
   /** Copies the rows, and compares the copies with the originals at one snapshot. */
-  private PassCoordinator.Result backfillShadows(Catalog catalog, RewriteJob job) {
-    Function<TableBackfill.Pass, PassCoordinator> passes =
-        pass -> new PassCoordinator(context, catalog, job, pass);
-    if (copyResult == null) {
-      copyResult = passes.apply(TableBackfill.Pass.COPY).runPass();
-    }
-    PassCoordinator.Result result = copyResult;
+  private PassResult backfillShadows(Catalog catalog, RewriteJob job) {
+    Function<TableBackfill.Pass, RewritePass> passes =
+        pass -> new RewritePass(store.getCache(), execution, backfill, catalog, job, pass);
+    RewritePass copy = passes.apply(TableBackfill.Pass.COPY);
+    PassResult result = copy.runPass();
     if (result.failure() != null
         || job.failure() != null
         || !passes.apply(TableBackfill.Pass.CHECKSUM_TABLE).hasWork()) {
@@ -181,11 +189,15 @@ final class RewriteDriver {
       return result;
     } catch (MuroException e) {
       if (e.getSqlState() != SqlState.DATA_CORRUPTED) {
+        // The next attempt repeats only the verification. During an outage this commit would delay
+        // the error.
+        if (store.reachesSystemGroup()) {
+          copy.saveProgress(List.of());
+        }
         throw e;
       }
       LOG.error("rewrite {} is undone: {}", rewriteId, e.getMessage());
-      return new PassCoordinator.Result(
-          result.writtenBytes(), result.timestamp(), RewriteJob.Failure.of(e));
+      return result.addResult(PassResult.ofFailure(e));
     }
   }
 
@@ -196,8 +208,7 @@ final class RewriteDriver {
     return new DroppedSpanCollector(context).tryClearSpans(dropped) ? null : dropped;
   }
 
-  private StoredCatalog finishPhase(
-      StoredCatalog stored, RewriteJob driven, PassCoordinator.Result result) {
+  private StoredCatalog finishPhase(StoredCatalog stored, RewriteJob driven, PassResult result) {
     RewriteJob job = stored.findRewrite(rewriteId);
     if (job == null || job.phaseVersion() != driven.phaseVersion()) {
       return stored;

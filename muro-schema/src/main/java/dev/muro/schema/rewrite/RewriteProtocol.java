@@ -2,10 +2,12 @@ package dev.muro.schema.rewrite;
 
 import dev.muro.catalog.RewriteJob;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.table.rewrite.TableBackfill;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The messages between the node that drives a rewrite and the others. */
@@ -35,41 +37,42 @@ public final class RewriteProtocol {
       implements Response {}
 
   /**
-   * Runs the pass of the phase that began at {@code phaseVersion} on {@code chunk}, for about a
-   * second. A read-only pass reads at {@code snapshotTimestamp}, which the sender keeps open.
+   * Requests the pass of the phase that began at {@code phaseVersion}. A read-only pass reads at
+   * {@code snapshotTimestamp}, which the sender keeps open.
+   *
+   * @param tableIds by the key space at whose leaders the table's rows are processed
    */
   record RunPass(
       long rewriteId,
       long phaseVersion,
       TableBackfill.Pass pass,
-      Chunk chunk,
+      Map<Integer, Integer> tableIds,
       Bytes evaluationContext,
-      long snapshotTimestamp)
-      implements Request {}
+      long snapshotTimestamp) {}
 
   /**
    * The work that was committed.
    *
-   * @param remainder the suffixes that are left, or null
    * @param timestamp the highest commit timestamp
    * @param checksum the sum of the rows' checksums, in a read-only pass
    * @param failure why the pass can never succeed, or null
    */
-  record PassProgress(
-      @Nullable Span remainder,
-      long writtenBytes,
-      long timestamp,
-      long checksum,
-      RewriteJob.@Nullable Failure failure)
-      implements Response {
-    static PassProgress createInitial(Chunk chunk) {
-      return new PassProgress(chunk.suffixes(), 0, 0, 0, null);
+  record PassResult(
+      long writtenBytes, long timestamp, long checksum, RewriteJob.@Nullable Failure failure) {
+    static final PassResult EMPTY = new PassResult(0, 0, 0, null);
+
+    static PassResult ofFailure(MuroException error) {
+      return new PassResult(0, 0, 0, RewriteJob.Failure.of(error));
+    }
+
+    PassResult addResult(PassResult other) {
+      return new PassResult(
+          writtenBytes + other.writtenBytes,
+          Math.max(timestamp, other.timestamp),
+          checksum + other.checksum,
+          failure == null ? other.failure : failure);
     }
   }
-
-  record ProbeDriver(long rewriteId) implements Request {}
-
-  record DriverState(boolean isRunning) implements Response {}
 
   /** Some rows of a table. */
   record Chunk(int tableId, Span suffixes) {}

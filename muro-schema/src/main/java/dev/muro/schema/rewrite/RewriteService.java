@@ -1,7 +1,5 @@
 package dev.muro.schema.rewrite;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
@@ -10,14 +8,17 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
-import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.jobs.JobRecord;
+import dev.muro.jobs.JobService;
+import dev.muro.jobs.JobState;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.Transport;
@@ -26,9 +27,6 @@ import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.schema.rewrite.RewriteProtocol.CountTransactions;
-import dev.muro.schema.rewrite.RewriteProtocol.DriverState;
-import dev.muro.schema.rewrite.RewriteProtocol.ProbeDriver;
-import dev.muro.schema.rewrite.RewriteProtocol.RunPass;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
@@ -36,25 +34,23 @@ import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.SchemaChange;
-import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Starts, resumes, cancels and awaits the online rewrites, and serves those that other nodes drive.
+ * Starts, cancels and awaits the online rewrites, and serves those that other nodes drive.
  * Thread-safe.
  */
 public final class RewriteService implements LayoutRewriter {
@@ -62,25 +58,24 @@ public final class RewriteService implements LayoutRewriter {
   public static final int DEFAULT_BATCH_ROWS = 4096;
 
   private static final Logger LOG = LoggerFactory.getLogger(RewriteService.class);
-  private static final Duration PROBE_TIMEOUT = Duration.ofSeconds(1);
   private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
   private static final int POLLS_PER_REFRESH = 50;
 
   private final RewriteContext context;
   private final CatalogStore store;
   private final Executor executor;
-  private final PassWorker worker;
+  private final JobService jobs;
+  private final RewriteJobType jobType;
   private final OpenTransactions openTransactions;
-  private final Map<Long, RewriteDriver> drivers = new ConcurrentHashMap<>();
 
-  /** The catalog version at the previous call of {@link #resumeRewrites}. */
-  private volatile long previousResumeVersion;
+  /** The catalog version at the previous call of {@link #maintainRewrites}. */
+  private volatile long previousMaintenanceVersion;
 
   /** Starts to answer other nodes. Drivers and batches block threads of {@code executor}. */
   public RewriteService(
       Environment environment,
       Transport transport,
-      KvClient client,
+      JobService jobs,
       CatalogStore store,
       OpenTransactions openTransactions,
       ReplicaManager replicas,
@@ -97,14 +92,16 @@ public final class RewriteService implements LayoutRewriter {
         new RewriteContext(
             environment,
             transport,
-            client.withoutSampling(),
+            store.getClient(),
             store,
             replicas.getDirectory(),
             replicas.getAdmin(),
             rpc);
     this.store = store;
     this.executor = executor;
-    this.worker = new PassWorker(context, executor, batchRows);
+    this.jobs = jobs;
+    jobType = new RewriteJobType(context, jobs, batchRows);
+    jobs.registerType(RewriteJobType.KIND, jobType);
     this.openTransactions = openTransactions;
     rpc.serve((_, request) -> handleRequest(request));
   }
@@ -137,38 +134,59 @@ public final class RewriteService implements LayoutRewriter {
   }
 
   /**
-   * Drives the jobs whose coordinator has stopped and clears dropped data, if this node leads the
-   * system group. Blocks.
+   * Restarts postponed rewrites, creates missing jobs and clears dropped data, if this node leads
+   * the system group. Blocks.
    */
-  public void resumeRewrites() {
-    NodeId self = context.environment().nodeId();
-    boolean leadsSystemGroup =
-        context.directory().getLayout().locateKey(SystemKeys.CATALOG).leader().equals(self);
+  public void maintainRewrites() {
     StoredCatalog cached = store.getCache().getCurrent();
+    long previousVersion = previousMaintenanceVersion;
+    previousMaintenanceVersion = cached.catalog().version();
+    if (!jobs.isScheduler()) {
+      return;
+    }
     for (RewriteJob job : cached.rewrites()) {
       if (job.isPostponed()) {
         // The statement that has postponed a job gets one interval to start its own.
-        if (leadsSystemGroup && job.phaseVersion() <= previousResumeVersion) {
+        if (job.phaseVersion() <= previousVersion) {
           tryRestartJob(job);
         }
-      } else if (!job.isFinished()
-          && leadsSystemGroup
-          && !isDrivenAt(job.coordinator(), job.id())) {
-        startDriver(job.id(), /* isResumed= */ true);
+      } else if (!job.isFinished()) {
+        jobType.createMissingJob(job);
+        revertIfPaused(job.id());
       }
     }
-    previousResumeVersion = cached.catalog().version();
-    if (leadsSystemGroup) {
-      new DroppedSpanCollector(context).clearRecordedSpans();
-    }
+    new DroppedSpanCollector(context).clearRecordedSpans();
+  }
+
+  /**
+   * Commits {@code change}. If that begins a rewrite, starts its job and returns the identifier.
+   */
+  private Optional<Long> commitNewRewrite(
+      UnaryOperator<StoredCatalog> change, EvaluationContext evaluation) {
+    AtomicReference<@Nullable JobRecord> inserted = new AtomicReference<>();
+    store.changeCatalogAndKeys(
+        (stored, transaction) -> {
+          StoredCatalog result = change.apply(stored);
+          long version = result.catalog().version();
+          RewriteJob begun =
+              version > stored.catalog().version() ? result.findRewrite(version) : null;
+          inserted.set(
+              begun == null
+                  ? null
+                  : jobType.insertJob(transaction, begun, evaluation.encode(), Bytes.EMPTY));
+          return result;
+        });
+    Optional<JobRecord> job = Optional.ofNullable(inserted.get());
+    job.ifPresent(jobs::runInsertedJob);
+    return job.map(JobRecord::id);
   }
 
   private void tryRestartJob(RewriteJob job) {
     try {
-      StoredCatalog result =
-          store.changeCatalog(
-              stored -> PostponedRewrites.restartJob(stored, job, context.environment().nodeId()));
-      startDriver(result.catalog().version(), /* isResumed= */ false);
+      var _ =
+          commitNewRewrite(
+              stored -> PostponedRewrites.restartJob(stored, job, context.environment().nodeId()),
+              EvaluationContext.EMPTY);
     } catch (RewriteInProgressException e) {
       LOG.debug("rewrite {} stays postponed: {}", job.id(), e.getMessage());
     }
@@ -246,9 +264,8 @@ public final class RewriteService implements LayoutRewriter {
       EvaluationContext evaluation,
       String reason,
       boolean isAutomatic) {
-    AtomicReference<Optional<Long>> rewriteId = new AtomicReference<>(Optional.empty());
-    store.changeCatalogAndKeys(
-        (stored, transaction) -> {
+    return commitNewRewrite(
+        stored -> {
           RewriteTarget target = change.apply(stored);
           PostponedRewrites.checkNoConflict(stored, target.catalog(), statement.get());
           LayoutChange layoutChange =
@@ -256,7 +273,6 @@ public final class RewriteService implements LayoutRewriter {
           List<TableDescriptor> changed =
               Rewrites.listChangedTables(stored.catalog(), target.catalog());
           if (changed.isEmpty()) {
-            rewriteId.set(Optional.empty());
             return PostponedRewrites.removeReplacedJob(stored, layoutChange);
           }
           RewriteRequest request =
@@ -271,13 +287,9 @@ public final class RewriteService implements LayoutRewriter {
           long id = result.catalog().version();
           // A job that a lost majority would stall from its start is refused instead.
           store.checkWritable(Rewrites.listUsedSpans(result.catalog(), id));
-          transaction.put(SystemKeys.createSessionKey(id), evaluation.encode());
-          rewriteId.set(Optional.of(id));
           return result;
-        });
-    Optional<Long> started = requireNonNull(rewriteId.get());
-    started.ifPresent(id -> startDriver(id, /* isResumed= */ false));
-    return started;
+        },
+        evaluation);
   }
 
   /**
@@ -287,12 +299,16 @@ public final class RewriteService implements LayoutRewriter {
   public void awaitOwnJob(long rewriteId, Cancellation cancellation) {
     boolean isCancelled = false;
     try {
-      for (RewriteDriver driver = drivers.get(rewriteId);
-          driver != null;
-          driver = drivers.get(rewriteId)) {
-        MuroException obstacle = driver.getObstacle();
-        if (obstacle != null) {
-          throw obstacle;
+      for (int poll = 1; ; poll++) {
+        StoredCatalog stored = store.getCache().getCurrent();
+        RewriteJob running = stored.findRewrite(rewriteId);
+        if (running == null || running.isFinished() || running.isPostponed()) {
+          break;
+        }
+        if (!jobs.checkLocalExecution(rewriteId) && poll % POLLS_PER_REFRESH == 0) {
+          // The job is paused or has another owner.
+          store.refreshCache();
+          store.checkWritable(Rewrites.listUsedSpans(stored.catalog(), rewriteId));
         }
         if (cancellation.isCancelled() && !isCancelled) {
           isCancelled = true;
@@ -375,54 +391,35 @@ public final class RewriteService implements LayoutRewriter {
     } catch (MuroException e) {
       throw CatalogStore.toNotApplied(e, "the catalog to postpone rewrite " + rewriteId);
     }
+    revertIfPaused(rewriteId);
   }
 
   private boolean cancelJob(long rewriteId, String message) {
-    RewriteJob.Failure failure =
-        RewriteJob.Failure.of(new MuroException(SqlState.QUERY_CANCELED, message));
-    RewriteJob result =
-        store
-            .changeCatalog(
-                stored -> {
-                  RewriteJob job = stored.findRewrite(rewriteId);
-                  return job == null ? stored : RewriteSteps.cancelJob(stored, job, failure);
-                })
-            .findRewrite(rewriteId);
-    return result != null && result.failure() != null;
+    boolean isUndone = jobType.recordCancellation(rewriteId, message);
+    revertIfPaused(rewriteId);
+    return isUndone;
   }
 
-  private void startDriver(long rewriteId, boolean isResumed) {
-    RewriteDriver driver = new RewriteDriver(context, rewriteId, isResumed);
-    if (drivers.putIfAbsent(rewriteId, driver) == null) {
-      LOG.info("{} drives rewrite {}", context.environment().nodeId(), rewriteId);
-      executor.execute(
-          () -> {
-            try {
-              driver.runJob();
-            } finally {
-              drivers.remove(rewriteId);
-            }
-          });
+  /**
+   * Cancels, in the background, the paused job of a rewrite that has a failure and so must be
+   * undone.
+   */
+  private void revertIfPaused(long rewriteId) {
+    RewriteJob rewrite = store.getCache().getCurrent().findRewrite(rewriteId);
+    if (rewrite != null && rewrite.failure() != null) {
+      Futures.logFailure(
+          CompletableFuture.runAsync(
+              () ->
+                  jobs.findJob(rewriteId)
+                      .filter(job -> job.state() == JobState.PAUSED)
+                      .ifPresent(job -> jobs.cancelJob(job.id())),
+              executor));
     }
-  }
-
-  private boolean isDrivenAt(NodeId node, long rewriteId) {
-    return Futures.await(
-            context.callNode(node, new ProbeDriver(rewriteId), DriverState.class, PROBE_TIMEOUT))
-        .map(DriverState::isRunning)
-        .orElse(false);
   }
 
   private CompletableFuture<RewriteProtocol.Response> handleRequest(
       RewriteProtocol.Request request) {
     return switch (request) {
-      case RunPass pass -> worker.handleRequest(pass);
-      case ProbeDriver(long rewriteId) -> {
-        // A driver that is cut off from a group must not keep another node from trying.
-        RewriteDriver driver = drivers.get(rewriteId);
-        yield CompletableFuture.completedFuture(
-            new DriverState(driver != null && driver.getObstacle() == null));
-      }
       case RewriteProtocol.AnnounceFence fence ->
           CompletableFuture.completedFuture(openTransactions.recordAnnouncement(fence));
       case CountTransactions count ->

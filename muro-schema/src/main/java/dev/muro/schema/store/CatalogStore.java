@@ -20,6 +20,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.Transactions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;

@@ -51,12 +51,12 @@ public final class SystemKeys {
     return StorageKeys.createKey(1, Bytes.ofUtf8("join ").concat(secretHash));
   }
 
-  /** Returns the key of the progress of a rewrite's pass. */
+  /** Returns the key of the progress of a rewrite's pass in stored formats 1 to 3. */
   public static Bytes createCheckpointKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));
   }
 
-  /** Returns the key of the time zone, user and settings of the session that started a rewrite. */
+  /** Returns the key of the settings of a rewrite's session in stored formats 2 and 3. */
   public static Bytes createSessionKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("session " + rewriteId));
   }

@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.engine.ProcedureExecutor;
+import dev.muro.jobs.JobService;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.replica.GroupDirectory;
@@ -31,6 +32,7 @@ public final class SystemProcedures implements ProcedureExecutor {
       GroupDirectory directory,
       AllocatorControl control,
       CatalogStore catalogStore,
+      JobService jobs,
       PlacementStore placements,
       SequenceAllocator sequences) {
     Supplier<Catalog> catalog =
@@ -39,6 +41,7 @@ public final class SystemProcedures implements ProcedureExecutor {
           return catalogStore.getCache().getCatalog();
         };
     Stream.of(
+            JobProcedures.defineProcedures(jobs),
             new PolicyProcedures(topology, control, placements).defineProcedures(),
             new RecoveryProcedures(catalogStore, sequences, catalog).defineProcedures(),
             new DryRunProcedures(topology, control, catalog).defineProcedures(),

@@ -105,7 +105,7 @@ final class LayoutViews {
         .addColumn("failure", TEXT, job -> job.failure() == null ? null : job.failure().message());
   }
 
-  private static @Nullable Instant toInstant(long epochNanos) {
+  static @Nullable Instant toInstant(long epochNanos) {
     return epochNanos == 0 ? null : DateTimes.toInstant(TimeUnit.NANOSECONDS.toMicros(epochNanos));
   }
 }

@@ -4,6 +4,7 @@ import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
 import dev.muro.exec.operator.SystemViewSource;
+import dev.muro.jobs.JobService;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.sql.plan.SystemView;
@@ -23,6 +24,7 @@ public final class SystemViews implements SystemViewSource {
       PlacementStore placements,
       StatusService status,
       StatementView statements,
+      JobService jobs,
       SessionService sessions) {
     NodeViews nodeViews = new NodeViews(topology, status);
     views.addAll(
@@ -30,6 +32,7 @@ public final class SystemViews implements SystemViewSource {
             LayoutViews.defineFragments(fragments, catalog),
             LayoutViews.defineMoves(moves),
             LayoutViews.defineRewrites(catalog),
+            JobView.defineJobs(jobs),
             nodeViews.defineNodes(),
             nodeViews.defineLinks(),
             nodeViews.defineLocalLinks(),

@@ -1,14 +1,11 @@
-package dev.muro.schema.store;
+package dev.muro.txn.api;
 
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.txn.api.KvClient;
-import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.StaleSchemaException;
 import java.util.function.Function;
 
-/** Runs the transactions of schema changes. */
+/** Runs internal transactions on a thread that may block. */
 public final class Transactions {
   private static final int MAX_ATTEMPTS = 50;
 
@@ -17,7 +14,10 @@ public final class Transactions {
 
   private Transactions() {}
 
-  /** Runs {@code body} and commits, again after each conflict other than a schema fence. */
+  /**
+   * Runs {@code body} and commits, again after each conflict other than a schema fence or a failed
+   * condition.
+   */
   public static <T> Committed<T> runWithRetries(
       KvClient client, long schemaVersion, Function<KvTransaction, T> body) {
     KvTransaction transaction = null;
@@ -37,6 +37,7 @@ public final class Transactions {
       } catch (MuroException e) {
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE
             || e instanceof StaleSchemaException
+            || e instanceof ConditionFailedException
             || attempt == MAX_ATTEMPTS) {
           throw e;
         }

@@ -4,37 +4,37 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
-import dev.muro.schema.rewrite.RewriteProtocol.PassProgress;
+import dev.muro.jobs.JobError;
+import dev.muro.jobs.SpanPass;
+import dev.muro.jobs.SpanPass.Step;
+import dev.muro.schema.rewrite.RewriteProtocol.PassResult;
 import dev.muro.schema.rewrite.RewriteProtocol.RunPass;
 import dev.muro.schema.store.StoredCatalog;
-import dev.muro.schema.store.Transactions;
 import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.StaleSchemaException;
+import dev.muro.txn.api.Transactions;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
-import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** Runs the batches of a pass at the node that leads their rows, and paces them. */
-final class PassWorker {
-  private static final Logger LOG = LoggerFactory.getLogger(PassWorker.class);
+final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
+  private static final Logger LOG = LoggerFactory.getLogger(BackfillWorker.class);
   private static final Duration WORK_DURATION = Duration.ofSeconds(1);
   private static final Duration TIME_SLICE = Duration.ofMillis(10);
 
@@ -45,7 +45,7 @@ final class PassWorker {
   private static final int PAUSE_DIVISOR = 4;
 
   private final RewriteContext context;
-  private final Executor executor;
+
   private final int maxBatchRows;
 
   /**
@@ -53,50 +53,32 @@ final class PassWorker {
    */
   private static final int MIN_BATCH_DIVISOR = 8;
 
-  private static final int MAX_ANSWER_COUNT = 256;
-
-  /**
-   * The running and the latest requests. A coordinator whose call timed out, or a second one, gets
-   * their answers instead of repeating the work.
-   */
-  private final SequencedMap<RunPass, CompletableFuture<PassProgress>> answers =
-      new LinkedHashMap<>();
-
   /**
    * Halved after repeated conflicts, so that a batch can commit between the tellers of busy rows.
    */
   private volatile int batchRows;
 
-  PassWorker(RewriteContext context, Executor executor, int maxBatchRows) {
+  /** The suffixes that are left, or null, and the work so far. */
+  private record PassProgress(@Nullable Span remainder, PassResult result) {}
+
+  BackfillWorker(RewriteContext context, int maxBatchRows) {
     this.context = context;
-    this.executor = executor;
     this.maxBatchRows = maxBatchRows;
     this.batchRows = maxBatchRows;
   }
 
-  synchronized CompletableFuture<RewriteProtocol.Response> handleRequest(RunPass request) {
-    CompletableFuture<PassProgress> answer = answers.get(request);
-    if (answer == null
-        || answer.isCompletedExceptionally()
-        || (answer.isDone() && request.chunk().suffixes().equals(answer.resultNow().remainder()))) {
-      answer =
-          CompletableFuture.supplyAsync(
-              () -> createScope(request).callCancellable(() -> runBatches(request)), executor);
-      var _ =
-          answer.whenComplete(
-              (_, failure) -> {
-                // The coordinator only repeats the request.
-                if (failure != null) {
-                  LOG.warn(
-                      "pass {} of rewrite {} failed", request.pass(), request.rewriteId(), failure);
-                }
-              });
-      answers.putLast(request, answer);
-    }
-    if (answers.size() > MAX_ANSWER_COUNT) {
-      answers.pollFirstEntry();
-    }
-    return answer.thenApply(progress -> progress);
+  @Override
+  public Step<PassResult> processPrefix(RunPass request, Span span) {
+    int keySpaceId = StorageKeys.getKeySpaceId(span.start());
+    int tableId = requireNonNull(request.tableIds().get(keySpaceId));
+    PassProgress progress =
+        createScope(request)
+            .callCancellable(() -> runBatches(request, tableId, StorageKeys.getSuffixes(span)));
+    return new Step<>(
+        progress.remainder() == null
+            ? null
+            : StorageKeys.createSpan(keySpaceId, progress.remainder()),
+        progress.result());
   }
 
   /** Returns a scope that ends a batch once its phase has ended, as after a cancellation. */
@@ -121,8 +103,8 @@ final class PassWorker {
         });
   }
 
-  private PassProgress runBatches(RunPass request) {
-    PassProgress progress = PassProgress.createInitial(request.chunk());
+  private PassProgress runBatches(RunPass request, int tableId, Span suffixes) {
+    PassProgress progress = new PassProgress(suffixes, PassResult.EMPTY);
     long deadlineNanos = context.getNowNanos() + WORK_DURATION.toNanos();
     while (progress.remainder() != null && context.getNowNanos() < deadlineNanos) {
       try {
@@ -134,7 +116,7 @@ final class PassWorker {
         }
         Catalog catalog = stored.catalog();
         TableBackfill backfill =
-            new TableBackfill(catalog, catalog.getTable(request.chunk().tableId()), request.pass());
+            new TableBackfill(catalog, catalog.getTable(tableId), request.pass());
         progress =
             request.pass().isReadOnly()
                 ? sumBatch(backfill, request.snapshotTimestamp(), progress)
@@ -143,14 +125,10 @@ final class PassWorker {
         context.store().awaitVersion(e.getMinimumVersion());
       } catch (MuroException e) {
         // Only the coordinator can replace a snapshot that is no longer readable.
-        if (!isTransient(e)
+        if (!JobError.isTransient(e)
             || (request.pass().isReadOnly() && e.getSqlState() == SqlState.SERIALIZATION_FAILURE)) {
           return new PassProgress(
-              progress.remainder(),
-              progress.writtenBytes(),
-              progress.timestamp(),
-              progress.checksum(),
-              RewriteJob.Failure.of(e));
+              progress.remainder(), progress.result().addResult(PassResult.ofFailure(e)));
         }
         LOG.debug("a batch of rewrite {} failed: {}", request.rewriteId(), e.getMessage());
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
@@ -213,10 +191,9 @@ final class PassWorker {
     }
     return new PassProgress(
         isLast ? null : new Span(next, suffixes.end()),
-        before.writtenBytes() + batch.writtenBytes(),
-        Math.max(before.timestamp(), committed.timestamp()),
-        0,
-        null);
+        before
+            .result()
+            .addResult(new PassResult(batch.writtenBytes(), committed.timestamp(), 0, null)));
   }
 
   private PassProgress sumBatch(TableBackfill backfill, long timestamp, PassProgress before) {
@@ -232,7 +209,8 @@ final class PassWorker {
     if (remainder != null) {
       context.sleepFor(Duration.ofNanos((context.getNowNanos() - startNanos) / PAUSE_DIVISOR));
     }
-    return new PassProgress(remainder, 0, 0, before.checksum() + sum.sum(), null);
+    return new PassProgress(
+        remainder, before.result().addResult(new PassResult(0, 0, sum.sum(), null)));
   }
 
   /**
@@ -249,12 +227,5 @@ final class PassWorker {
         }
       }
     }
-  }
-
-  /**
-   * Conflicts, unknown outcomes, outages and exhausted resources pass; errors in the data do not.
-   */
-  private static boolean isTransient(MuroException error) {
-    return Stream.of("40", "53", "57").anyMatch(error.getSqlState().getCode()::startsWith);
   }
 }

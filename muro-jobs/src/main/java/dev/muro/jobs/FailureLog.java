@@ -1,0 +1,49 @@
+package dev.muro.jobs;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.time.Duration;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Logs the failures of a repeated task as warnings: the first at once, and then at most one a
+ * minute for each SQLSTATE, with the number of failures so far. Confined to one thread.
+ */
+public final class FailureLog {
+  private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
+  private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
+
+  private final String taskName;
+  private final LongSupplier monotonicNanos;
+  private final Map<SqlState, Long> lastWarningNanos = new EnumMap<>(SqlState.class);
+  private long failureCount;
+
+  public FailureLog(String taskName, LongSupplier monotonicNanos) {
+    this.taskName = taskName;
+    this.monotonicNanos = monotonicNanos;
+  }
+
+  /** Counts {@code failure}. The warning of an internal error has a stack trace. */
+  public void logFailure(RuntimeException failure) {
+    failureCount++;
+    SqlState state =
+        failure instanceof MuroException coded ? coded.getSqlState() : SqlState.INTERNAL_ERROR;
+    long nowNanos = monotonicNanos.getAsLong();
+    Long previousNanos = lastWarningNanos.get(state);
+    if (previousNanos == null || nowNanos - previousNanos >= WARNING_INTERVAL.toNanos()) {
+      lastWarningNanos.put(state, nowNanos);
+      LOG.atWarn()
+          .setCause(state == SqlState.INTERNAL_ERROR ? failure : null)
+          .log(
+              "{} failed with {} (failure {}): {}",
+              taskName,
+              state.getCode(),
+              failureCount,
+              failure.getMessage());
+    }
+  }
+}

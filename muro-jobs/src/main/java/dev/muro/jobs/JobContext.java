@@ -1,0 +1,156 @@
+package dev.muro.jobs;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.CancellationScope;
+import dev.muro.common.Codec;
+import dev.muro.common.Environment;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.txn.api.KvTransaction;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A job during one period of ownership by this node. Only the job's thread may use its public
+ * methods.
+ */
+public final class JobContext {
+  private final Environment environment;
+  private final JobStore store;
+  private final CancellationScope scope = new CancellationScope(this::checkNotStopped);
+  private final FailureLog failures;
+  private volatile JobRecord job;
+  private volatile boolean isStopped;
+  private volatile @Nullable MuroException blockingError;
+
+  JobContext(Environment environment, JobStore store, JobRecord job) {
+    this.environment = environment;
+    this.store = store;
+    this.job = job;
+    failures =
+        new FailureLog(
+            "a step of " + job.kind() + " job " + job.id(), environment.clock()::getMonotonicNanos);
+  }
+
+  /** Returns the record, with the last committed checkpoint. */
+  public JobRecord getJob() {
+    return job;
+  }
+
+  /** Returns the last committed checkpoint, or empty before the first. */
+  public <T> Optional<T> findCheckpoint(Codec<T> codec) {
+    return Optional.of(job.progress().checkpoint())
+        .filter(bytes -> !bytes.isEmpty())
+        .map(codec::decode);
+  }
+
+  /** Commits {@code checkpoint}. Fails with 57014 if this node no longer owns the job. */
+  public void saveCheckpoint(Bytes checkpoint, double fractionCompleted) {
+    saveCheckpoint(checkpoint, fractionCompleted, _ -> {});
+  }
+
+  /**
+   * As above, atomically with {@code writes}, which runs once per attempt. They take effect exactly
+   * once if the caller lets every error propagate out of {@link JobType#runJob}.
+   */
+  public void saveCheckpoint(
+      Bytes checkpoint, double fractionCompleted, Consumer<KvTransaction> writes) {
+    updateOwnedJob(
+        (stored, transaction) -> {
+          writes.accept(transaction);
+          return stored.withCheckpoint(checkpoint, fractionCompleted);
+        });
+    reportProgress();
+  }
+
+  /** Declares that an earlier 57P03 no longer blocks this owner. A checkpoint implies it. */
+  public void reportProgress() {
+    blockingError = null;
+  }
+
+  /**
+   * Ends the job if {@code transaction} commits, which requires this ownership. That saves the
+   * commit after {@link JobType#runJob}, which must return next. The job is not reverted.
+   */
+  public void finishJob(KvTransaction transaction, @Nullable JobError error) {
+    job.getFence().guardTransaction(transaction);
+    JobStore.writeJob(
+        transaction, job.getFence(), job.toFinished(error, environment.clock().getWallNanos()));
+  }
+
+  /** Commits {@code change} if the stored epoch is this context's, and returns the new record. */
+  JobRecord updateOwnedJob(BiFunction<JobRecord, KvTransaction, JobRecord> change) {
+    JobRecord updated =
+        store
+            .updateJob(
+                job.id(),
+                (stored, transaction) -> {
+                  if (stored.epoch() != job.epoch()) {
+                    throw createOwnershipError();
+                  }
+                  return change.apply(stored, transaction);
+                })
+            .current();
+    adoptRecord(updated);
+    return updated;
+  }
+
+  /** Stops this context if the stored record has another epoch. Blocks. */
+  void verifyOwnership() {
+    if (store.findJob(job.id()).filter(stored -> stored.epoch() == job.epoch()).isEmpty()) {
+      stopExecution();
+    }
+  }
+
+  private void adoptRecord(JobRecord stored) {
+    if (stored.epoch() == job.epoch()) {
+      job = stored;
+    } else {
+      stopExecution();
+    }
+  }
+
+  /**
+   * Fails the current and all later waits of the job's thread. Call it only once the epoch has
+   * ended.
+   */
+  void stopExecution() {
+    isStopped = true;
+    scope.wakeThread();
+  }
+
+  boolean isStopped() {
+    return isStopped;
+  }
+
+  CancellationScope getScope() {
+    return scope;
+  }
+
+  /** Returns the 57P03 of the last attempt, or null if the job has made progress since. */
+  @Nullable MuroException getBlockingError() {
+    return blockingError;
+  }
+
+  void logFailure(MuroException error) {
+    failures.logFailure(error);
+  }
+
+  void recordFailure(MuroException error) {
+    logFailure(error);
+    blockingError = error.getSqlState() == SqlState.CANNOT_CONNECT_NOW ? error : null;
+  }
+
+  private void checkNotStopped() {
+    if (isStopped) {
+      throw createOwnershipError();
+    }
+  }
+
+  private MuroException createOwnershipError() {
+    return new MuroException(
+        SqlState.QUERY_CANCELED, "epoch " + job.epoch() + " of job " + job.id() + " has ended");
+  }
+}

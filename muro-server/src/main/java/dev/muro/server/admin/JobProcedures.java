@@ -1,0 +1,24 @@
+package dev.muro.server.admin;
+
+import dev.muro.jobs.JobService;
+import dev.muro.types.SqlType;
+import java.util.List;
+import java.util.function.LongConsumer;
+
+/** The procedures that control jobs. */
+final class JobProcedures {
+  private JobProcedures() {}
+
+  static List<ProcedureDefinition> defineProcedures(JobService jobs) {
+    return List.of(
+        defineControl("pause_job", jobs::pauseJob),
+        defineControl("resume_job", jobs::resumeJob),
+        defineControl("cancel_job", jobs::cancelJob));
+  }
+
+  private static ProcedureDefinition defineControl(String name, LongConsumer control) {
+    return ProcedureDefinition.ofCommand(
+            name, arguments -> control.accept(arguments.getValue("job_id", Long.class)))
+        .addParameter("job_id", SqlType.INT8);
+  }
+}

@@ -1,0 +1,29 @@
+package dev.muro.server.status;
+
+import dev.muro.jobs.JobRecord;
+import dev.muro.jobs.JobService;
+import dev.muro.types.SqlType;
+
+/** Defines {@code muro.jobs}. */
+final class JobView {
+  private JobView() {}
+
+  static ViewDefinition<JobRecord> defineJobs(JobService jobs) {
+    return new ViewDefinition<>("jobs", jobs::listJobs)
+        .addColumn("job_id", SqlType.INT8, JobRecord::id)
+        .addColumn("kind", SqlType.TEXT, JobRecord::kind)
+        .addColumn("name", SqlType.TEXT, JobRecord::name)
+        .addColumn("state", SqlType.TEXT, job -> job.state().getSqlName())
+        .addColumn("fraction_completed", SqlType.FLOAT8, job -> job.progress().fractionCompleted())
+        .addColumn(
+            "error",
+            SqlType.TEXT,
+            job -> job.progress().error() == null ? null : job.progress().error().message())
+        .addColumn(
+            "started_at", SqlType.TIMESTAMPTZ, job -> LayoutViews.toInstant(job.startedAtNanos()))
+        .addColumn(
+            "finished_at",
+            SqlType.TIMESTAMPTZ,
+            job -> LayoutViews.toInstant(job.finishedAtNanos()));
+  }
+}
