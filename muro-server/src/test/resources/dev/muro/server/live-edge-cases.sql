@@ -84,3 +84,13 @@ SELECT generate_series(1, unnest(ARRAY[2, 1])), generate_series(1, 3), unnest(AR
 SELECT DISTINCT ON (owner) owner, id, unnest(ARRAY[qty, 0]), count(*) OVER () FROM entries ORDER BY owner, id DESC
 SELECT count(*) FROM owners o GROUP BY DISTINCT ROLLUP (city || 'x', boss), ROLLUP (o.city || 'x', id)
 SELECT unnest(ARRAY[name, city]), upper(unnest(ARRAY[name, city])), count(*) FROM owners GROUP BY id, unnest(ARRAY[name, city])
+SELECT to_date(day::text, 'J') FROM generate_series(1, 9000000, 997) day
+SELECT to_date('-1', 'J')
+SELECT to_date('-32044', 'J')
+SELECT to_date(day::text, 'J') FROM generate_series(-32045, -46000, -1) day
+SELECT to_date(day::text, 'J') FROM generate_series(2415000, 2415100) day
+SELECT 's1'::interval, 'day 1'::interval, 'h1m2'::interval, '1 day hour'::interval, 'ago 1 day'::interval, '1 day ago 2 hours'::interval, '1:00 h 2 d'::interval
+SELECT 'day1'::interval
+SELECT 'day'::interval
+SELECT '1 s1'::interval
+SELECT '1 ago'::interval

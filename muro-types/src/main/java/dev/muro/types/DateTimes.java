@@ -8,9 +8,16 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
+import java.time.temporal.ChronoField;
 import java.time.temporal.ChronoUnit;
 
-/** Conversions, range checks and calendar arithmetic for dates and timestamps. */
+/**
+ * Conversions, range checks and calendar arithmetic for dates and timestamps.
+ *
+ * <p>Conversions and arithmetic preserve the {@link Infinities}, whose microseconds since 1970 are
+ * {@code Long.MIN_VALUE} and {@code Long.MAX_VALUE}. That is a stored format. {@code checkRange}
+ * and {@link #toDate} accept only finite values.
+ */
 public final class DateTimes {
   public static final long MICROS_PER_SECOND = 1_000_000;
   public static final long MICROS_PER_MINUTE = 60 * MICROS_PER_SECOND;
@@ -28,16 +35,28 @@ public final class DateTimes {
 
   /** Returns the microseconds since 1970, truncating any finer precision. */
   public static long toEpochMicros(Instant instant) {
+    int sign = Infinities.getInstantSign(instant);
+    if (sign != 0) {
+      return sign > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
     return instant.getEpochSecond() * MICROS_PER_SECOND + instant.getNano() / NANOS_PER_MICRO;
   }
 
   /** Returns the microseconds since 1970, reading {@code timestamp} as UTC. */
   public static long toEpochMicros(LocalDateTime timestamp) {
-    return toEpochMicros(timestamp.toInstant(ZoneOffset.UTC));
+    int sign = Infinities.getDateSign(timestamp.toLocalDate());
+    if (sign != 0) {
+      return sign > 0 ? Long.MAX_VALUE : Long.MIN_VALUE;
+    }
+    return timestamp.toEpochSecond(ZoneOffset.UTC) * MICROS_PER_SECOND
+        + timestamp.get(ChronoField.MICRO_OF_SECOND);
   }
 
   /** Converts microseconds since 1970. */
   public static Instant toInstant(long epochMicros) {
+    if (isInfiniteMicros(epochMicros)) {
+      return epochMicros > 0 ? Instant.MAX : Instant.MIN;
+    }
     return Instant.ofEpochSecond(
         Math.floorDiv(epochMicros, MICROS_PER_SECOND),
         Math.floorMod(epochMicros, MICROS_PER_SECOND) * NANOS_PER_MICRO);
@@ -45,12 +64,48 @@ public final class DateTimes {
 
   /** Reads {@code timestamp} in {@code zone}; an ambiguous time takes the later offset. */
   public static Instant toInstant(LocalDateTime timestamp, ZoneId zone) {
+    if (Infinities.isInfinite(timestamp)) {
+      return (Instant) Infinities.convertValue(timestamp, TypeKind.TIMESTAMPTZ);
+    }
     return checkRange(timestamp.atZone(zone).withLaterOffsetAtOverlap().toInstant());
   }
 
   /** Converts microseconds since 1970. */
   public static LocalDateTime toLocalDateTime(long epochMicros) {
-    return LocalDateTime.ofInstant(toInstant(epochMicros), ZoneOffset.UTC);
+    if (isInfiniteMicros(epochMicros)) {
+      return epochMicros > 0 ? LocalDateTime.MAX : LocalDateTime.MIN;
+    }
+    return LocalDateTime.ofEpochSecond(
+        Math.floorDiv(epochMicros, MICROS_PER_SECOND),
+        (int) Math.floorMod(epochMicros, MICROS_PER_SECOND) * NANOS_PER_MICRO,
+        ZoneOffset.UTC);
+  }
+
+  /**
+   * Returns the local time of a date, timestamp or timestamptz in {@code zone}, without a range
+   * check.
+   */
+  public static LocalDateTime toLocalDateTime(Object value, ZoneId zone) {
+    if (Infinities.isInfinite(value)) {
+      return (LocalDateTime) Infinities.convertValue(value, TypeKind.TIMESTAMP);
+    }
+    return switch (value) {
+      case LocalDate date -> date.atStartOfDay();
+      case Instant instant -> LocalDateTime.ofInstant(instant, zone);
+      default -> (LocalDateTime) value;
+    };
+  }
+
+  /** Returns {@code date} at {@code time}, or fails with 22008 outside the range of timestamp. */
+  public static LocalDateTime toTimestamp(LocalDate date, LocalTime time) {
+    return Infinities.isInfinite(date)
+        ? (LocalDateTime) Infinities.convertValue(date, TypeKind.TIMESTAMP)
+        : checkRange(date.atTime(time));
+  }
+
+  /** Returns whether {@code micros} encodes an infinite timestamp. */
+  public static boolean isInfiniteMicros(long micros) {
+    return micros == Long.MAX_VALUE || micros == Long.MIN_VALUE;
   }
 
   /** Returns the microseconds since midnight. */
@@ -89,8 +144,16 @@ public final class DateTimes {
     return instant;
   }
 
+  /** Adds {@code dayCount} days, or fails with 22008 outside the range of type date. */
+  public static LocalDate addDays(LocalDate date, long dayCount) {
+    return Infinities.isInfinite(date) ? date : toDate(date.toEpochDay() + dayCount);
+  }
+
   /** Adds months, then days, then microseconds. */
   public static LocalDateTime add(LocalDateTime timestamp, Interval interval) {
+    if (Infinities.isInfinite(timestamp)) {
+      return timestamp;
+    }
     return checkRange(
         timestamp
             .plusMonths(interval.months())
@@ -100,6 +163,9 @@ public final class DateTimes {
 
   /** Adds months and days in the local time of {@code zone}, then elapsed microseconds. */
   public static Instant add(Instant instant, Interval interval, ZoneId zone) {
+    if (Infinities.isInfinite(instant)) {
+      return instant;
+    }
     Instant result = instant;
     if (interval.months() != 0) {
       result = toInstant(LocalDateTime.ofInstant(result, zone).plusMonths(interval.months()), zone);
@@ -108,12 +174,6 @@ public final class DateTimes {
       result = toInstant(LocalDateTime.ofInstant(result, zone).plusDays(interval.days()), zone);
     }
     return checkRange(result.plus(interval.micros(), ChronoUnit.MICROS));
-  }
-
-  /** Creates the error 0A000 for infinite dates and timestamps. */
-  public static MuroException createInfinityError() {
-    return new MuroException(
-        SqlState.FEATURE_NOT_SUPPORTED, "infinite dates and timestamps are not supported");
   }
 
   private static void checkTimestampDay(long epochDay) {

@@ -63,6 +63,9 @@ public final class TypeModifiers {
   }
 
   private static long roundMicros(long epochMicros, int fractionalDigits) {
+    if (DateTimes.isInfiniteMicros(epochMicros)) {
+      return epochMicros;
+    }
     long unitMicros = DateTimes.MICROS_PER_SECOND / Math.powExact(10L, fractionalDigits);
     long offset = epochMicros - ROUNDING_ORIGIN_MICROS;
     return ROUNDING_ORIGIN_MICROS

@@ -89,6 +89,8 @@ class ValueEncodingTest {
 
   private static Arbitrary<?> createValues(TypeKind kind) {
     Arbitrary<Long> micros = Arbitraries.longs().between(-MAX_TEST_MICROS, MAX_TEST_MICROS);
+    Arbitrary<Long> timestampMicros =
+        Arbitraries.oneOf(micros, micros, micros, Arbitraries.of(Long.MIN_VALUE, Long.MAX_VALUE));
     Arbitrary<Integer> smallIntegers = Arbitraries.integers().between(-60, 60);
     return switch (kind) {
       case BOOLEAN -> Arbitraries.of(true, false);
@@ -108,9 +110,9 @@ class ValueEncodingTest {
               .ofMaxSize(4)
               .map(parts -> String.join("", parts));
       case CHAR -> Arbitraries.strings().withChars(" a\1é").ofMaxLength(4).map(PaddedString::of);
-      case DATE -> micros.map(value -> DateTimes.toLocalDateTime(value).toLocalDate());
-      case TIMESTAMP -> micros.map(DateTimes::toLocalDateTime);
-      case TIMESTAMPTZ -> micros.map(DateTimes::toInstant);
+      case DATE -> timestampMicros.map(value -> DateTimes.toLocalDateTime(value).toLocalDate());
+      case TIMESTAMP -> timestampMicros.map(DateTimes::toLocalDateTime);
+      case TIMESTAMPTZ -> timestampMicros.map(DateTimes::toInstant);
       case INTERVAL -> Combinators.combine(smallIntegers, smallIntegers, micros).as(Interval::new);
       case UUID -> Combinators.combine(Arbitraries.longs(), Arbitraries.longs()).as(UUID::new);
       case BYTEA ->

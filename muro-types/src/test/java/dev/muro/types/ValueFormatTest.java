@@ -47,6 +47,16 @@ class ValueFormatTest {
     assertEncodings(SqlArray.of(Arrays.asList(1L, null), false), "6011017e01", "011402030200");
   }
 
+  @Test
+  void infinitiesHaveFixedBytes() {
+    assertEncodings(LocalDate.MIN, "400baaf5cec326", "0108b3f389a3a115");
+    assertEncodings(LocalDate.MAX, "4015550a1b48f7", "0108eea3daa1a115");
+    assertEncodings(LocalDateTime.MIN, "41088000000000000000", "01098000000000000000");
+    assertEncodings(LocalDateTime.MAX, "41187fffffffffffffff", "01097fffffffffffffff");
+    assertEncodings(Instant.MIN, "42088000000000000000", "010a8000000000000000");
+    assertEncodings(Instant.MAX, "42187fffffffffffffff", "010a7fffffffffffffff");
+  }
+
   private static void assertEncodings(@Nullable Object value, String keyHex, String rowHex) {
     @Nullable Object[] row = {value};
     assertThat(HexFormat.of().formatHex(KeyCodec.encode(row).unwrap())).isEqualTo(keyHex);

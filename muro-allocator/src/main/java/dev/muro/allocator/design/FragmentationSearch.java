@@ -14,6 +14,7 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.physical.TableAccess;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.replica.Layout;
+import dev.muro.types.Infinities;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -28,6 +29,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one table's column groups and slices together, for its short and its analytic statements.
@@ -235,7 +237,9 @@ final class FragmentationSearch {
                 KeyCodec.encode(
                     new Object[] {Expressions.evaluate(bound, query.decodeEvaluation())});
             long selectedCount =
-                encodeSample(column.index()).filter(value -> value.compareTo(encoded) >= 0).count();
+                encodeSample(column.index(), _ -> true)
+                    .filter(value -> value.compareTo(encoded) >= 0)
+                    .count();
             if (selectedCount < MAX_SLICE_SHARE * statistics.sampleRows().size()) {
               slicings.add(addBound(column.index(), encoded));
             }
@@ -246,7 +250,10 @@ final class FragmentationSearch {
     return List.copyOf(slicings);
   }
 
-  /** Returns a slice from the time that inserts now write. Sampled rows can all be much older. */
+  /**
+   * Returns a slice from the time that inserts now write. Sampled rows can all be much older.
+   * Infinite values are ignored, since no insert of a current time would reach their slice.
+   */
   private Optional<Slicing> findNewSlice() {
     if (Arrays.stream(columnBytes).sum() < MIN_SLICED_ROW_BYTES) {
       return Optional.empty();
@@ -260,7 +267,8 @@ final class FragmentationSearch {
             time ->
                 addBound(
                     time.getKey(),
-                    encodeSample(time.getKey()).reduce(time.getValue(), Bytes::max)));
+                    encodeSample(time.getKey(), value -> !Infinities.isInfinite(value))
+                        .reduce(time.getValue(), Bytes::max)));
   }
 
   /** An update of a sliced table's row is never applied in place, so such a table is not sliced. */
@@ -278,8 +286,10 @@ final class FragmentationSearch {
     return new Slicing(column, List.copyOf(bounds));
   }
 
-  private Stream<Bytes> encodeSample(int column) {
-    return statistics.sampleRows().stream().map(row -> KeyCodec.encode(new Object[] {row[column]}));
+  private Stream<Bytes> encodeSample(int column, Predicate<@Nullable Object> filter) {
+    return statistics.sampleRows().stream()
+        .filter(row -> filter.test(row[column]))
+        .map(row -> KeyCodec.encode(new Object[] {row[column]}));
   }
 
   private double computeShortScore(TableLayout layout) {

@@ -8,6 +8,7 @@ import dev.muro.planner.workload.WhatIfPlanner;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Infinities;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -150,8 +151,10 @@ record TableUse(
       Expression value = row.get(column);
       if (isTime(value.type()) && Expressions.isRowIndependent(value)) {
         try {
-          times.put(
-              column, KeyCodec.encode(new Object[] {Expressions.evaluate(value, evaluation)}));
+          Object time = Expressions.evaluate(value, evaluation);
+          if (!Infinities.isInfinite(time)) {
+            times.put(column, KeyCodec.encode(new Object[] {time}));
+          }
         } catch (MuroException _) {
           // That execution failed too, and inserted nothing.
         }

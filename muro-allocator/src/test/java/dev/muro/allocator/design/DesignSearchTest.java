@@ -80,6 +80,7 @@ class DesignSearchTest {
   private double deviceCount = 100_000;
   private double eventCount = 100_000;
   private boolean usesDepots;
+  private boolean hasInfiniteEvents;
   private long sampledDevicesPerSite = 20_000;
 
   /** If not empty, the values that replace the manual of a device. */
@@ -161,6 +162,21 @@ class DesignSearchTest {
     assertThat(runRounds(10)).isEmpty();
 
     policy = AllocatorPolicy.DEFAULT;
+    assertThat(runRounds(10))
+        .singleElement()
+        .isInstanceOfSatisfying(
+            LayoutChange.Fragment.class,
+            change ->
+                assertThat(change.sliceBounds())
+                    .containsExactly(KeyCodec.encode(Instant.parse("2027-03-01T00:00:00Z"))));
+  }
+
+  @Test
+  void newSliceIgnoresInfiniteTimes() {
+    eventCount = 3_000_000;
+    hasInfiniteEvents = true;
+    addStatement("INSERT INTO events VALUES (5, 6, 'infinity', 'x')", false, 250);
+    addStatement(INSERT, false, 250);
     assertThat(runRounds(10))
         .singleElement()
         .isInstanceOfSatisfying(
@@ -315,7 +331,12 @@ class DesignSearchTest {
 
   private Object[] createEvent(long id) {
     return new Object[] {
-      id, id, EPOCH.plus(Duration.ofDays(id * 730 / 200)), "p".repeat(documentBytes)
+      id,
+      id,
+      (hasInfiniteEvents && id % 50 == 0)
+          ? Instant.MAX
+          : EPOCH.plus(Duration.ofDays(id * 730 / 200)),
+      "p".repeat(documentBytes)
     };
   }
 

@@ -392,6 +392,10 @@ final class Estimator {
             rangesByVariable.computeIfAbsent(
                 variable, _ -> new double[] {Double.NEGATIVE_INFINITY, Double.POSITIVE_INFINITY});
         double position = ColumnStatistics.toPosition(value);
+        if (!condition.operator().acceptsOrder(0)) {
+          // An exclusive bound at an infinity excludes the rows with that value.
+          position = Math.clamp(position, -Double.MAX_VALUE, Double.MAX_VALUE);
+        }
         // A discrete value covers the half unit on either side.
         double slack =
             (value instanceof Long || value instanceof LocalDate ? 0.5 : 0)

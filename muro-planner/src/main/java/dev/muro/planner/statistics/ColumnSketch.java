@@ -39,6 +39,8 @@ final class ColumnSketch {
   private final QuantileSketch positions = new QuantileSketch();
 
   private long nullCount;
+  private long negativeInfinityCount;
+  private long positiveInfinityCount;
   private long byteCount;
 
   /** The form in which a sketch crosses the network. */
@@ -48,6 +50,8 @@ final class ColumnSketch {
       Bytes frequentValues,
       QuantileSketch.Encoded positions,
       long nullCount,
+      long negativeInfinityCount,
+      long positiveInfinityCount,
       long byteCount) {}
 
   ColumnSketch() {
@@ -75,6 +79,10 @@ final class ColumnSketch {
     double position = ColumnStatistics.toPosition(value);
     if (Double.isFinite(position)) {
       positions.addValue(position);
+    } else if (position < 0) {
+      negativeInfinityCount++;
+    } else if (position > 0) {
+      positiveInfinityCount++;
     }
   }
 
@@ -85,6 +93,8 @@ final class ColumnSketch {
         Bytes.wrap(frequentValues.toByteArray()),
         positions.encode(),
         nullCount,
+        negativeInfinityCount,
+        positiveInfinityCount,
         byteCount);
   }
 
@@ -97,6 +107,8 @@ final class ColumnSketch {
         FrequentLongsSketch.getInstance(MemorySegment.ofArray(other.frequentValues().unwrap())));
     positions.merge(other.positions());
     nullCount += other.nullCount();
+    negativeInfinityCount += other.negativeInfinityCount();
+    positiveInfinityCount += other.positiveInfinityCount();
     byteCount += other.byteCount();
   }
 
@@ -135,7 +147,9 @@ final class ColumnSketch {
         byteCount / readCount,
         counts,
         positions.computeBounds(BUCKET_COUNT),
-        heavyKeys);
+        heavyKeys,
+        negativeInfinityCount / readCount,
+        positiveInfinityCount / readCount);
   }
 
   private static Bytes encodeUnion(HllUnion union) {

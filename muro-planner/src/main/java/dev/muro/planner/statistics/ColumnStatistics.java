@@ -1,6 +1,7 @@
 package dev.muro.planner.statistics;
 
 import dev.muro.types.DateTimes;
+import dev.muro.types.Infinities;
 import dev.muro.types.Values;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -15,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * @param encodedBytes the mean size of a stored value
  * @param distinctCounts how the distinct values grow with the rows; ascending, and the last point
  *     is for the whole table
- * @param histogram equally spaced quantiles of {@link #toPosition}, from the minimum to the
- *     maximum; empty for a type without positions
+ * @param histogram equally spaced quantiles of the finite results of {@link #toPosition}, from the
+ *     minimum to the maximum; empty for a type without positions
  * @param heavyKeys the fraction of each frequent value, by {@link Values#hash}
  */
 public record ColumnStatistics(
@@ -24,13 +25,18 @@ public record ColumnStatistics(
     double encodedBytes,
     List<DistinctCount> distinctCounts,
     List<Double> histogram,
-    Map<Long, Double> heavyKeys) {
+    Map<Long, Double> heavyKeys,
+    double negativeInfinityFraction,
+    double positiveInfinityFraction) {
 
   /** The distinct values among {@code rowCount} random rows. */
   public record DistinctCount(double rowCount, double valueCount) {}
 
   /** Returns the position of {@code value} on a number line, or NaN if its type has none. */
   public static double toPosition(@Nullable Object value) {
+    if (Infinities.isInfinite(value)) {
+      return Infinities.getSign(value) * Double.POSITIVE_INFINITY;
+    }
     return switch (value) {
       case Number number -> number.doubleValue();
       case LocalDate date -> (double) date.toEpochDay();
@@ -72,9 +78,16 @@ public record ColumnStatistics(
         / Math.max(1, estimateDistinctCount(Double.MAX_VALUE) - heavyKeys.size());
   }
 
-  /** Estimates the fraction of rows from {@code low} up to {@code high}, which is exclusive. */
+  /**
+   * Estimates the fraction of rows from {@code low} up to {@code high}, which is exclusive if it is
+   * finite.
+   */
   public double estimateRangeFraction(double low, double high) {
-    return Math.max(0, computeRank(high) - computeRank(low)) * (1 - nullFraction);
+    double finiteFraction =
+        Math.max(0, 1 - nullFraction - negativeInfinityFraction - positiveInfinityFraction);
+    return Math.max(0, computeRank(high) - computeRank(low)) * finiteFraction
+        + (low == Double.NEGATIVE_INFINITY ? negativeInfinityFraction : 0)
+        + (high == Double.POSITIVE_INFINITY ? positiveInfinityFraction : 0);
   }
 
   private double computeRank(double position) {

@@ -16,6 +16,7 @@ import dev.muro.schema.store.PlacementStore;
 import dev.muro.server.admin.ProcedureDefinition.Arguments;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Infinities;
 import dev.muro.types.format.TextFormat;
 import java.time.Instant;
 import java.util.Arrays;
@@ -116,6 +117,9 @@ final class PolicyProcedures {
     double rate = arguments.getValue("operations_per_second", Double.class);
     Instant start = arguments.getValue("starts_at", Instant.class);
     Instant end = arguments.getValue("ends_at", Instant.class);
+    if (Infinities.isInfinite(start) || Infinities.isInfinite(end)) {
+      throw createInvalidArgument("starts_at and ends_at must be finite");
+    }
     if (!(rate >= 0 && Double.isFinite(rate)) || !start.isBefore(end)) {
       throw createInvalidArgument(
           "operations_per_second=%s must be finite and not negative, and starts_at=%s before ends_at=%s"

@@ -220,7 +220,8 @@ final class ScalarGenerator {
             3,
             separator,
             () ->
-                pick("", "", "-")
+                pick("", "", "", "", "", "", " s", " day ", " ago ")
+                    + pick("", "", "-")
                     + pick("1", "2", "1.5", "0.25", "2,5", "1,000", "400")
                     + pick("", " ")
                     + pick(

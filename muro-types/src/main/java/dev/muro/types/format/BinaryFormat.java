@@ -28,7 +28,7 @@ import java.util.UUID;
 
 /** PostgreSQL's binary send and receive formats. */
 public final class BinaryFormat {
-  /** PostgreSQL counts from 2000-01-01. */
+  /** PostgreSQL counts from 2000-01-01. The smallest and largest integer are the infinities. */
   private static final int EPOCH_OFFSET_DAYS = 10_957;
 
   private static final long EPOCH_OFFSET_MICROS = EPOCH_OFFSET_DAYS * DateTimes.MICROS_PER_DAY;
@@ -79,11 +79,17 @@ public final class BinaryFormat {
       case BOOLEAN -> encodeInteger((Boolean) value ? 1 : 0, kind);
       case INT2, INT4, INT8, OID -> encodeInteger((Long) value, kind);
       case FLOAT8 -> encodeInteger(Double.doubleToLongBits((Double) value), kind);
-      case DATE -> encodeInteger(((LocalDate) value).toEpochDay() - EPOCH_OFFSET_DAYS, kind);
+      case DATE ->
+          encodeInteger(
+              Math.clamp(
+                  ((LocalDate) value).toEpochDay() - EPOCH_OFFSET_DAYS,
+                  Integer.MIN_VALUE,
+                  Integer.MAX_VALUE),
+              kind);
       case TIMESTAMP ->
-          encodeInteger(DateTimes.toEpochMicros((LocalDateTime) value) - EPOCH_OFFSET_MICROS, kind);
+          encodeInteger(toPostgresMicros(DateTimes.toEpochMicros((LocalDateTime) value)), kind);
       case TIMESTAMPTZ ->
-          encodeInteger(DateTimes.toEpochMicros((Instant) value) - EPOCH_OFFSET_MICROS, kind);
+          encodeInteger(toPostgresMicros(DateTimes.toEpochMicros((Instant) value)), kind);
       case INTERVAL -> {
         Interval interval = (Interval) value;
         ByteBuffer buffer = ByteBuffer.allocate(kind.getLengthBytes());
@@ -132,7 +138,7 @@ public final class BinaryFormat {
       case INT8 -> buffer.getLong();
       case FLOAT8 -> buffer.getDouble();
       case DATE -> decodeDate(buffer.getInt());
-      case TIMESTAMP -> LocalDateTime.ofInstant(decodeInstant(buffer.getLong()), ZoneOffset.UTC);
+      case TIMESTAMP -> DateTimes.toLocalDateTime(decodeInstant(buffer.getLong()), ZoneOffset.UTC);
       case TIMESTAMPTZ -> decodeInstant(buffer.getLong());
       case INTERVAL -> {
         long micros = buffer.getLong();
@@ -166,16 +172,22 @@ public final class BinaryFormat {
     return bytes;
   }
 
+  private static long toPostgresMicros(long epochMicros) {
+    return DateTimes.isInfiniteMicros(epochMicros)
+        ? epochMicros
+        : epochMicros - EPOCH_OFFSET_MICROS;
+  }
+
   private static LocalDate decodeDate(int days) {
     if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
-      throw DateTimes.createInfinityError();
+      return days > 0 ? LocalDate.MAX : LocalDate.MIN;
     }
     return DateTimes.toDate((long) days + EPOCH_OFFSET_DAYS);
   }
 
   private static Instant decodeInstant(long micros) {
     if (micros == Long.MAX_VALUE || micros == Long.MIN_VALUE) {
-      throw DateTimes.createInfinityError();
+      return DateTimes.toInstant(micros);
     }
     return DateTimes.checkRange(
         DateTimes.toInstant(micros).plus(EPOCH_OFFSET_DAYS, ChronoUnit.DAYS));

@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Infinities;
 import dev.muro.types.SessionValues;
 import dev.muro.types.TimeZones;
 import dev.muro.types.TypeKind;
@@ -38,7 +39,10 @@ final class DateTimeParser {
   /** The word that gives the unit of the next number, or an empty string. */
   private String label = "";
 
-  /** The word {@code epoch} or that of an infinity, which overrides the fields. */
+  /**
+   * The word {@code epoch} or that of an infinity, which overrides the fields. A later word such as
+   * {@code today}, or a labeled number, cancels it.
+   */
   private @Nullable String specialValue;
 
   /** Gives the literal's zone for its local time. */
@@ -59,8 +63,7 @@ final class DateTimeParser {
   }
 
   static Object parse(String text, TypeKind kind, EvaluationContext context) {
-    Instant canonical =
-        kind == TypeKind.TIMESTAMPTZ ? CanonicalTimestamps.parseInstant(text) : null;
+    Object canonical = CanonicalTimestamps.parseValue(text, kind, context.getTimeZone());
     return canonical != null ? canonical : new DateTimeParser(text, kind, context).parseDateTime();
   }
 
@@ -78,6 +81,9 @@ final class DateTimeParser {
 
   /** Returns whether {@code text} has the same value, or the same error, in every session. */
   static boolean isContextIndependent(String text, TypeKind kind) {
+    if (CanonicalTimestamps.parseValue(text, kind, null) != null) {
+      return true;
+    }
     DateTimeParser parser = new DateTimeParser(text, kind, EvaluationContext.EMPTY);
     try {
       var _ = parser.parseDateTime();
@@ -94,13 +100,13 @@ final class DateTimeParser {
 
   private Object parseDateTime() {
     readTokens();
-    if (specialValue != null) {
-      if (!specialValue.equals("epoch")) {
-        throw DateTimes.createInfinityError();
-      }
-      return parse("1970-01-01 UTC", kind, context);
-    }
     long micros = fields.toMicros();
+    if (specialValue != null) {
+      var _ = fields.findDate();
+      return specialValue.equals("epoch")
+          ? parse("1970-01-01 UTC", kind, context)
+          : Infinities.getValue(kind, specialValue.equals("infinity"));
+    }
     LocalDate date = fields.toDate();
     LocalDateTime timestamp = date.atStartOfDay().plus(micros, ChronoUnit.MICROS);
     return switch (kind) {
@@ -160,6 +166,7 @@ final class DateTimeParser {
   private void readNumber(String token) {
     if (!label.isEmpty()) {
       fields.readLabeledNumber(label, token);
+      specialValue = null;
       label = "";
     } else if (kind == TypeKind.TIME) {
       fields.readCompactTime(token);
@@ -220,8 +227,9 @@ final class DateTimeParser {
     int dayIndex = List.of("yesterday", "today", "tomorrow").indexOf(word);
     if (dayIndex >= 0) {
       fields.setDate(getCurrentTime().toLocalDate().plusDays(dayIndex - 1L));
+      specialValue = null;
     } else if (List.of("epoch", "infinity", "-infinity").contains(word)) {
-      fields.checkSyntax(specialValue == null);
+      fields.setField(Field.SPECIAL_VALUE, 0);
       specialValue = word;
     } else if (DateTimeKeywords.WEEKDAYS.contains(word)) {
       fields.setField(Field.WEEKDAY, 0);
@@ -240,6 +248,7 @@ final class DateTimeParser {
   private void setTime(ZonedDateTime time) {
     fields.setTime(time.toLocalTime());
     setZone(_ -> time.getOffset());
+    specialValue = null;
   }
 
   private void setZone(Function<Temporal, ZoneId> resolver) {

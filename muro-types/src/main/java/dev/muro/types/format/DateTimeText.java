@@ -1,9 +1,13 @@
 package dev.muro.types.format;
 
 import dev.muro.types.DateTimes;
+import dev.muro.types.Infinities;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.OffsetDateTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import org.jspecify.annotations.Nullable;
 
@@ -12,6 +16,9 @@ final class DateTimeText {
   private DateTimeText() {}
 
   static String formatDate(LocalDate date) {
+    if (Infinities.isInfinite(date)) {
+      return formatInfinity(date);
+    }
     StringBuilder text = new StringBuilder(16);
     appendDate(text, date);
     return appendEra(text, date.getYear()).toString();
@@ -23,8 +30,19 @@ final class DateTimeText {
     return text.toString();
   }
 
+  static String formatInstant(Instant instant, ZoneId zone) {
+    if (Infinities.isInfinite(instant)) {
+      return formatInfinity(instant);
+    }
+    OffsetDateTime local = OffsetDateTime.ofInstant(instant, zone);
+    return formatTimestamp(local.toLocalDateTime(), local.getOffset());
+  }
+
   /** Formats {@code timestamp}, followed by {@code offset} unless that is null. */
   static String formatTimestamp(LocalDateTime timestamp, @Nullable ZoneOffset offset) {
+    if (Infinities.isInfinite(timestamp)) {
+      return formatInfinity(timestamp);
+    }
     StringBuilder text = new StringBuilder(32);
     appendDate(text, timestamp.toLocalDate());
     appendTime(text.append(' '), timestamp.toLocalTime().toNanoOfDay() / 1000);
@@ -55,6 +73,10 @@ final class DateTimeText {
       }
       appendPadded(text.append('.'), fraction, digitCount);
     }
+  }
+
+  private static String formatInfinity(Object value) {
+    return Infinities.getSign(value) > 0 ? "infinity" : "-infinity";
   }
 
   private static void appendDate(StringBuilder text, LocalDate date) {

@@ -25,7 +25,7 @@ final class IntervalText {
               + NUMBER
               + "))?(?![\\d.:])|(?<years>\\d{1,10})-(?<months>\\d{1,9})(?![^ ])|(?<amount>"
               + NUMBER
-              + ")(?![\\d.-]) *(?<unit>[a-z]*))");
+              + ")(?![\\d.-]) *(?<unit>[a-z]*+)|(?<word>[a-z]++)(?![-/.]))");
   private static final Pattern ISO_FIELD = Pattern.compile("\\G(T?)(-?" + NUMBER + ")([YMWDHS])");
 
   /** The alternative format without units, an empty time part, or a number with an exponent. */
@@ -73,9 +73,8 @@ final class IntervalText {
   }
 
   private static Interval parseFields(String text) {
-    String body = text.toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{Punct}&&[^-+.:/]]", " ");
-    boolean isNegated = body.endsWith(" ago");
-    body = body.substring(0, body.length() - (isNegated ? " ago".length() : 0)).trim();
+    String body = text.toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{Punct}&&[^-+.:/]]", " ").trim();
+    boolean isNegated = false;
     Matcher matcher = FIELD.matcher(body);
     Interval total = Interval.ZERO;
     int end = 0;
@@ -83,6 +82,11 @@ final class IntervalText {
     boolean needsHours = false;
     while (end < body.length() && matcher.find()) {
       end = matcher.end();
+      if (matcher.group("word") != null) {
+        checkWord(matcher, body, text);
+        isNegated |= matcher.group("word").equals("ago");
+        continue;
+      }
       Set<DateTimeField> units = listUnits(matcher, end == body.length(), text);
       if (!Collections.disjoint(usedUnits, units)
           || (needsHours && !units.contains(DateTimeField.HOUR))) {
@@ -94,10 +98,28 @@ final class IntervalText {
       Interval field = readField(matcher, end == body.length(), text);
       total = total.add(matcher.group("sign").equals("-") ? field.negate() : field);
     }
-    if (end == 0 || end != body.length()) {
+    if (usedUnits.isEmpty() || end != body.length()) {
       throw TextFormat.createSyntaxError(text, TypeKind.INTERVAL);
     }
     return isNegated ? total.negate() : total;
+  }
+
+  /** Accepts {@code ago}, and a unit without a number, which PostgreSQL ignores. */
+  private static void checkWord(Matcher matcher, String body, String text) {
+    String word = matcher.group("word");
+    boolean isDelimited =
+        matcher.end() == body.length()
+            || body.charAt(matcher.end()) == ' '
+            || DateTimeKeywords.isKeyword(word);
+    boolean isUnit =
+        DateTimeField.findByName(word)
+            .filter(
+                unit ->
+                    unit.compareTo(DateTimeField.MILLENNIUM) <= 0 || word.startsWith("timezone"))
+            .isPresent();
+    if (!matcher.group("sign").isEmpty() || !isDelimited || !(isUnit || word.equals("ago"))) {
+      throw TextFormat.createSyntaxError(text, TypeKind.INTERVAL);
+    }
   }
 
   /** Returns the units that the matched field sets, and that no other field may set. */

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -37,7 +38,8 @@ final class LiteralFields {
     MERIDIEM_HOURS,
     ERA_SIGN,
     WEEKDAY,
-    SUMMER_TIME
+    SUMMER_TIME,
+    SPECIAL_VALUE
   }
 
   private final String literal;
@@ -294,6 +296,11 @@ final class LiteralFields {
 
   /** Returns the date. A field out of range (22008) takes precedence over a missing one (22007). */
   LocalDate toDate() {
+    return findDate().orElseThrow(() -> TextFormat.createSyntaxError(literal, kind));
+  }
+
+  /** Returns the date unless a field is missing. Fails with 22008 for a field out of range. */
+  Optional<LocalDate> findDate() {
     int year = values.getOrDefault(Field.YEAR, 1);
     int eraSign = values.getOrDefault(Field.ERA_SIGN, 1);
     if (hasTwoDigitYear && eraSign > 0) {
@@ -305,9 +312,12 @@ final class LiteralFields {
     int month = values.getOrDefault(Field.MONTH, 1);
     int day = values.getOrDefault(Field.DAY, 1);
     checkRange(month >= 1 && month <= 12 && day >= 1 && day <= 31);
-    checkSyntax(hasDate());
+    if (!hasDate()) {
+      return Optional.empty();
+    }
     checkRange(Math.abs(year) < Year.MAX_VALUE && YearMonth.of(year, month).isValidDay(day));
-    return LocalDate.of(year, month, day).plusDays(values.getOrDefault(Field.DAY_OF_YEAR, 1) - 1L);
+    return Optional.of(
+        LocalDate.of(year, month, day).plusDays(values.getOrDefault(Field.DAY_OF_YEAR, 1) - 1L));
   }
 
   /** Returns the microseconds since midnight, which can amount to a whole day. */

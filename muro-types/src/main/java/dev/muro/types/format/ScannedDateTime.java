@@ -15,7 +15,6 @@ import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoField;
-import java.time.temporal.JulianFields;
 import java.util.EnumMap;
 import java.util.Map;
 
@@ -48,6 +47,9 @@ public final class ScannedDateTime {
     OFFSET_HOURS,
     OFFSET_MINUTES
   }
+
+  private static final int DAYS_PER_4_YEARS = 1461;
+  private static final int DAYS_PER_400_YEARS = 146_097;
 
   boolean isIsoDate;
   boolean isYearOfCentury;
@@ -147,7 +149,7 @@ public final class ScannedDateTime {
   private LocalDate computeDate() {
     LocalDate date =
         hasField(Field.JULIAN_DAY)
-            ? LocalDate.EPOCH.with(JulianFields.JULIAN_DAY, getField(Field.JULIAN_DAY, 0))
+            ? convertJulianDay(getField(Field.JULIAN_DAY, 0))
             : LocalDate.ofYearDay(Math.toIntExact(computeYear()), 1);
     long dayOfYear = getField(Field.DAY_OF_YEAR, 0);
     if (hasField(Field.WEEK_OF_YEAR) && isIsoDate) {
@@ -175,6 +177,24 @@ public final class ScannedDateTime {
       day = day <= 1 ? ordinalDate.getDayOfMonth() : day;
     }
     return LocalDate.of(date.getYear(), Math.toIntExact(month), Math.toIntExact(day));
+  }
+
+  /**
+   * Converts in unsigned 32-bit arithmetic, as PostgreSQL does. The overflow maps some values of
+   * {@code julianDay} below -32044 to valid dates.
+   */
+  private static LocalDate convertJulianDay(long julianDay) {
+    long daysSinceMarch = Integer.toUnsignedLong((int) (julianDay + 32_044));
+    // With the skipped leap days added, every fourth year from 4801 BC is a leap year.
+    long skippedLeapDays =
+        daysSinceMarch / DAYS_PER_400_YEARS * 3
+            + (daysSinceMarch % DAYS_PER_400_YEARS * 4 + 3) / DAYS_PER_400_YEARS;
+    long days = Integer.toUnsignedLong((int) (daysSinceMarch + 60 + skippedLeapDays));
+    LocalDate firstCycleDate = LocalDate.of(-4800, 1, 1).plusDays(days % DAYS_PER_4_YEARS);
+    return LocalDate.of(
+        firstCycleDate.getYear() + (int) (days / DAYS_PER_4_YEARS * 4),
+        firstCycleDate.getMonth(),
+        firstCycleDate.getDayOfMonth());
   }
 
   private long getFirstDay(Field week) {

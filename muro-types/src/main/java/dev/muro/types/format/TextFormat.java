@@ -22,7 +22,6 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
-import java.time.OffsetDateTime;
 import java.time.ZoneId;
 import java.util.HexFormat;
 import java.util.List;
@@ -51,10 +50,7 @@ public final class TextFormat {
       case Double number -> NumberText.formatDouble(number);
       case LocalDate date -> DateTimeText.formatDate(date);
       case LocalDateTime timestamp -> DateTimeText.formatTimestamp(timestamp, null);
-      case Instant instant -> {
-        OffsetDateTime local = OffsetDateTime.ofInstant(instant, timeZone);
-        yield DateTimeText.formatTimestamp(local.toLocalDateTime(), local.getOffset());
-      }
+      case Instant instant -> DateTimeText.formatInstant(instant, timeZone);
       case Interval interval -> IntervalText.format(interval);
       case PaddedString padded -> padded.toString();
       case UUID uuid -> uuid.toString();

@@ -14,8 +14,10 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Infinities;
 import dev.muro.types.Interval;
 import dev.muro.types.SqlType;
+import dev.muro.types.TimeZones;
 import dev.muro.types.TypeKind;
 import dev.muro.types.UnsupportedUnitException;
 import dev.muro.types.format.TextFormat;
@@ -23,9 +25,11 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -34,6 +38,12 @@ import java.util.stream.Stream;
  */
 final class CalendarFunctions {
   private static final int MONTHS_PER_YEAR = 12;
+  private static final Pattern ISO_OFFSET = Pattern.compile("[+-]\\d[\\d:]*");
+
+  /**
+   * PostgreSQL 15's {@code age} reads {@code infinity} as 2^63 - 1 microseconds after 2000-01-01.
+   */
+  private static final Instant AGE_INFINITY = Instant.parse("+294277-01-09T04:00:54.775807Z");
 
   private CalendarFunctions() {}
 
@@ -45,12 +55,16 @@ final class CalendarFunctions {
         TIMESTAMP,
         TIMESTAMP,
         INTERVAL,
-        (end, start) -> computeAge((LocalDateTime) end, (LocalDateTime) start));
+        (end, start) ->
+            computeAge(toAgeOperand(end, ZoneOffset.UTC), toAgeOperand(start, ZoneOffset.UTC)));
     functions.addStable(
         "age",
         List.of(TIMESTAMPTZ, TIMESTAMPTZ),
         INTERVAL,
-        (values, context) -> computeAge(toLocal(values[0], context), toLocal(values[1], context)));
+        (values, context) ->
+            computeAge(
+                toAgeOperand(values[0], context.getTimeZone()),
+                toAgeOperand(values[1], context.getTimeZone())));
     for (TypeKind kind : List.of(TIMESTAMP, TIMESTAMPTZ)) {
       functions.addStable(
           "age",
@@ -58,8 +72,9 @@ final class CalendarFunctions {
           INTERVAL,
           (values, context) ->
               computeAge(
-                  toLocal(context.getTransactionTime(), context).truncatedTo(ChronoUnit.DAYS),
-                  toLocal(values[0], context)));
+                  DateTimes.toLocalDateTime(context.getTransactionTime(), context.getTimeZone())
+                      .truncatedTo(ChronoUnit.DAYS),
+                  toAgeOperand(values[0], context.getTimeZone())));
       functions.addImmutable(
           "date_bin",
           List.of(INTERVAL, kind, kind),
@@ -67,7 +82,7 @@ final class CalendarFunctions {
           (values, _) -> findBin((Interval) values[0], values[1], values[2]));
     }
     for (TypeKind kind : List.of(DATE, TIMESTAMP, TIMESTAMPTZ, INTERVAL)) {
-      functions.addUnary("isfinite", kind, BOOLEAN, _ -> true);
+      functions.addUnary("isfinite", kind, BOOLEAN, value -> !Infinities.isInfinite(value));
     }
     functions.addUnary(
         "justify_hours", INTERVAL, INTERVAL, interval -> justifyHours((Interval) interval));
@@ -90,16 +105,21 @@ final class CalendarFunctions {
         TIMESTAMPTZ,
         TIMESTAMP,
         (offset, instant) ->
-            DateTimes.add(
-                LocalDateTime.ofInstant((Instant) instant, ZoneOffset.UTC), checkOffset(offset)));
+            Infinities.isInfinite(instant)
+                ? Infinities.convertValue(instant, TIMESTAMP)
+                : DateTimes.add(
+                    LocalDateTime.ofInstant((Instant) instant, ZoneOffset.UTC),
+                    checkOffset(offset)));
     functions.addBinary(
         "timezone",
         INTERVAL,
         TIMESTAMP,
         TIMESTAMPTZ,
         (offset, timestamp) ->
-            DateTimes.add((LocalDateTime) timestamp, checkOffset(offset).negate())
-                .toInstant(ZoneOffset.UTC));
+            Infinities.isInfinite(timestamp)
+                ? Infinities.convertValue(timestamp, TIMESTAMPTZ)
+                : DateTimes.add((LocalDateTime) timestamp, checkOffset(offset).negate())
+                    .toInstant(ZoneOffset.UTC));
   }
 
   private static void registerTime(FunctionList functions) {
@@ -107,7 +127,9 @@ final class CalendarFunctions {
         "localtime",
         List.of(),
         TIME,
-        (_, context) -> toLocal(context.getTransactionTime(), context).toLocalTime());
+        (_, context) ->
+            DateTimes.toLocalDateTime(context.getTransactionTime(), context.getTimeZone())
+                .toLocalTime());
     functions.addBinary("+", TIME, INTERVAL, TIME, CalendarFunctions::addToTime);
     functions.addBinary("+", INTERVAL, TIME, TIME, (interval, time) -> addToTime(time, interval));
     functions.addBinary(
@@ -128,13 +150,13 @@ final class CalendarFunctions {
         DATE,
         TIME,
         TIMESTAMP,
-        (date, time) -> DateTimes.checkRange(((LocalDate) date).atTime((LocalTime) time)));
+        (date, time) -> DateTimes.toTimestamp((LocalDate) date, (LocalTime) time));
     functions.addBinary(
         "+",
         TIME,
         DATE,
         TIMESTAMP,
-        (time, date) -> DateTimes.checkRange(((LocalDate) date).atTime((LocalTime) time)));
+        (time, date) -> DateTimes.toTimestamp((LocalDate) date, (LocalTime) time));
   }
 
   private static void registerConstructors(FunctionList functions) {
@@ -155,11 +177,7 @@ final class CalendarFunctions {
         "make_timestamptz",
         Stream.concat(fields.stream(), Stream.of(TEXT)).toList(),
         TIMESTAMPTZ,
-        (values, context) ->
-            TextFormat.parse(
-                TextFormat.format(createTimestamp(values), ZoneOffset.UTC) + " " + values[6],
-                SqlType.TIMESTAMPTZ,
-                context));
+        (values, context) -> applyZone(createTimestamp(values), (String) values[6], context));
     List<Interval> units =
         List.of(
             new Interval(MONTHS_PER_YEAR, 0, 0),
@@ -197,6 +215,20 @@ final class CalendarFunctions {
         date.atStartOfDay().plus(readTimeMicros(values, 3), ChronoUnit.MICROS));
   }
 
+  /** Reads {@code timestamp} in {@code zone}, which is an ISO offset, an abbreviation or a name. */
+  private static Object applyZone(LocalDateTime timestamp, String zone, EvaluationContext context) {
+    if (ISO_OFFSET.matcher(zone).matches()) {
+      return TextFormat.parse(
+          TextFormat.format(timestamp, ZoneOffset.UTC) + " " + zone, SqlType.TIMESTAMPTZ, context);
+    }
+    if (!zone.isEmpty() && Character.isDigit(zone.charAt(0))) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "numeric time zone \"" + zone + "\" must start with a sign");
+    }
+    return DateTimes.toInstant(timestamp, TimeZones.resolveAbbreviationOrName(zone, timestamp));
+  }
+
   private static long readTimeMicros(Object[] values, int firstIndex) {
     long hour = (Long) values[firstIndex];
     long minute = (Long) values[firstIndex + 1];
@@ -218,6 +250,16 @@ final class CalendarFunctions {
     return micros;
   }
 
+  private static LocalDateTime toAgeOperand(Object value, ZoneId zone) {
+    int sign = Infinities.getSign(value);
+    if (sign < 0) {
+      throw new MuroException(SqlState.DATETIME_FIELD_OVERFLOW, "timestamp out of range");
+    }
+    return sign == 0
+        ? DateTimes.toLocalDateTime(value, zone)
+        : LocalDateTime.ofInstant(AGE_INFINITY, value instanceof Instant ? zone : ZoneOffset.UTC);
+  }
+
   /** Subtracts field by field, and borrows the days of the earlier timestamp's month. */
   private static Interval computeAge(LocalDateTime end, LocalDateTime start) {
     if (end.isBefore(start)) {
@@ -236,6 +278,12 @@ final class CalendarFunctions {
   }
 
   private static Object findBin(Interval stride, Object value, Object origin) {
+    if (Infinities.isInfinite(value)) {
+      return value;
+    }
+    if (Infinities.isInfinite(origin)) {
+      throw new MuroException(SqlState.DATETIME_FIELD_OVERFLOW, "origin out of range");
+    }
     if (stride.months() != 0) {
       throw new UnsupportedUnitException(
           "timestamps cannot be binned into intervals containing months or years");
@@ -295,11 +343,5 @@ final class CalendarFunctions {
     return value instanceof Instant instant
         ? DateTimes.toEpochMicros(instant)
         : DateTimes.toEpochMicros((LocalDateTime) value);
-  }
-
-  private static LocalDateTime toLocal(Object value, EvaluationContext context) {
-    return value instanceof Instant instant
-        ? LocalDateTime.ofInstant(instant, context.getTimeZone())
-        : (LocalDateTime) value;
   }
 }

@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Infinities;
 import dev.muro.types.Interval;
 import dev.muro.types.NamedOid;
 import dev.muro.types.Numerics;
@@ -19,9 +20,6 @@ import dev.muro.types.json.JsonNode;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.math.RoundingMode;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.util.Locale;
@@ -58,11 +56,12 @@ public final class Casts {
   }
 
   /**
-   * Converts {@code value} of type {@code source} to {@code target} and applies its modifiers.
+   * Converts {@code value} of type {@code source} to {@code target} and applies its modifiers. The
+   * time of an infinite timestamp is NULL.
    *
    * @param explicit whether a long string is truncated instead of rejected
    */
-  public static Object castValue(
+  public static @Nullable Object castValue(
       Object value, TypeKind source, SqlType target, boolean explicit, EvaluationContext context) {
     if (source == TypeKind.BYTE_CHAR && target.kind() == TypeKind.INT4) {
       return (long) ((String) value).chars().findFirst().orElse(0);
@@ -74,8 +73,16 @@ public final class Casts {
       }
       return convert("\\%03o".formatted(code & 0xff), TypeKind.BYTE_CHAR, context);
     }
-    Object converted = source == target.kind() ? value : convert(value, target.kind(), context);
-    return TypeModifiers.apply(converted, target, explicit);
+    Object converted =
+        source == target.kind() ? value : convertOrNull(value, target.kind(), context);
+    return converted == null ? null : TypeModifiers.apply(converted, target, explicit);
+  }
+
+  private static @Nullable Object convertOrNull(
+      Object value, TypeKind target, EvaluationContext context) {
+    return target == TypeKind.TIME && Infinities.isInfinite(value)
+        ? null
+        : convert(value, target, context);
   }
 
   private static @Nullable CastContext findRequiredContext(TypeKind source, TypeKind target) {
@@ -138,7 +145,7 @@ public final class Casts {
       return convert(padded.text(), target, context);
     }
     if (value instanceof SqlArray array && target.isArray()) {
-      return array.mapElements(element -> convert(element, target.getElementKind(), context));
+      return array.mapElements(element -> convertOrNull(element, target.getElementKind(), context));
     }
     if (value instanceof NamedOid named && !target.isCharacter()) {
       return convert(named.oid(), target, context);
@@ -148,6 +155,9 @@ public final class Casts {
           target.isNumber() || target == TypeKind.BOOLEAN ? readScalar(json, target) : json.text(),
           target,
           context);
+    }
+    if (target.isDateTime() && Infinities.isInfinite(value)) {
+      return Infinities.convertValue(value, target);
     }
     ZoneId zone = context.getTimeZone();
     return switch (target) {
@@ -166,11 +176,11 @@ public final class Casts {
       case TIME ->
           value instanceof Interval interval
               ? DateTimes.toTime(interval.getRemainderMicros())
-              : toTimestamp(value, zone).toLocalTime();
+              : DateTimes.toLocalDateTime(value, zone).toLocalTime();
       case INTERVAL -> new Interval(0, 0, DateTimes.toMicros((LocalTime) value));
-      case DATE -> toTimestamp(value, zone).toLocalDate();
-      case TIMESTAMP -> DateTimes.checkRange(toTimestamp(value, zone));
-      case TIMESTAMPTZ -> DateTimes.toInstant(toTimestamp(value, zone), zone);
+      case DATE -> DateTimes.toLocalDateTime(value, zone).toLocalDate();
+      case TIMESTAMP -> DateTimes.checkRange(DateTimes.toLocalDateTime(value, zone));
+      case TIMESTAMPTZ -> DateTimes.toInstant(DateTimes.toLocalDateTime(value, zone), zone);
       default ->
           throw new IllegalArgumentException("no cast from " + value.getClass() + " to " + target);
     };
@@ -240,13 +250,5 @@ public final class Casts {
       throw Values.createOutOfRangeError(TypeKind.FLOAT8);
     }
     return result;
-  }
-
-  private static LocalDateTime toTimestamp(Object value, ZoneId zone) {
-    return switch (value) {
-      case LocalDate date -> date.atStartOfDay();
-      case Instant instant -> LocalDateTime.ofInstant(instant, zone);
-      default -> (LocalDateTime) value;
-    };
   }
 }

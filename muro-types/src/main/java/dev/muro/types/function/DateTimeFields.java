@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimeField;
 import dev.muro.types.DateTimes;
+import dev.muro.types.Infinities;
 import dev.muro.types.Interval;
 import dev.muro.types.Numerics;
 import dev.muro.types.UnsupportedUnitException;
@@ -18,6 +19,7 @@ import java.time.ZoneId;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.IsoFields;
 import java.time.temporal.JulianFields;
+import org.jspecify.annotations.Nullable;
 
 /** Implements {@code date_trunc} and {@code extract}. */
 final class DateTimeFields {
@@ -31,6 +33,9 @@ final class DateTimeFields {
   private DateTimeFields() {}
 
   static LocalDateTime truncate(String unit, LocalDateTime timestamp) {
+    if (Infinities.isInfinite(timestamp)) {
+      return timestamp;
+    }
     LocalDate date = timestamp.toLocalDate();
     int year = date.getYear();
     return switch (resolveField(unit)) {
@@ -53,6 +58,9 @@ final class DateTimeFields {
   }
 
   static Instant truncate(String unit, Instant instant, ZoneId zone) {
+    if (Infinities.isInfinite(instant)) {
+      return instant;
+    }
     OffsetDateTime local = OffsetDateTime.ofInstant(instant, zone);
     // Units below a day keep the offset, which matters in the hour that repeats.
     return DateTimes.toInstant(
@@ -88,7 +96,52 @@ final class DateTimeFields {
     return new Interval(interval.months() / unitMonths * unitMonths, 0, 0);
   }
 
-  static BigDecimal extract(String unit, Object source, ZoneId zone) {
+  /** Implements {@code extract}. Fails with 0A000 if the result would be an infinite numeric. */
+  static @Nullable BigDecimal extractNumeric(String unit, Object source, ZoneId zone) {
+    if (!Infinities.isInfinite(source)) {
+      return extractFromFinite(unit, source, zone);
+    }
+    if (isUnbounded(unit, source)) {
+      throw Numerics.createNonFiniteError();
+    }
+    return null;
+  }
+
+  /** Implements {@code date_part}, which reads a date as a timestamp. */
+  static @Nullable Double extractDouble(String unit, Object value, ZoneId zone) {
+    Object source =
+        value instanceof LocalDate date ? DateTimes.toTimestamp(date, LocalTime.MIDNIGHT) : value;
+    int sign = Infinities.getSign(source);
+    if (sign == 0) {
+      return extractFromFinite(unit, source, zone).doubleValue();
+    }
+    return isUnbounded(unit, source) ? sign * Double.POSITIVE_INFINITY : null;
+  }
+
+  /**
+   * Returns whether {@code unit} of the infinite {@code source} is infinite. Otherwise it is NULL.
+   */
+  private static boolean isUnbounded(String unit, Object source) {
+    return switch (resolveField(unit)) {
+      case YEAR, DECADE, CENTURY, MILLENNIUM, ISO_YEAR, JULIAN, EPOCH -> true;
+      case DAY, WEEK, MONTH, QUARTER, DAY_OF_WEEK, ISO_DAY_OF_WEEK, DAY_OF_YEAR -> false;
+      case MICROSECOND,
+          MILLISECOND,
+          SECOND,
+          MINUTE,
+          HOUR,
+          TIME_ZONE,
+          TIME_ZONE_HOUR,
+          TIME_ZONE_MINUTE -> {
+        if (source instanceof LocalDate) {
+          throw createUnsupportedError(unit);
+        }
+        yield false;
+      }
+    };
+  }
+
+  private static BigDecimal extractFromFinite(String unit, Object source, ZoneId zone) {
     DateTimeField field = resolveField(unit);
     return switch (source) {
       case Interval interval -> extractFromInterval(field, unit, interval);

@@ -14,6 +14,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Infinities;
 import dev.muro.types.Interval;
 import dev.muro.types.TimeZones;
 import dev.muro.types.TypeKind;
@@ -23,10 +24,12 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
 import java.time.temporal.ChronoUnit;
 import java.time.temporal.Temporal;
 import java.util.List;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Operators and functions of dates, timestamps and intervals. */
 final class DateTimeFunctions {
@@ -67,14 +70,15 @@ final class DateTimeFunctions {
 
   private static void registerDateArithmetic(FunctionList functions) {
     functions.addBinary(
-        "+", DATE, INT4, DATE, (date, days) -> DateTimes.toDate(toEpochDay(date) + (Long) days));
+        "+", DATE, INT4, DATE, (date, days) -> DateTimes.addDays((LocalDate) date, (Long) days));
     functions.addBinary(
-        "+", INT4, DATE, DATE, (days, date) -> DateTimes.toDate(toEpochDay(date) + (Long) days));
+        "+", INT4, DATE, DATE, (days, date) -> DateTimes.addDays((LocalDate) date, (Long) days));
     functions.addBinary(
-        "-", DATE, INT4, DATE, (date, days) -> DateTimes.toDate(toEpochDay(date) - (Long) days));
+        "-", DATE, INT4, DATE, (date, days) -> DateTimes.addDays((LocalDate) date, -(Long) days));
     functions.addBinary(
-        "-", DATE, DATE, INT4, (left, right) -> toEpochDay(left) - toEpochDay(right));
-    registerIntervalAddition(functions, DATE, date -> ((LocalDate) date).atStartOfDay());
+        "-", DATE, DATE, INT4, (left, right) -> subtractDates((LocalDate) left, (LocalDate) right));
+    registerIntervalAddition(
+        functions, DATE, date -> DateTimes.toLocalDateTime(date, ZoneOffset.UTC));
   }
 
   private static void registerTimestampArithmetic(FunctionList functions) {
@@ -192,8 +196,10 @@ final class DateTimeFunctions {
         List.of(TEXT, TIMESTAMPTZ, TEXT),
         TIMESTAMPTZ,
         (values, _) ->
-            DateTimeFields.truncate(
-                (String) values[0], (Instant) values[1], resolveZone(values[2], values[1])));
+            Infinities.isInfinite(values[1])
+                ? values[1]
+                : DateTimeFields.truncate(
+                    (String) values[0], (Instant) values[1], resolveZone(values[2], values[1])));
     functions.addBinary(
         "date_trunc",
         TEXT,
@@ -202,27 +208,14 @@ final class DateTimeFunctions {
         (unit, interval) -> DateTimeFields.truncate((String) unit, (Interval) interval));
     for (TypeKind kind : List.of(DATE, TIME, TIMESTAMP, INTERVAL)) {
       functions.addImmutable(
-          "extract", List.of(TEXT, kind), NUMERIC, DateTimeFunctions::extractField);
+          "extract", List.of(TEXT, kind), NUMERIC, DateTimeFunctions::extractNumeric);
       functions.addImmutable(
-          "date_part",
-          List.of(TEXT, kind),
-          FLOAT8,
-          (values, context) ->
-              DateTimeFields.extract(
-                      (String) values[0],
-                      values[1] instanceof LocalDate date
-                          ? DateTimes.checkRange(date.atStartOfDay())
-                          : values[1],
-                      context.getTimeZone())
-                  .doubleValue());
+          "date_part", List.of(TEXT, kind), FLOAT8, DateTimeFunctions::extractDouble);
     }
     functions.addStable(
-        "extract", List.of(TEXT, TIMESTAMPTZ), NUMERIC, DateTimeFunctions::extractField);
+        "extract", List.of(TEXT, TIMESTAMPTZ), NUMERIC, DateTimeFunctions::extractNumeric);
     functions.addStable(
-        "date_part",
-        List.of(TEXT, TIMESTAMPTZ),
-        FLOAT8,
-        (values, context) -> extractField(values, context).doubleValue());
+        "date_part", List.of(TEXT, TIMESTAMPTZ), FLOAT8, DateTimeFunctions::extractDouble);
   }
 
   private static void registerConversions(FunctionList functions) {
@@ -232,15 +225,19 @@ final class DateTimeFunctions {
         TIMESTAMPTZ,
         TIMESTAMP,
         (zone, instant) ->
-            DateTimes.checkRange(
-                LocalDateTime.ofInstant((Instant) instant, resolveZone(zone, instant))));
+            Infinities.isInfinite(instant)
+                ? Infinities.convertValue(instant, TIMESTAMP)
+                : DateTimes.checkRange(
+                    LocalDateTime.ofInstant((Instant) instant, resolveZone(zone, instant))));
     functions.addBinary(
         "timezone",
         TEXT,
         TIMESTAMP,
         TIMESTAMPTZ,
         (zone, timestamp) ->
-            DateTimes.toInstant((LocalDateTime) timestamp, resolveZone(zone, timestamp)));
+            Infinities.isInfinite(timestamp)
+                ? Infinities.convertValue(timestamp, TIMESTAMPTZ)
+                : DateTimes.toInstant((LocalDateTime) timestamp, resolveZone(zone, timestamp)));
     functions.addUnary(
         "to_timestamp", FLOAT8, TIMESTAMPTZ, seconds -> convertEpochSeconds((Double) seconds));
     functions.addImmutable(
@@ -261,8 +258,12 @@ final class DateTimeFunctions {
         (values, context) -> toLocal((Instant) values[0], context).toLocalDate());
   }
 
-  private static BigDecimal extractField(Object[] values, EvaluationContext context) {
-    return DateTimeFields.extract((String) values[0], values[1], context.getTimeZone());
+  private static @Nullable BigDecimal extractNumeric(Object[] values, EvaluationContext context) {
+    return DateTimeFields.extractNumeric((String) values[0], values[1], context.getTimeZone());
+  }
+
+  private static @Nullable Double extractDouble(Object[] values, EvaluationContext context) {
+    return DateTimeFields.extractDouble((String) values[0], values[1], context.getTimeZone());
   }
 
   private static ZoneId resolveZone(Object name, Object time) {
@@ -270,14 +271,21 @@ final class DateTimeFunctions {
   }
 
   private static LocalDateTime toLocal(Instant instant, EvaluationContext context) {
-    return LocalDateTime.ofInstant(instant, context.getTimeZone());
+    return DateTimes.toLocalDateTime(instant, context.getTimeZone());
   }
 
-  private static long toEpochDay(Object date) {
-    return ((LocalDate) date).toEpochDay();
+  private static long subtractDates(LocalDate left, LocalDate right) {
+    if (Infinities.isInfinite(left) || Infinities.isInfinite(right)) {
+      throw new MuroException(SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite dates");
+    }
+    return left.toEpochDay() - right.toEpochDay();
   }
 
   private static Interval subtractMicros(long leftMicros, long rightMicros) {
+    if (DateTimes.isInfiniteMicros(leftMicros) || DateTimes.isInfiniteMicros(rightMicros)) {
+      throw new MuroException(
+          SqlState.DATETIME_FIELD_OVERFLOW, "cannot subtract infinite timestamps");
+    }
     try {
       long micros = Math.subtractExact(leftMicros, rightMicros);
       return Interval.ofChecked(
@@ -288,8 +296,11 @@ final class DateTimeFunctions {
   }
 
   private static Instant convertEpochSeconds(double seconds) {
-    if (!Double.isFinite(seconds)) {
-      throw DateTimes.createInfinityError();
+    if (Double.isNaN(seconds)) {
+      throw new MuroException(SqlState.DATETIME_FIELD_OVERFLOW, "timestamp cannot be NaN");
+    }
+    if (Double.isInfinite(seconds)) {
+      return seconds > 0 ? Instant.MAX : Instant.MIN;
     }
     // The conversion to long saturates at values that the range check rejects.
     return DateTimes.checkRange(DateTimes.toInstant((long) Math.rint(seconds * 1e6)));

@@ -18,6 +18,7 @@ import java.math.BigInteger;
 import java.math.MathContext;
 import java.math.RoundingMode;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Logarithms and exponentials of numeric at PostgreSQL's result scales, and other mathematical
@@ -276,7 +277,8 @@ final class MathFunctions {
   }
 
   private static Object toInteger(BigInteger value, TypeKind kind) {
-    return Casts.castValue(
-        new BigDecimal(value), NUMERIC, SqlType.of(kind), false, EvaluationContext.EMPTY);
+    return Objects.requireNonNull(
+        Casts.castValue(
+            new BigDecimal(value), NUMERIC, SqlType.of(kind), false, EvaluationContext.EMPTY));
   }
 }

@@ -11,6 +11,7 @@ import static dev.muro.types.TypeKind.TIMESTAMP;
 import static dev.muro.types.TypeKind.TIMESTAMPTZ;
 
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Infinities;
 import dev.muro.types.TypeKind;
 import dev.muro.types.format.DateTimeScanner;
 import dev.muro.types.format.DateTimeTemplate;
@@ -51,7 +52,7 @@ final class TemplateFunctions {
           List.of(kind, TEXT),
           TEXT,
           (values, context) ->
-              values[1].equals("")
+              values[1].equals("") || Infinities.isInfinite(values[0])
                   ? null
                   : DateTimeTemplate.parse((String) values[1])
                       .formatValue(
