@@ -23,6 +23,16 @@ afterwards: forks in terms, abandoned routes, lost catalogs. Ten bug entries cam
 - The test's counters first took their last applied timestamp as closed. A deposed leader's tail made that wrong in 5 of 500 seeds. The real closed timestamp is
   computed from applied state under the lease, so it holds even in an uncommitted entry; the test now does the same.
 
+**Results.** Both recovery scenarios of `RandomOutageTest` pass the seeds 1 to 2,000. On local processes with four clients per site, one run each:
+
+| Loss | Window starts before the kill | Acknowledged commits | Lost |
+|---|---|---|---|
+| Two of three sites, which return later | 0.44 s | 5,121 | 0 |
+| Two of three disks | 0.44 s | 1,334 | 0 |
+| Three of five sites; the command was killed twice | 0.59 s | 2,188 | 0 |
+
+With all three copies of a table lost, the command reported that, and 616 rows of an intact table that referenced it.
+
 **Limits.**
 - A rolled-back disk is invisible if its group recovers by itself before the operator acts.
 - Outcome records name no participants, so the plan lists the tables that shared commits, and counts only the undecided ones.
