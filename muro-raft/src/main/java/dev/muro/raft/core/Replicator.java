@@ -1,5 +1,6 @@
 package dev.muro.raft.core;
 
+import java.util.concurrent.TimeUnit;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.FollowerStatus;
@@ -24,6 +25,9 @@ final class Replicator {
 
   /** What each group may still send to a congested peer, so that small commits keep going. */
   private static final int CONGESTED_WINDOW_BYTES = 64 << 10;
+
+  /** Exceeds the time in which the slowest link carries the 2 GiB of a retained log. */
+  private static final long SPLIT_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(5);
 
   private static final long NO_ECHO = Long.MIN_VALUE;
 
@@ -76,6 +80,9 @@ final class Replicator {
   private long removalIndex = Long.MAX_VALUE;
   private long snapshotDueNanos;
   private boolean snapshotRunning;
+
+  /** Until then, the follower may create its missing replica by applying a split. */
+  private long splitDeadlineNanos = Long.MIN_VALUE;
 
   /** The follower needs no entry at or below this index. */
   private long retainIndex;
@@ -170,6 +177,7 @@ final class Replicator {
       boolean mayAwaitSplit = hint.index() == 0 && log.getConfiguration().isVoter(node);
       long delayNanos = mayAwaitSplit ? Timing.VOTER_SNAPSHOT_DELAY_NANOS : 0;
       snapshotDueNanos = responseNanos + delayNanos;
+ splitDeadlineNanos = mayAwaitSplit ? responseNanos + SPLIT_TIMEOUT_NANOS : Long.MIN_VALUE;
     }
     rewind(Mode.NEEDS_SNAPSHOT, log.getBaseIndex());
   }
@@ -217,7 +225,8 @@ final class Replicator {
       return;
     }
     snapshotRunning = true;
-    retainIndex = replica.getAppliedIndex();
+    // A follower that has yet to apply the split refuses the offer, and then needs the whole log.
+    retainIndex = replica.getNowNanos() < splitDeadlineNanos ? log.getBaseIndex() : replica.getAppliedIndex();
     replica
         .getContext()
         .sendSnapshot(
