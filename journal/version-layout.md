@@ -65,5 +65,5 @@ of 40 s each on a virtual machine:
 On an idle machine, with later changes too, the writer fell from 17–19 to 13–16 µs and flushes stayed at 4. Those runs ended
 before most old versions had expired, so they leave out most of the collection.
 
-There are two costs. An expired patch stays until its key is written again, which is why one may have only 24 bytes. And a
+There are two costs. An expired patch stays until its key is written again or [swept](removing-deleted-data.md), which is why one may have only 24 bytes. And a
 write can no longer go below a key's newest version. The transaction layer never did that, so it is now an invariant.

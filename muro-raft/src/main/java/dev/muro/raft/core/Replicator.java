@@ -1,6 +1,5 @@
 package dev.muro.raft.core;
 
-import java.util.concurrent.TimeUnit;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.FollowerStatus;
@@ -14,6 +13,7 @@ import dev.muro.raft.log.LogPosition;
 import dev.muro.raft.log.LogReader;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
 
 /** The leader's side of replication to one follower: progress, flow control and retransmission. */
 final class Replicator {
@@ -177,7 +177,7 @@ final class Replicator {
       boolean mayAwaitSplit = hint.index() == 0 && log.getConfiguration().isVoter(node);
       long delayNanos = mayAwaitSplit ? Timing.VOTER_SNAPSHOT_DELAY_NANOS : 0;
       snapshotDueNanos = responseNanos + delayNanos;
- splitDeadlineNanos = mayAwaitSplit ? responseNanos + SPLIT_TIMEOUT_NANOS : Long.MIN_VALUE;
+      splitDeadlineNanos = mayAwaitSplit ? responseNanos + SPLIT_TIMEOUT_NANOS : Long.MIN_VALUE;
     }
     rewind(Mode.NEEDS_SNAPSHOT, log.getBaseIndex());
   }
@@ -226,7 +226,8 @@ final class Replicator {
     }
     snapshotRunning = true;
     // A follower that has yet to apply the split refuses the offer, and then needs the whole log.
-    retainIndex = replica.getNowNanos() < splitDeadlineNanos ? log.getBaseIndex() : replica.getAppliedIndex();
+    retainIndex =
+        replica.getNowNanos() < splitDeadlineNanos ? log.getBaseIndex() : replica.getAppliedIndex();
     replica
         .getContext()
         .sendSnapshot(

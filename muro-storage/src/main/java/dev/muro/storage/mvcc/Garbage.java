@@ -15,17 +15,20 @@ import org.jspecify.annotations.Nullable;
  * {@link #addDeletions} later on the node loop. Each replica collects by itself, outside the log.
  */
 public final class Garbage {
-  private record Tombstone(Bytes newestKey, Bytes version) {}
+  /** Applies only while the key has {@code expected}. A null {@code value} deletes the key. */
+  private record Replacement(Bytes newestKey, Bytes expected, @Nullable Bytes value) {}
 
   /** The rest of a key's garbage is deleted as a range, so a hot row takes no longer to collect. */
   private static final int MAX_DELETIONS_PER_KEY = 256;
 
   private final List<Bytes> historyKeys = new ArrayList<>();
-  private final List<Tombstone> newestTombstones = new ArrayList<>();
+  private final List<Replacement> replacements = new ArrayList<>();
   private @Nullable Span historyRange;
   private @Nullable Span resumeSpan;
 
-  private Garbage() {}
+  private int trimmedKeyCount;
+
+  Garbage() {}
 
   /**
    * Finds garbage in {@code span}, stopping at the first user key after {@code maxVersions} old
@@ -78,7 +81,7 @@ public final class Garbage {
     }
     Bytes newestKey = VersionCodec.encodeNewestKey(key);
     if (version.equals(reader.get(newestKey))) {
-      newestTombstones.add(new Tombstone(newestKey, version));
+      replacements.add(new Replacement(newestKey, version, null));
     }
     return true;
   }
@@ -88,8 +91,18 @@ public final class Garbage {
     return resumeSpan;
   }
 
+  void setResumeSpan(@Nullable Span span) {
+    resumeSpan = span;
+  }
+
+  void addReplacement(Bytes newestKey, Bytes chain, Bytes trimmedChain) {
+    replacements.add(new Replacement(newestKey, chain, trimmedChain));
+    trimmedKeyCount++;
+  }
+
+  /** Counts each history entry and each trimmed chain once. */
   public int getVersionCount() {
-    return historyKeys.size();
+    return historyKeys.size() + trimmedKeyCount;
   }
 
   /**
@@ -101,10 +114,16 @@ public final class Garbage {
       batch.deleteRange(historyRange);
     }
     historyKeys.forEach(batch::delete);
-    for (Tombstone tombstone : newestTombstones) {
+    for (Replacement replacement : replacements) {
       // The key may have been written again since find().
-      if (tombstone.version().equals(batch.get(tombstone.newestKey()))) {
-        batch.delete(tombstone.newestKey());
+      if (!replacement.expected().equals(batch.get(replacement.newestKey()))) {
+        continue;
+      }
+      Bytes value = replacement.value();
+      if (value == null) {
+        batch.delete(replacement.newestKey());
+      } else {
+        batch.put(replacement.newestKey(), value);
       }
     }
   }

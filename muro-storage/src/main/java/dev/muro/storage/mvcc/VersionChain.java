@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A stored version that also holds its predecessors, as patches. A small change of a row then
- * writes one key, and leaves nothing to collect. See journal/version-layout.md.
+ * writes one key, and nothing to history. See journal/version-layout.md.
  *
  * <pre>
  * chain: header, length of the links (1), timestamp of the oldest version (8), links, user value
@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Links are newest first, and each {@link ValuePatch} turns a value into its predecessor.
  */
 final class VersionChain {
-  /** A few numbers. Links stay until their key is written again, so larger ones would add up. */
+  /** A few numbers. Links stay until the next write or sweep, so larger ones would add up. */
   private static final int MAX_PATCH_BYTES = 24;
 
   /** Every read of the key copies the links. A full chain moves to history as one entry. */
@@ -44,10 +44,7 @@ final class VersionChain {
     if (patch == null) {
       return null;
     }
-    int retainedEnd = LINKS_OFFSET;
-    while (retainedEnd < valueOffset && VersionCodec.readLong(previous, retainedEnd) > threshold) {
-      retainedEnd = getLinkEnd(previous, retainedEnd);
-    }
+    int retainedEnd = findRetainedEnd(previous, threshold);
     int retainedLength = retainedEnd - LINKS_OFFSET;
     int linksLength = LINK_HEADER_LENGTH + patch.length() + retainedLength;
     if (linksLength > MAX_LINKS_BYTES) {
@@ -108,5 +105,38 @@ final class VersionChain {
 
   private static int getLinkEnd(Bytes chain, int linkOffset) {
     return linkOffset + LINK_HEADER_LENGTH + chain.get(linkOffset + Long.BYTES);
+  }
+
+  /**
+   * Returns the newest version {@code stored} without the versions that were superseded at or below
+   * {@code threshold}, or null if it has none.
+   */
+  static @Nullable Bytes tryTrim(Bytes stored, long threshold) {
+    int valueOffset = getValueOffset(stored);
+    int retainedEnd = findRetainedEnd(stored, threshold);
+    if (retainedEnd >= valueOffset) {
+      return null;
+    }
+    Bytes value = stored.slice(valueOffset, stored.length());
+    if (retainedEnd == LINKS_OFFSET) {
+      return VersionCodec.encodeVersion(VersionCodec.decodeTimestamp(stored), value);
+    }
+    return Bytes.wrap(
+        ByteBuffer.allocate(retainedEnd + value.length())
+            .put(stored.unwrap(), 0, retainedEnd)
+            .put(value.unwrap())
+            .put(HEADER_LENGTH, (byte) (retainedEnd - LINKS_OFFSET))
+            .putLong(OLDEST_TIMESTAMP_OFFSET, VersionCodec.readLong(stored, retainedEnd))
+            .array());
+  }
+
+  /** Returns the end offset of the links that were superseded above {@code threshold}. */
+  private static int findRetainedEnd(Bytes stored, long threshold) {
+    int valueOffset = getValueOffset(stored);
+    int offset = LINKS_OFFSET;
+    while (offset < valueOffset && VersionCodec.readLong(stored, offset) > threshold) {
+      offset = getLinkEnd(stored, offset);
+    }
+    return offset;
   }
 }

@@ -52,6 +52,7 @@ final class MvccTest {
       // The retained period varies, so that chains are both pruned and filled.
       long threshold = now - now % 1500 * 9 / 10;
       Garbage garbage = Garbage.find(store, drawSpan(), threshold, 1 + random.nextInt(50));
+      Garbage patches = ExpiredPatches.find(store, ALL_KEYS, now % 21 == 0 ? threshold : 0);
       WriteBatch writes = store.createBatch();
       for (int count = random.nextInt(6); count > 0; count--) {
         writeVersion(
@@ -64,6 +65,7 @@ final class MvccTest {
       store.write(writes);
       WriteBatch deletions = store.createBatch();
       garbage.addDeletions(deletions);
+      patches.addDeletions(deletions);
       store.write(deletions);
 
       long timestamp = random.nextLong(threshold, now + 5);

@@ -5,6 +5,7 @@ import dev.muro.common.WorkClass;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
+import dev.muro.storage.mvcc.ExpiredPatches;
 import dev.muro.storage.mvcc.Garbage;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
@@ -28,21 +29,45 @@ final class VersionCollector {
 
   private static final long STEP_PAUSE_NANOS = 3 * Timeouts.MILLISECOND;
 
+  /** Limits the sweep of the newest versions to 1.3 MB and 640 trimmed keys per second. */
+  private static final long SWEEP_STEP_PAUSE_NANOS = 100 * Timeouts.MILLISECOND;
+
+  /** One bounded step of a pass. Runs off the node loop. */
+  private interface GarbageFinder {
+    Garbage findGarbage(StoreView view, Span span, long threshold);
+  }
+
   private record Task(GroupServer server, Span span) {}
 
   private final NodeServices node;
+  private final GarbageFinder finder;
+  private final long stepPauseNanos;
   private final Collection<GroupServer> servers;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
   private long passStartNanos;
   private long passDurationNanos;
 
-  /** Creates a collector over {@code servers}, a live view. */
-  VersionCollector(NodeServices node, Collection<GroupServer> servers) {
+  private VersionCollector(
+      NodeServices node,
+      Collection<GroupServer> servers,
+      GarbageFinder finder,
+      long stepPauseNanos) {
+    this.finder = finder;
+    this.stepPauseNanos = stepPauseNanos;
     this.node = node;
     this.servers = servers;
   }
 
-  void schedulePass() {
+  /** Starts the passes over the history and over the patches of {@code servers}, a live view. */
+  static void startCollectors(NodeServices node, Collection<GroupServer> servers) {
+    GarbageFinder historyFinder =
+        (view, span, threshold) -> Garbage.find(view, span, threshold, MAX_VERSIONS_PER_STEP);
+    new VersionCollector(node, servers, historyFinder, STEP_PAUSE_NANOS).schedulePass();
+    new VersionCollector(node, servers, ExpiredPatches::find, SWEEP_STEP_PAUSE_NANOS)
+        .schedulePass();
+  }
+
+  private void schedulePass() {
     node.schedule(
         Math.clamp(PAUSE_PER_PASS_DURATION * passDurationNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS),
         () -> {
@@ -70,7 +95,7 @@ final class VersionCollector {
     node.offloadRead(
         WorkClass.BACKGROUND,
         view,
-        () -> Garbage.find(view, task.span(), threshold, MAX_VERSIONS_PER_STEP),
+        () -> finder.findGarbage(view, task.span(), threshold),
         garbage -> {
           if (garbage != null && isValid(task)) {
             if (garbage.getVersionCount() > 0) {
@@ -83,7 +108,7 @@ final class VersionCollector {
               tasks.addFirst(new Task(task.server(), resumeSpan));
             }
           }
-          node.schedule(STEP_PAUSE_NANOS, this::runStep);
+          node.schedule(stepPauseNanos, this::runStep);
         });
   }
 
