@@ -1,5 +1,7 @@
 package dev.muro.schema;
 
+import java.util.stream.Collectors;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -283,7 +285,7 @@ public final class SchemaTransaction {
     rewrites.awaitPropagation();
   }
 
-  /** Returns the keys of changed tables, and of the tables whose writers must check them. */
+  /** Returns the keys of changed tables and sequences, and of the tables whose writers check them. */
   private static List<Span> listFencedSpans(Catalog before, Catalog after) {
     Set<Span> spans = new LinkedHashSet<>();
     for (TableDescriptor table : before.tables().values()) {
@@ -303,7 +305,18 @@ public final class SchemaTransaction {
     listChangedViews(before, after).forEach(view -> spans.addAll(Views.listSpans(before, view)));
     SchemaObjects.listAffectedTables(before, after)
         .forEach(table -> spans.addAll(table.listSpans()));
+    listAlteredSequences(before, after).forEach(sequence -> spans.add(Span.ofKey(sequence.getCounterKey())));
     return List.copyOf(spans);
+  }
+
+  /** Returns the sequences of {@code before} that derive other values in {@code after}. */
+  private static List<SequenceDescriptor> listAlteredSequences(Catalog before, Catalog after) {
+    Map<Long, SequenceDescriptor> retainedById =
+        after.listObjects(SequenceDescriptor.class).stream()
+            .collect(Collectors.toMap(SequenceDescriptor::getId, sequence -> sequence));
+    return before.listObjects(SequenceDescriptor.class).stream()
+        .filter(old -> !old.hasSameValuesAs(retainedById.getOrDefault(old.getId(), old)))
+        .toList();
   }
 
   private static List<ViewDescriptor> listChangedViews(Catalog before, Catalog after) {

@@ -1,5 +1,7 @@
 package dev.muro.schema.sequence;
 
+import dev.muro.txn.api.StaleSchemaException;
+import dev.muro.schema.sequence.SequenceProtocol.Fenced;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Cancellable;
 import dev.muro.common.Clock;
@@ -61,6 +63,9 @@ final class LeaseholderClient {
     /** Completes after {@link #response}, or {@link #PROBE_DELAY_NANOS} after the send. */
     final CompletableFuture<Void> firstWait = new CompletableFuture<>();
 
+    /** The highest catalog version of the callers, all of which have the same descriptor. */
+    long catalogVersion;
+
     Batch(NodeId leader) {
       this.leader = leader;
     }
@@ -97,13 +102,16 @@ final class LeaseholderClient {
     this.counters = counters;
   }
 
-  /** Requests {@code count} values without blocking. The result blocks until they arrive. */
-  Supplier<Grant> requestValues(SequenceDescriptor sequence, long count) {
+  /**
+   * Requests {@code count} values without blocking. The result blocks until they arrive, and throws
+   * {@link StaleSchemaException} if the sequence may have changed since {@code catalogVersion}.
+   */
+  Supplier<Grant> requestValues(SequenceDescriptor sequence, long catalogVersion, long count) {
     sampledClient.reportDelegatedReads(
         List.of(
             new WorkloadSample.ReadRound(
                 List.of(sequence.getCounterKey()), List.of(), GRANT_BYTES)));
-    return new ValueCall(sequence, count)::awaitGrant;
+    return new ValueCall(sequence, catalogVersion, count)::awaitGrant;
   }
 
   /** Sends {@code returned} without blocking. If it is lost, its values remain a gap. */
@@ -114,9 +122,10 @@ final class LeaseholderClient {
     var _ = openBatch(sequence);
   }
 
-  private synchronized Attempt startAttempt(SequenceDescriptor sequence, long count) {
+  private synchronized Attempt startAttempt(SequenceDescriptor sequence, long catalogVersion, long count) {
     Batch batch = openBatch(sequence);
     batch.counts.add(count);
+    batch.catalogVersion = Math.max(batch.catalogVersion, catalogVersion);
     return new Attempt(batch, batch.counts.size() - 1);
   }
 
@@ -135,7 +144,7 @@ final class LeaseholderClient {
     unsentBatches.remove(sequence);
     Map<Long, ValueReturn> returns = pendingReturns.get(sequence.counterId());
     return new TakeValues(
-        sequence, returns == null ? List.of() : List.copyOf(returns.values()), batch.counts);
+        sequence, batch.counts.isEmpty() ? KvClient.ANY_SCHEMA_VERSION : batch.catalogVersion, returns == null ? List.of() : List.copyOf(returns.values()), batch.counts);
   }
 
   private void sendBatch(SequenceDescriptor sequence, Batch batch) {
@@ -149,7 +158,9 @@ final class LeaseholderClient {
           if (response instanceof NotLeader(GroupRoute route)) {
             directory.mergeRoutes(List.of(route));
           }
-          if (failure == null) {
+          if (response instanceof Fenced(long minimumVersion)) {
+            batch.response.completeExceptionally(new StaleSchemaException(minimumVersion));
+          } else if (failure == null) {
             batch.response.complete(response);
           } else {
             batch.response.completeExceptionally(Futures.unwrap(failure));
@@ -194,14 +205,16 @@ final class LeaseholderClient {
   /** One caller's request, with its retries. */
   private final class ValueCall {
     private final SequenceDescriptor sequence;
+    private final long catalogVersion;
     private final long count;
     private final long startNanos = clock.getMonotonicNanos();
     private Attempt attempt;
 
-    ValueCall(SequenceDescriptor sequence, long count) {
+    ValueCall(SequenceDescriptor sequence, long catalogVersion, long count) {
       this.sequence = sequence;
+      this.catalogVersion = catalogVersion;
       this.count = count;
-      this.attempt = startAttempt(sequence, count);
+      this.attempt = startAttempt(sequence, catalogVersion, count);
     }
 
     Grant awaitGrant() {
@@ -223,7 +236,7 @@ final class LeaseholderClient {
         }
         if ((attempt.batch().response.isDone() || isFormerLeaderUnreachable())
             && attempt.findGrant() == null) {
-          attempt = startAttempt(sequence, count);
+          attempt = startAttempt(sequence, catalogVersion, count);
         }
       }
     }

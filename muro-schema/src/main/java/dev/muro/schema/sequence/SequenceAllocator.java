@@ -205,9 +205,9 @@ public final class SequenceAllocator {
                 : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
   }
 
-  void setCounter(SequenceDescriptor sequence, long value, boolean isCalled) {
+  void setCounter(SequenceDescriptor sequence, long catalogVersion, long value, boolean isCalled) {
     checkBounds(sequence, value, SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "setval: value");
-    invalidateBlocks(sequence, counters.setValue(sequence, value, isCalled));
+    invalidateBlocks(sequence, counters.setValue(sequence, catalogVersion, value, isCalled));
   }
 
   private CompletableFuture<Response> handleRequest(Request request) {

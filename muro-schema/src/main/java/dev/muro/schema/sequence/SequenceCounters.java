@@ -122,9 +122,9 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   }
 
   /** Starts a new epoch at {@code value}. Fails with 40003 if the outcome is unknown. */
-  Counter setValue(SequenceDescriptor sequence, long value, boolean isCalled) {
+  Counter setValue(SequenceDescriptor sequence, long catalogVersion, long value, boolean isCalled) {
     return changeCounter(
-        sequence,
+        sequence, catalogVersion,
         (counter, writer) -> startEpoch(counter, new Position(sequence, value, isCalled), writer));
   }
 
@@ -194,11 +194,16 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
 
   /** Returns the counter with every change that was acknowledged before this call. */
   Counter readCounter(SequenceDescriptor sequence) {
-    return decodeCounter(sequence, readValue(sequence.getCounterKey()));
+    return readCounter(sequence, KvClient.ANY_SCHEMA_VERSION);
   }
 
-  private @Nullable Bytes readValue(Bytes key) {
-    try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
+  /** As above, but fails with 40001 if the counter is fenced above {@code catalogVersion}. */
+  Counter readCounter(SequenceDescriptor sequence, long catalogVersion) {
+    return decodeCounter(sequence, readValue(sequence.getCounterKey(), catalogVersion));
+  }
+
+  private @Nullable Bytes readValue(Bytes key, long catalogVersion) {
+    try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(catalogVersion)) {
       return readValue(key, snapshot);
     }
   }
@@ -215,7 +220,7 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     if (stored != null) {
       return COUNTER_CODEC.decode(stored);
     }
-    Bytes legacyValue = readValue(SystemKeys.createLegacyCounterKey(sequence.counterId()));
+    Bytes legacyValue = readValue(SystemKeys.createLegacyCounterKey(sequence.counterId()), KvClient.ANY_SCHEMA_VERSION);
     if (legacyValue == null) {
       return new Counter(sequence.firstValue(), false, 0, List.of(), List.of(), null);
     }
@@ -309,18 +314,18 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   private <T> T changeReservation(
       SequenceDescriptor sequence, BiFunction<Counter, Consumer<Counter>, T> change) {
     try {
-      return changeCounter(sequence, change);
+      return changeCounter(sequence, KvClient.ANY_SCHEMA_VERSION, change);
     } catch (MuroException e) {
       throw CatalogStore.toNotApplied(e, "the counter of sequence " + sequence.name());
     }
   }
 
   private <T> T changeCounter(
-      SequenceDescriptor sequence, BiFunction<Counter, Consumer<Counter>, T> change) {
+      SequenceDescriptor sequence, long catalogVersion, BiFunction<Counter, Consumer<Counter>, T> change) {
     Bytes key = sequence.getCounterKey();
     return Transactions.runWithRetries(
             client,
-            KvClient.ANY_SCHEMA_VERSION,
+            catalogVersion,
             transaction ->
                 change.apply(
                     decodeCounter(sequence, readValue(key, transaction::readForUpdate)),

@@ -1,5 +1,9 @@
 package dev.muro.schema.sequence;
 
+import java.util.OptionalLong;
+import dev.muro.schema.sequence.SequenceAllocator.Counter;
+import dev.muro.txn.api.StaleSchemaException;
+import dev.muro.schema.sequence.SequenceProtocol.Fenced;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Clock;
 import dev.muro.common.Futures;
@@ -33,6 +37,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>Each batch of requests is served after a fresh read that finds the lease in the counter.
  *       The read begins after the requests have arrived, so no other holder can have answered
  *       before they were sent. The order therefore depends on neither a timer nor the routing.
+ *   <li>That read also meets the fence that precedes the commit of an alteration. So no request
+ *       gets a value of the old definition once another has got one of the new.
  *   <li>Further transactions raise the ceiling in the background, while the counter has the lease.
  * </ol>
  */
@@ -117,8 +123,7 @@ final class SequenceLeaseholder {
   private void serveQueue() {
     for (List<QueuedRequest> batch = takeBatch(); !batch.isEmpty(); batch = takeBatch()) {
       try {
-        validateLease();
-        batch.forEach(queued -> queued.response().complete(serveRequest(queued.request())));
+        serveBatch(batch);
       } catch (RuntimeException failure) {
         batch.forEach(queued -> queued.response().completeExceptionally(failure));
       }
@@ -132,9 +137,27 @@ final class SequenceLeaseholder {
     return batch;
   }
 
-  private void validateLease() {
+  private void serveBatch(List<QueuedRequest> batch) {
+    // No fence rejects this catalog version, or a later one.
+    OptionalLong validatedVersion = OptionalLong.empty();
+    for (QueuedRequest queued : batch) {
+      TakeValues request = queued.request();
+      try {
+        if (validatedVersion.isEmpty() || request.catalogVersion() < validatedVersion.getAsLong()) {
+          validateLease(request);
+          validatedVersion = OptionalLong.of(request.catalogVersion());
+        }
+        queued.response().complete(serveRequest(request));
+      } catch (StaleSchemaException rejection) {
+        queued.response().complete(new Fenced(rejection.getMinimumVersion()));
+      }
+    }
+  }
+
+  private void validateLease(TakeValues request) {
+    Counter counter = counters.readCounter(request.sequence(), request.catalogVersion());
     LeasedRange range = findNewestRange();
-    if (range != null && !counters.readCounter(range.getSequence()).hasLease(range.getLeaseId())) {
+    if (range != null && !counter.hasLease(range.getLeaseId())) {
       range.releaseLease();
     }
   }

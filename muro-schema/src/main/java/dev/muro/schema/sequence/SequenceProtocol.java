@@ -19,8 +19,12 @@ final class SequenceProtocol {
   /** Asks a node to discard its blocks from before {@code epoch}, or all if that is null. */
   record Invalidation(long counterId, @Nullable Long epoch) implements Request {}
 
-  /** Applies {@code returns} in order, and then asks for one grant for each of {@code counts}. */
-  record TakeValues(SequenceDescriptor sequence, List<ValueReturn> returns, List<Long> counts)
+  /**
+   * Applies {@code returns} in order, and then asks for one grant for each of {@code counts}.
+   *
+   * @param catalogVersion the version of a catalog that contains {@code sequence}
+   */
+  record TakeValues(SequenceDescriptor sequence, long catalogVersion, List<ValueReturn> returns, List<Long> counts)
       implements Request {}
 
   /** Asks a node to issue no more values under the lease {@code leaseId}. Idempotent. */
@@ -34,6 +38,9 @@ final class SequenceProtocol {
 
   /** Answers {@link TakeValues} at a node that does not lead the counter's group. */
   record NotLeader(GroupRoute route) implements Response {}
+
+  /** Answers {@link TakeValues} if the counter's fence requires {@code minimumVersion}. */
+  record Fenced(long minimumVersion) implements Response {}
 
   /** Answers {@link ReleaseLease}. {@code position} is null if the node has no such lease. */
   record Released(@Nullable Position position) implements Response {}

@@ -46,7 +46,7 @@ public final class StatementSequences implements SequenceAccess {
     }
     GrantedValues values = findUnusedValues(sequence);
     if (values == null) {
-      values = addGrant(sequence, leaseholders.requestValues(sequence, fetchCount).get());
+      values = addGrant(sequence, leaseholders.requestValues(sequence, catalog.version(), fetchCount).get());
     }
     return values.takeValue(attempt);
   }
@@ -62,7 +62,7 @@ public final class StatementSequences implements SequenceAccess {
                 .filter(sequence -> sequence.isOrdered() && findUnusedValues(sequence) == null)
                 .ifPresent(
                     sequence ->
-                        requests.put(sequence, leaseholders.requestValues(sequence, count))));
+                        requests.put(sequence, leaseholders.requestValues(sequence, catalog.version(), count))));
     List<GrantedValues> prefetched = new ArrayList<>();
     requests.forEach((sequence, request) -> prefetched.add(addGrant(sequence, request.get())));
     return () -> prefetched.forEach(GrantedValues::returnUnusedValues);
@@ -86,9 +86,10 @@ public final class StatementSequences implements SequenceAccess {
 
   @Override
   public void setValue(String sequenceName, long value, boolean isCalled) {
-    SequenceDescriptor sequence = catalogs.get().getSequence(sequenceName);
+    Catalog catalog = catalogs.get();
+    SequenceDescriptor sequence = catalog.getSequence(sequenceName);
     grants.remove(sequence.counterId());
-    allocator.setCounter(sequence, value, isCalled);
+    allocator.setCounter(sequence, catalog.version(), value, isCalled);
   }
 
   @Override
