@@ -1,5 +1,6 @@
 package dev.muro.replica;
 
+import dev.muro.common.Member;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -54,6 +55,12 @@ public final class SiteRule {
   public static boolean canSpareAQuarter(ClusterTopology topology) {
     return topology.getSites().size() >= MIN_QUARTER_SITE_COUNT
         && 4 * countSurvivors(topology, topology.getNodeIds()) >= 3 * topology.getNodeIds().size();
+  }
+
+  /** Returns whether {@link #canSpareAQuarter} may hold for this or an earlier set of members. */
+  public static boolean mayHaveSparedAQuarter(ClusterTopology topology) {
+    return topology.getMembership().members().stream().map(Member::site).distinct().count()
+        >= MIN_QUARTER_SITE_COUNT;
   }
 
   /** Returns how many of {@code nodes} are outside the failure domain that has most of them. */

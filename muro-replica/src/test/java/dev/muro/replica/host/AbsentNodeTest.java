@@ -7,6 +7,11 @@ import static dev.muro.replica.host.SimulatedCluster.getRegion;
 import static dev.muro.replica.host.SimulatedCluster.toNodeIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.VersionRange;
+import dev.muro.common.NodeAddress;
+import dev.muro.common.MemberState;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.net.Service;
@@ -95,6 +100,36 @@ final class AbsentNodeTest {
     cluster.runForSeconds(30);
 
     assertThat(cluster.isServed(Span.SYSTEM.start())).isFalse();
+    assertClusterConverges();
+  }
+
+  /** The move is requested while one site has over a quarter of the members. */
+  @Test
+  void recordFromBeforeAChangeOfMembersDoesNotReviveTheSystemGroup() {
+    startCluster(12);
+    moveGroup(INITIAL_USER_GROUP, 10, 11, 12);
+    Runnable rollback = cluster.prepareRollback(1, 2, 3);
+    getNetwork().partition(toNodeIds(4, 5, 6, 7, 8, 9));
+    ClusterTopology topology = cluster.getSimulation().getTopology();
+    for (int number = 2; number <= 5; number++) {
+      String name = "hq-" + number;
+      topology.update(topology.getMembership().withNewMember(name, "hq", new NodeAddress(name, 1), Bytes.ofUtf8(name), VersionRange.UNKNOWN));
+    }
+    var move = cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, ANY_GENERATION, toNodeIds(10, 11, 12));
+    cluster.runForSeconds(10);
+    boolean hasMoved = move.isDone() && !move.isCompletedExceptionally();
+
+    IntStream.rangeClosed(1, 12).forEach(cluster::crashNode);
+    rollback.run();
+    // The simulation has one topology. The nodes that start next have never seen the new members.
+    topology.getNodeIds().stream()
+        .skip(12)
+        .forEach(node -> topology.update(topology.getMembership().withState(node, MemberState.REMOVED)));
+    getNetwork().heal();
+    IntStream.rangeClosed(1, 9).forEach(cluster::startNode);
+    cluster.runForSeconds(30);
+
+    assertThat(cluster.isServed(Span.SYSTEM.start())).as("service by the former voters").isNotEqualTo(hasMoved);
     assertClusterConverges();
   }
 

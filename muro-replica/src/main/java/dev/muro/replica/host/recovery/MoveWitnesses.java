@@ -108,7 +108,7 @@ public final class MoveWitnesses {
   }
 
   private void scheduleRead() {
-    if (!isReading && usesRecord()) {
+    if (!isReading && readsRecord()) {
       isReading = true;
       context.schedule(READ_DELAY_NANOS, this::fetchRecord);
     }
@@ -129,7 +129,13 @@ public final class MoveWitnesses {
             });
   }
 
-  private boolean usesRecord() {
+  /** A replica with an old disk decides by an earlier set of members whether it reads a record. */
+  private boolean writesRecord() {
+    return !replica.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP)
+        || SiteRule.mayHaveSparedAQuarter(context.topology());
+  }
+
+  private boolean readsRecord() {
     return !replica.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP)
         || SiteRule.canSpareAQuarter(context.topology());
   }
@@ -154,7 +160,7 @@ public final class MoveWitnesses {
    * minIndex}. Otherwise it starts to.
    */
   public boolean ensureRecord(long minIndex) {
-    if (!usesRecord()) {
+    if (!writesRecord()) {
       return true;
     }
     Configuration applied = replica.getAppliedConfiguration();
