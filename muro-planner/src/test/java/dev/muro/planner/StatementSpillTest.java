@@ -7,9 +7,12 @@ import dev.muro.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Statements whose rows exceed the query memory. */
@@ -93,6 +96,41 @@ class StatementSpillTest {
       assertThat(cluster.query("SELECT id FROM waiting_list WHERE turn = " + turn))
           .containsExactly(String.valueOf(3001 - turn));
     }
+  }
+
+  static Stream<Arguments> listFragmentedPermutations() {
+    String slices = "slice_column = turn, slice_bounds = '1000, 2500'";
+    return Stream.of(
+            "column_groups = 'body; turn; note'", slices, "column_groups = 'body; note', " + slices)
+        .flatMap(
+            layout ->
+                Stream.of(
+                    Arguments.of(layout, "id", "3001 - id, turn"),
+                    Arguments.of(layout, "turn", "id, 3001 - turn")));
+  }
+
+  /** The assignment of {@code body} makes the rows exceed the memory limit in each layout. */
+  @ParameterizedTest
+  @MethodSource("listFragmentedPermutations")
+  void spilledPermutationKeepsAllPartsOfItsRows(String layout, String column, String newKeys) {
+    cluster.store.maxScanRows = 50;
+    cluster.execute(
+        "CREATE TABLE waiting_list (id int PRIMARY KEY, kind int, body text, turn int UNIQUE, note int)");
+    cluster.execute("CREATE INDEX ON waiting_list (note)");
+    cluster.setLayout("ALTER TABLE waiting_list SET (" + layout + ")");
+    cluster.execute("INSERT INTO waiting_list SELECT *, g, nullif(g % 7, 0) FROM (" + ROWS + ") r");
+    String query = "SELECT %s, kind, note, length(body) + %d FROM waiting_list WHERE %s ORDER BY 1";
+    List<String> expectedRows = cluster.query(query.formatted(newKeys, 1, "true"));
+    List<String> expectedIndexRows = cluster.query(query.formatted(newKeys, 1, "note = 3"));
+
+    cluster.execute(
+        "UPDATE waiting_list SET %1$s = 3001 - %1$s, body = body || 'y'".formatted(column));
+
+    assertThat(cluster.query(query.formatted("id, turn", 0, "true"))).isEqualTo(expectedRows);
+    assertThat(cluster.query(query.formatted("id, turn", 0, "note = 3")))
+        .isEqualTo(expectedIndexRows);
+    assertThat(cluster.query(query.formatted("id, turn", 0, "turn = 3000")))
+        .containsExactly(expectedRows.getFirst());
   }
 
   @Test

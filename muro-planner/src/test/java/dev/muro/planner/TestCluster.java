@@ -136,6 +136,11 @@ final class TestCluster implements AutoCloseable {
     return catalog;
   }
 
+  /** Runs {@code sql}, which sets the layout of an empty table. */
+  void setLayout(String sql) {
+    catalog = catalog.applyLayoutChange(((BoundStatement.SetLayout) bind(sql).action()).change());
+  }
+
   QueryEngine getGateway() {
     return engines.getFirst();
   }

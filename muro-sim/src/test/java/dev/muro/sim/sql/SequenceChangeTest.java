@@ -3,6 +3,7 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import org.junit.jupiter.params.ParameterizedTest;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -92,6 +93,29 @@ class SequenceChangeTest {
     cluster.runStatement(0, "ALTER SEQUENCE numbers INCREMENT 10 MAXVALUE 5500 CYCLE");
     cluster.getSimulation().runFor(Duration.ofSeconds(1));
     assertThat(queryValue(3, NEXT_VALUE)).isEqualTo(lastValue + 10);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, -1})
+  void raiseMovesTheCounterOnlyForwardAndWithinItsBounds(int direction) {
+    cluster.runStatement(
+        0,
+        "ALTER SEQUENCE numbers MINVALUE -9000 MAXVALUE 9000 RESTART 0 INCREMENT " + direction);
+    raiseSequence(-5 * direction);
+    assertThat(queryValue(4, NEXT_VALUE)).isZero();
+
+    raiseSequence(5000 * direction);
+    assertThat(queryValue(4, NEXT_VALUE) * direction).isEqualTo(5001);
+
+    raiseSequence(5000 * direction);
+    assertThat(queryValue(4, NEXT_VALUE) * direction).isEqualTo(5001 + cacheSize);
+
+    raiseSequence(10_000 * direction);
+    assertSqlState(SqlState.SEQUENCE_GENERATOR_LIMIT_EXCEEDED, 4, NEXT_VALUE);
+  }
+
+  private void raiseSequence(int value) {
+    cluster.runStatement(1, "CALL muro.raise_sequence('numbers', " + value + ")");
   }
 
   private void assertSqlState(SqlState expected, int site, String sql) {
