@@ -32,6 +32,9 @@ For the same reason a replay does not keep its values: it could lose a lock, and
 - A gateway first repeated a slow request as soon as the leader changed. The former leader still answered it, and 2 of 3 seeds without faults had gaps of 3 and 83 values.
   It now waits while the former leader is reachable.
 - A former leader with queued requests took the lease back from its successor, repeatedly. Calls stalled for over 4 s, and 5 of 16 seeds had gaps. Only the leader now starts an acquisition.
+- `RESTART` relied on the catalog's lease, which covers only changes that have returned. Before that, one node issued values of the new counter and another of the old,
+  and values descended in 8 of about 320 new seeds. The commit now fences the old counter's key, and the leaseholder's read and `setval` carry the caller's catalog version
+  (`AlteredSequenceTest`). A version key beside the counter would have done the same, with a new stored format.
 - One message in flight per node would batch best, but a caller that just missed it waits two round trips. Callers share only an unsent message.
 
 ## Cost

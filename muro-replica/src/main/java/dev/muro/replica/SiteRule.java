@@ -1,7 +1,7 @@
 package dev.muro.replica;
 
-import dev.muro.common.Member;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.Member;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import java.util.List;

@@ -1,7 +1,5 @@
 package dev.muro.schema;
 
-import java.util.stream.Collectors;
-import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -9,6 +7,7 @@ import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -43,6 +42,7 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -285,7 +285,9 @@ public final class SchemaTransaction {
     rewrites.awaitPropagation();
   }
 
-  /** Returns the keys of changed tables and sequences, and of the tables whose writers check them. */
+  /**
+   * Returns the keys of changed tables and sequences, and of the tables whose writers check them.
+   */
   private static List<Span> listFencedSpans(Catalog before, Catalog after) {
     Set<Span> spans = new LinkedHashSet<>();
     for (TableDescriptor table : before.tables().values()) {
@@ -305,7 +307,8 @@ public final class SchemaTransaction {
     listChangedViews(before, after).forEach(view -> spans.addAll(Views.listSpans(before, view)));
     SchemaObjects.listAffectedTables(before, after)
         .forEach(table -> spans.addAll(table.listSpans()));
-    listAlteredSequences(before, after).forEach(sequence -> spans.add(Span.ofKey(sequence.getCounterKey())));
+    listAlteredSequences(before, after)
+        .forEach(sequence -> spans.add(Span.ofKey(sequence.getCounterKey())));
     return List.copyOf(spans);
   }
 

@@ -7,13 +7,13 @@ import static dev.muro.replica.host.SimulatedCluster.getRegion;
 import static dev.muro.replica.host.SimulatedCluster.toNodeIds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.VersionRange;
-import dev.muro.common.NodeAddress;
-import dev.muro.common.MemberState;
-import dev.muro.common.ClusterTopology;
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
+import dev.muro.common.MemberState;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.Span;
+import dev.muro.common.VersionRange;
 import dev.muro.net.Service;
 import dev.muro.simenv.SimulatedNetwork;
 import dev.muro.storage.memory.MemoryStore;
@@ -113,9 +113,14 @@ final class AbsentNodeTest {
     ClusterTopology topology = cluster.getSimulation().getTopology();
     for (int number = 2; number <= 5; number++) {
       String name = "hq-" + number;
-      topology.update(topology.getMembership().withNewMember(name, "hq", new NodeAddress(name, 1), Bytes.ofUtf8(name), VersionRange.UNKNOWN));
+      topology.update(
+          topology
+              .getMembership()
+              .withNewMember(
+                  name, "hq", new NodeAddress(name, 1), Bytes.ofUtf8(name), VersionRange.UNKNOWN));
     }
-    var move = cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, ANY_GENERATION, toNodeIds(10, 11, 12));
+    var move =
+        cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, ANY_GENERATION, toNodeIds(10, 11, 12));
     cluster.runForSeconds(10);
     boolean hasMoved = move.isDone() && !move.isCompletedExceptionally();
 
@@ -124,12 +129,15 @@ final class AbsentNodeTest {
     // The simulation has one topology. The nodes that start next have never seen the new members.
     topology.getNodeIds().stream()
         .skip(12)
-        .forEach(node -> topology.update(topology.getMembership().withState(node, MemberState.REMOVED)));
+        .forEach(
+            node -> topology.update(topology.getMembership().withState(node, MemberState.REMOVED)));
     getNetwork().heal();
     IntStream.rangeClosed(1, 9).forEach(cluster::startNode);
     cluster.runForSeconds(30);
 
-    assertThat(cluster.isServed(Span.SYSTEM.start())).as("service by the former voters").isNotEqualTo(hasMoved);
+    assertThat(cluster.isServed(Span.SYSTEM.start()))
+        .as("service by the former voters")
+        .isNotEqualTo(hasMoved);
     assertClusterConverges();
   }
 

@@ -1,7 +1,5 @@
 package dev.muro.schema.sequence;
 
-import dev.muro.txn.api.StaleSchemaException;
-import dev.muro.schema.sequence.SequenceProtocol.Fenced;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Cancellable;
 import dev.muro.common.Clock;
@@ -17,6 +15,7 @@ import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.GroupRoute;
+import dev.muro.schema.sequence.SequenceProtocol.Fenced;
 import dev.muro.schema.sequence.SequenceProtocol.Grant;
 import dev.muro.schema.sequence.SequenceProtocol.Granted;
 import dev.muro.schema.sequence.SequenceProtocol.NotLeader;
@@ -25,6 +24,7 @@ import dev.muro.schema.sequence.SequenceProtocol.Response;
 import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
 import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.txn.api.WorkloadSample;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -122,7 +122,8 @@ final class LeaseholderClient {
     var _ = openBatch(sequence);
   }
 
-  private synchronized Attempt startAttempt(SequenceDescriptor sequence, long catalogVersion, long count) {
+  private synchronized Attempt startAttempt(
+      SequenceDescriptor sequence, long catalogVersion, long count) {
     Batch batch = openBatch(sequence);
     batch.counts.add(count);
     batch.catalogVersion = Math.max(batch.catalogVersion, catalogVersion);
@@ -144,7 +145,10 @@ final class LeaseholderClient {
     unsentBatches.remove(sequence);
     Map<Long, ValueReturn> returns = pendingReturns.get(sequence.counterId());
     return new TakeValues(
-        sequence, batch.counts.isEmpty() ? KvClient.ANY_SCHEMA_VERSION : batch.catalogVersion, returns == null ? List.of() : List.copyOf(returns.values()), batch.counts);
+        sequence,
+        batch.counts.isEmpty() ? KvClient.ANY_SCHEMA_VERSION : batch.catalogVersion,
+        returns == null ? List.of() : List.copyOf(returns.values()),
+        batch.counts);
   }
 
   private void sendBatch(SequenceDescriptor sequence, Batch batch) {

@@ -124,7 +124,8 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   /** Starts a new epoch at {@code value}. Fails with 40003 if the outcome is unknown. */
   Counter setValue(SequenceDescriptor sequence, long catalogVersion, long value, boolean isCalled) {
     return changeCounter(
-        sequence, catalogVersion,
+        sequence,
+        catalogVersion,
         (counter, writer) -> startEpoch(counter, new Position(sequence, value, isCalled), writer));
   }
 
@@ -220,7 +221,9 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     if (stored != null) {
       return COUNTER_CODEC.decode(stored);
     }
-    Bytes legacyValue = readValue(SystemKeys.createLegacyCounterKey(sequence.counterId()), KvClient.ANY_SCHEMA_VERSION);
+    Bytes legacyValue =
+        readValue(
+            SystemKeys.createLegacyCounterKey(sequence.counterId()), KvClient.ANY_SCHEMA_VERSION);
     if (legacyValue == null) {
       return new Counter(sequence.firstValue(), false, 0, List.of(), List.of(), null);
     }
@@ -321,7 +324,9 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   }
 
   private <T> T changeCounter(
-      SequenceDescriptor sequence, long catalogVersion, BiFunction<Counter, Consumer<Counter>, T> change) {
+      SequenceDescriptor sequence,
+      long catalogVersion,
+      BiFunction<Counter, Consumer<Counter>, T> change) {
     Bytes key = sequence.getCounterKey();
     return Transactions.runWithRetries(
             client,

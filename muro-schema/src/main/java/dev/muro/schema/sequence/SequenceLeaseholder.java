@@ -1,23 +1,23 @@
 package dev.muro.schema.sequence;
 
-import java.util.OptionalLong;
-import dev.muro.schema.sequence.SequenceAllocator.Counter;
-import dev.muro.txn.api.StaleSchemaException;
-import dev.muro.schema.sequence.SequenceProtocol.Fenced;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Clock;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.schema.sequence.SequenceAllocator.Counter;
+import dev.muro.schema.sequence.SequenceProtocol.Fenced;
 import dev.muro.schema.sequence.SequenceProtocol.Grant;
 import dev.muro.schema.sequence.SequenceProtocol.Granted;
 import dev.muro.schema.sequence.SequenceProtocol.Position;
 import dev.muro.schema.sequence.SequenceProtocol.Response;
 import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
+import dev.muro.txn.api.StaleSchemaException;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;

@@ -24,7 +24,11 @@ final class SequenceProtocol {
    *
    * @param catalogVersion the version of a catalog that contains {@code sequence}
    */
-  record TakeValues(SequenceDescriptor sequence, long catalogVersion, List<ValueReturn> returns, List<Long> counts)
+  record TakeValues(
+      SequenceDescriptor sequence,
+      long catalogVersion,
+      List<ValueReturn> returns,
+      List<Long> counts)
       implements Request {}
 
   /** Asks a node to issue no more values under the lease {@code leaseId}. Idempotent. */

@@ -46,7 +46,9 @@ public final class StatementSequences implements SequenceAccess {
     }
     GrantedValues values = findUnusedValues(sequence);
     if (values == null) {
-      values = addGrant(sequence, leaseholders.requestValues(sequence, catalog.version(), fetchCount).get());
+      values =
+          addGrant(
+              sequence, leaseholders.requestValues(sequence, catalog.version(), fetchCount).get());
     }
     return values.takeValue(attempt);
   }
@@ -62,7 +64,9 @@ public final class StatementSequences implements SequenceAccess {
                 .filter(sequence -> sequence.isOrdered() && findUnusedValues(sequence) == null)
                 .ifPresent(
                     sequence ->
-                        requests.put(sequence, leaseholders.requestValues(sequence, catalog.version(), count))));
+                        requests.put(
+                            sequence,
+                            leaseholders.requestValues(sequence, catalog.version(), count))));
     List<GrantedValues> prefetched = new ArrayList<>();
     requests.forEach((sequence, request) -> prefetched.add(addGrant(sequence, request.get())));
     return () -> prefetched.forEach(GrantedValues::returnUnusedValues);

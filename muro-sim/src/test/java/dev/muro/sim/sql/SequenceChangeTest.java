@@ -3,7 +3,6 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import org.junit.jupiter.params.ParameterizedTest;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Changes of an ordered or a cached sequence that several nodes have used. */
@@ -99,8 +99,7 @@ class SequenceChangeTest {
   @ValueSource(ints = {1, -1})
   void raiseMovesTheCounterOnlyForwardAndWithinItsBounds(int direction) {
     cluster.runStatement(
-        0,
-        "ALTER SEQUENCE numbers MINVALUE -9000 MAXVALUE 9000 RESTART 0 INCREMENT " + direction);
+        0, "ALTER SEQUENCE numbers MINVALUE -9000 MAXVALUE 9000 RESTART 0 INCREMENT " + direction);
     raiseSequence(-5 * direction);
     assertThat(queryValue(4, NEXT_VALUE)).isZero();
 
