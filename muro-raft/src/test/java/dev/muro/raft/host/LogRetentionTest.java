@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskSpace;
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.raft.log.GroupLog;
 import dev.muro.simenv.SimulatedDisk;
 import java.io.IOException;
 import java.time.Duration;
@@ -51,5 +53,30 @@ final class LogRetentionTest {
     assertThatThrownBy(() -> cluster.startNode(LEADER))
         .rootCause()
         .isInstanceOf(CorruptDataException.class);
+  }
+
+  @Test
+  void newGroupRetainsItsLogForAFollowerThatAwaitsTheSplitUntilATimeout() {
+    TestCluster cluster =
+        new TestCluster(1, 3, 3, new RaftOptions(4 << 10, 2, 1000, 100_000, 8 << 10));
+    Duration timeout = Duration.ofSeconds(10);
+    GroupId child = new GroupId(2);
+    cluster.commitWrite(TestCluster.ROOT, timeout);
+    cluster.getProcesses().getLast().setStoreCongested(true);
+    cluster.await(
+        cluster.proposeCommand(
+            cluster.findGroup(LEADER, TestCluster.ROOT), ChainMachine.encodeSplit(child)),
+        timeout);
+    cluster.commitWrite(child, timeout);
+    GroupLog log =
+        ((HostedGroup) cluster.findGroup(cluster.findLeaseHolder(child), child)).getLog();
+    long initialBaseIndex = log.getBaseIndex();
+    cluster.getProcesses().forEach(TestProcess::flushStore);
+
+    cluster.runFor(timeout);
+    assertThat(log.getBaseIndex()).isEqualTo(initialBaseIndex);
+
+    cluster.runFor(Duration.ofMinutes(5));
+    assertThat(log.getBaseIndex()).isGreaterThan(initialBaseIndex);
   }
 }
