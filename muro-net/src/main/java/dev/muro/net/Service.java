@@ -22,5 +22,6 @@ public enum Service {
   SESSIONS,
   LOST_CATALOG,
   JOBS,
-  SPAN_PASS
+  SPAN_PASS,
+  SCRUB
 }

@@ -40,6 +40,7 @@ import dev.muro.server.membership.NodeIdentity;
 import dev.muro.server.membership.PeerSilence;
 import dev.muro.server.membership.RunningNode;
 import dev.muro.server.recovery.RecoveryService;
+import dev.muro.server.scrub.ScrubJob;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
@@ -278,6 +279,16 @@ public final class MuroNode implements AutoCloseable {
     base.recovery().attachReplicas(data.replicas(), loop);
     gate.closePorts();
     SqlEngine engine = createEngine(environment, topology, transport, data, columns);
+    scheduleRefresh(
+        "scrub schedule",
+        new ScrubJob(
+                environment,
+                topology,
+                transport,
+                data.replicas().getDirectory(),
+                data.status(),
+                store.createVerifier())
+            .registerWith(data.jobs()));
     long hostId = new HostFingerprint(config).computeHostId();
     loop.execute(() -> data.replicas().setHostId(hostId));
     PeerSilence silence = new PeerSilence(environment, transport);

@@ -43,6 +43,14 @@ abstract class ClusterTestBase {
     return TestCluster.executeSql(connection, statements);
   }
 
+  String awaitRow(String query) throws Exception {
+    List<String> rows;
+    while ((rows = executeSql(query)).isEmpty()) {
+      Thread.sleep(20);
+    }
+    return rows.getFirst();
+  }
+
   void assertSqlState(String expectedState, String sql) {
     assertThatThrownBy(() -> executeSql(sql))
         .isInstanceOfSatisfying(

@@ -122,12 +122,4 @@ class JobSqlTest extends ClusterTestBase {
   private void awaitState(String id, String state) throws Exception {
     awaitRow("SELECT 1 FROM muro.jobs WHERE job_id = " + id + " AND state = '" + state + "'");
   }
-
-  private String awaitRow(String query) throws Exception {
-    List<String> rows;
-    while ((rows = executeSql(query)).isEmpty()) {
-      Thread.sleep(20);
-    }
-    return rows.getFirst();
-  }
 }

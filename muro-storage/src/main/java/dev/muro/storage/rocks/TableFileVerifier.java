@@ -1,0 +1,87 @@
+package dev.muro.storage.rocks;
+
+import dev.muro.common.CorruptDataException;
+import dev.muro.storage.StoreException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.LiveFileMetaData;
+import org.rocksdb.Options;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.SstFileReader;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Verifies table files with direct I/O, which bypasses all caches. Thread-safe. All methods block.
+ */
+public final class TableFileVerifier {
+  private static final Logger LOG = LoggerFactory.getLogger(TableFileVerifier.class);
+
+  /** A live table file. A newer file has a higher {@code number}. */
+  public record TableFile(long number, String path, long sizeBytes) {}
+
+  private final RocksStore store;
+  private final RocksDB database;
+
+  TableFileVerifier(RocksStore store, RocksDB database) {
+    this.store = store;
+    this.database = database;
+  }
+
+  /** Returns the live files, newest first. */
+  public List<TableFile> listFiles() {
+    List<LiveFileMetaData> files = new ArrayList<>();
+    store.runNative(
+        "listing of the table files", () -> files.addAll(database.getLiveFilesMetaData()));
+    return files.stream()
+        .map(
+            file ->
+                new TableFile(
+                    Long.parseLong(file.fileName().replaceAll("\\D", "")),
+                    file.path() + file.fileName(),
+                    file.size()))
+        .sorted(Comparator.comparingLong(TableFile::number).reversed())
+        .toList();
+  }
+
+  /** Returns whether {@code file} is live and damaged, without calling the corruption listener. */
+  public boolean isDamaged(TableFile file) {
+    try {
+      verifyChecksums(file);
+      return false;
+    } catch (RocksDBException e) {
+      if (!listFiles().contains(file)) {
+        return false;
+      }
+      StoreException failure =
+          new FailureReporter(_ -> {}).reportFailure("cannot verify " + file.path(), e);
+      if (!CorruptDataException.isCauseOf(failure)) {
+        throw failure;
+      }
+      LOG.error("table file {} is damaged: {}", file.path(), e.getMessage());
+      return true;
+    }
+  }
+
+  /**
+   * Verifies {@code file} like any other read: damage reaches the corruption listener, and is
+   * thrown.
+   */
+  public void reportDamage(TableFile file) {
+    store.runNative("verification of " + file.path(), () -> verifyChecksums(file));
+  }
+
+  private static void verifyChecksums(TableFile file) throws RocksDBException {
+    try (Options options =
+            new Options()
+                .setUseDirectReads(true)
+                .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+        SstFileReader reader = new SstFileReader(options)) {
+      reader.open(file.path());
+      reader.verifyChecksum();
+    }
+  }
+}
