@@ -244,6 +244,7 @@ public final class Rewrites {
       BiFunction<TableDescriptor, Shadow, TableDescriptor> memberMapper) {
     Map<Integer, TableDescriptor> tables = new LinkedHashMap<>();
     Catalog renamed = catalog;
+    Map<String, String> newNames = new LinkedHashMap<>();
     for (TableDescriptor table : catalog.tables().values()) {
       TableDescriptor mapped =
           isMember(table, rewriteId)
@@ -256,14 +257,20 @@ public final class Rewrites {
                 Views.preserveNames(renamed, table, mapped.name()), table, mapped);
       }
       if (!mapped.name().equals(table.name())) {
+        newNames.put(table.name(), mapped.name());
         renamed = SchemaObjects.renameTable(renamed, table.name(), mapped.name());
       }
     }
-    return new Catalog(
-        catalog.version() + 1,
-        catalog.nextKeySpaceId(),
-        Collections.unmodifiableMap(tables),
-        renamed.views(),
-        renamed.objects());
+    Catalog result =
+        new Catalog(
+            catalog.version() + 1,
+            catalog.nextKeySpaceId(),
+            Collections.unmodifiableMap(tables),
+            renamed.views(),
+            renamed.objects());
+    for (Map.Entry<String, String> entry : newNames.entrySet()) {
+      result = RelationLiterals.renameRelation(result, entry.getKey(), entry.getValue());
+    }
+    return result;
   }
 }

@@ -70,7 +70,7 @@ public final class Views {
     }
     Catalog result =
         SchemaObjects.replaceObjects(
-            catalog,
+            RelationLiterals.dropDependents(catalog, dropped, cascade),
             object ->
                 object instanceof RoutineDescriptor routine
                     && dropped.contains(routine.getSignature()),

@@ -13,6 +13,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -343,7 +344,11 @@ public final class SchemaTransaction {
    * them.
    */
   private void rewriteTables(RewriteTarget target, StatementContext context) {
-    setCatalog(Rewrites.begin(current.catalog(), target, context.getEvaluationContext()));
+    setCatalog(
+        Rewrites.begin(
+            current.catalog(),
+            target,
+            PostgresCatalog.attachCatalog(context.getEvaluationContext(), current.catalog())));
     long rewriteId = current.catalog().version();
     setCatalog(Rewrites.setMode(current.catalog(), rewriteId, Shadow.Mode.FILLED));
     runPass(rewriteId, TableBackfill.Pass.COPY, context);

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -40,6 +41,18 @@ class MigrationVisibilityTest extends ClusterTestBase {
 
     assertThatThrownBy(() -> executeSql(statement, "COMMIT"))
         .hasFieldOrPropertyWithValue("SQLState", "40001");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "reader-snapshot-follows-first-error", message = "rows of the migration")
+  void readerKeepsTheSnapshotOfItsFirstError() throws SQLException {
+    executeSql("CREATE TABLE applied_steps (id int PRIMARY KEY)", "BEGIN", "SAVEPOINT probe");
+    assertSqlState("42P01", "TABLE later_table");
+    runMigration("INSERT INTO applied_steps VALUES (1); CREATE TABLE later_table (id int)");
+    var rows = executeSql("ROLLBACK TO probe", "TABLE applied_steps");
+    executeSql("COMMIT");
+
+    assertThat(rows).as("rows of the migration").isEmpty();
   }
 
   @Test

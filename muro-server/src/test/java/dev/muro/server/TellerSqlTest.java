@@ -62,6 +62,8 @@ class TellerSqlTest extends ClusterTestBase {
         "name-resolution",
         "built-in-names",
         "search-path",
+        "missing-schema",
+        "relation-literals",
         "array-bounds",
         "repeated-patterns",
         "first-error",

@@ -27,7 +27,9 @@ public record SearchPath(List<String> schemas) {
       new SearchPath(List.of(USER_SCHEMA, SYSTEM_SCHEMA));
 
   /** Has no objects, so it matters only as the first schema, in which they would be created. */
-  private static final String TEMPORARY_SCHEMA = "pg_temp";
+  public static final String TEMPORARY_SCHEMA = "pg_temp";
+
+  private static final String INTROSPECTION_SCHEMA = "muro";
 
   private static final Set<String> SEARCHABLE_SCHEMAS =
       Set.of(USER_SCHEMA, SYSTEM_SCHEMA, INFORMATION_SCHEMA);
@@ -50,6 +52,21 @@ public record SearchPath(List<String> schemas) {
     SearchPath path = new SearchPath(List.copyOf(schemas));
     // Each execution compares paths, which is fastest for identical instances.
     return path.equals(DEFAULT) ? DEFAULT : path;
+  }
+
+  /** Returns whether {@code qualifier} is not null and names no schema. */
+  public static boolean isMissingSchema(@Nullable String qualifier) {
+    return qualifier != null
+        && !SEARCHABLE_SCHEMAS.contains(qualifier)
+        && !qualifier.equals(INTROSPECTION_SCHEMA);
+  }
+
+  /** Fails with 3F000 if {@code qualifier} {@linkplain #isMissingSchema names no schema}. */
+  public static void checkSchemaExists(@Nullable String qualifier) {
+    if (isMissingSchema(qualifier)) {
+      throw new MuroException(
+          SqlState.INVALID_SCHEMA_NAME, "schema \"" + qualifier + "\" does not exist");
+    }
   }
 
   /** Returns the path in effect in {@code context}: that of a running routine, or the session's. */

@@ -55,6 +55,11 @@ public final class PostgresCatalog implements CatalogAccess {
     this.settings = settings;
   }
 
+  /** Returns {@code evaluation} with {@code catalog}, for the lookups of checks and defaults. */
+  public static EvaluationContext attachCatalog(EvaluationContext evaluation, Catalog catalog) {
+    return evaluation.attach(new PostgresCatalog(catalog, Map.of(), ViewDescriptor::sql));
+  }
+
   /** Returns whether {@code first} and {@code second} have equal rows in {@code table}. */
   public static boolean hasEqualRows(Catalog first, Catalog second, BaseTable table) {
     return new CatalogRows(first, Map.of(), ViewDescriptor::sql)

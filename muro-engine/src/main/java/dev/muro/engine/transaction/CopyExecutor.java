@@ -2,6 +2,7 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
@@ -32,8 +33,9 @@ final class CopyExecutor {
   }
 
   CopySink beginCopy(
-      CompiledStatement statement, KvTransaction transaction, EvaluationContext evaluation) {
+      CompiledStatement statement, KvTransaction transaction, EvaluationContext session) {
     Catalog catalog = statement.getSchema().catalog();
+    EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog);
     boolean defersChecks = owner.options.singleStatement();
     TableWriter writer =
         new TableWriter(

@@ -9,6 +9,7 @@ import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.Shadow;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.NodeId;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.types.EvaluationContext;
@@ -24,7 +25,9 @@ public final class RewriteSteps {
       EvaluationContext evaluation,
       RewriteRequest request,
       NodeId coordinator) {
-    Catalog catalog = Rewrites.begin(stored.catalog(), target, evaluation);
+    Catalog catalog =
+        Rewrites.begin(
+            stored.catalog(), target, PostgresCatalog.attachCatalog(evaluation, stored.catalog()));
     long id = catalog.version();
     Phase phase = hasShadowData(catalog, id) ? Phase.PLACING : Phase.BACKFILLING;
     RewriteJob job =

@@ -172,9 +172,16 @@ public final class NameResolver {
     return table;
   }
 
+  /** As {@link #resolveTable}, with 3F000 for a missing schema, as outside queries and DML. */
+  public TableDescriptor resolveUtilityTarget(QualifiedName name) {
+    SearchPath.checkSchemaExists(name.schema());
+    return resolveTable(name);
+  }
+
   /** Returns the sequence that {@code text} names, or fails with 42P01, 42809 or 42602. */
   public SequenceDescriptor resolveSequence(String text) {
     QualifiedName resolved = resolveRelation(NameString.parse(text));
+    SearchPath.checkSchemaExists(resolved.schema());
     if (isUserObject(resolved)) {
       return catalog.getSequence(resolved.name());
     }
@@ -197,6 +204,7 @@ public final class NameResolver {
       return resolveType(type.getElementType()).getArrayType();
     }
     QualifiedName name = new QualifiedName(type.schema(), type.name());
+    SearchPath.checkSchemaExists(name.schema());
     QualifiedName resolved = resolveTypeName(name);
     if (SearchPath.SYSTEM_SCHEMA.equals(resolved.schema())) {
       return SqlType.resolveName(type.name(), type.modifiers());

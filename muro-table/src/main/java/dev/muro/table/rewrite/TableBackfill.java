@@ -9,6 +9,7 @@ import dev.muro.catalog.Shadow;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.table.IndexExpressions;
@@ -102,7 +103,8 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
    * span.
    */
   public Batch processBatch(
-      KvTransaction transaction, EvaluationContext evaluation, Span suffixes, int rowCount) {
+      KvTransaction transaction, EvaluationContext session, Span suffixes, int rowCount) {
+    EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog);
     boolean updatesRows = pass == Pass.COPY && !table.listUnfilledColumns().isEmpty();
     TableWriter writer =
         new TableWriter(catalog, transaction, KeyHints.NONE, evaluation, DeferredChecks.NONE);

@@ -11,19 +11,29 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.Identifiers;
+import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The functions that read a {@link CatalogAccess}. */
 public final class CatalogFunctions {
+  private static final Set<String> LITERAL_CAST_NAMES =
+      Set.of("$catalog_constant", "$catalog_object");
+  private static final Set<String> LOOKUP_NAMES =
+      Set.of("$catalog_lookup", "to_regclass", "to_regtype", "format_type");
+
   private CatalogFunctions() {}
 
   static void register(FunctionList functions) {
@@ -103,6 +113,54 @@ public final class CatalogFunctions {
         type);
   }
 
+  /** Returns the regclass literal for the relation {@code name} in {@code public}. */
+  public static Expression buildRelationLiteral(String name) {
+    return buildLiteralCast(
+        Expression.Constant.of(Identifiers.quoteIfNeeded(name), SqlType.TEXT),
+        SqlType.of(REGCLASS),
+        SearchPath.USER_SCHEMA_FIRST);
+  }
+
+  /** Returns the name in {@code public} that {@code node} denotes, if it is a regclass literal. */
+  public static Optional<String> findLiteralRelation(Expression node) {
+    if (!(node instanceof Expression.Call call
+        && LITERAL_CAST_NAMES.contains(call.getName())
+        && call.type().kind() == REGCLASS
+        && call.arguments().get(1) instanceof Expression.Constant literal
+        && literal.getValue() instanceof String text)) {
+      return Optional.empty();
+    }
+    SearchPath path =
+        (call.arguments().size() > 2
+                && call.arguments().get(2) instanceof Expression.Constant constant
+                && constant.getValue() instanceof String pathText)
+            ? SearchPath.parse(pathText)
+            : SearchPath.USER_SCHEMA_FIRST;
+    return Optional.ofNullable(NameString.tryParse(text))
+        .filter(name -> SearchPath.USER_SCHEMA.equals(findRelationSchema(name, path)))
+        .map(NameString::name);
+  }
+
+  /** Returns the schema of the relation {@code name}, assuming that {@code public} has one. */
+  static @Nullable String findRelationSchema(NameString name, SearchPath path) {
+    return name.schema() != null
+        ? name.schema()
+        : path.findSchema(
+            candidate ->
+                candidate.equals(SearchPath.USER_SCHEMA)
+                    || SystemRelations.containsName(candidate, name.name()));
+  }
+
+  /** Returns whether the check or default {@code expression} needs a {@link CatalogAccess}. */
+  public static boolean needsCatalog(Expression expression) {
+    return Expressions.containsNode(
+        expression,
+        node ->
+            node instanceof Expression.Call call
+                && (LITERAL_CAST_NAMES.contains(call.getName())
+                    || LOOKUP_NAMES.contains(call.getName())));
+  }
+
   private static SqlArray numberElements(SqlArray array) {
     return SqlArray.of(
         IntStream.range(0, array.size())
@@ -133,6 +191,10 @@ public final class CatalogFunctions {
       Object[] values, SearchPath inputPath, EvaluationContext context) {
     TypeKind kind = TypeKind.valueOf((String) values[0]);
     String text = (String) values[1];
+    NameString name = NameString.tryParse(text);
+    if (name != null) {
+      SearchPath.checkSchemaExists(name.schema());
+    }
     NamedOid object = findObject(kind, text, inputPath, context);
     if (object != null) {
       return object;

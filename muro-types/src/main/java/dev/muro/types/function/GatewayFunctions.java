@@ -274,14 +274,8 @@ public final class GatewayFunctions {
   /** Returns the name in {@code public} that {@code text} denotes, or fails with 42P01 or 42809. */
   private static String resolveUserRelation(String text, EvaluationContext context) {
     NameString name = NameString.parse(text);
-    String schema =
-        name.schema() != null
-            ? name.schema()
-            : SearchPath.of(context)
-                .findSchema(
-                    candidate ->
-                        candidate.equals(SearchPath.USER_SCHEMA)
-                            || SystemRelations.containsName(candidate, name.name()));
+    SearchPath.checkSchemaExists(name.schema());
+    String schema = CatalogFunctions.findRelationSchema(name, SearchPath.of(context));
     if (SearchPath.USER_SCHEMA.equals(schema)) {
       return name.name();
     }

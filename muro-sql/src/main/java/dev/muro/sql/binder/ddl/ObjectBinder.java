@@ -211,6 +211,7 @@ public record ObjectBinder(BindContext context) {
 
   private ObjectComment resolveComment(Catalog catalog, Statement.Comment statement) {
     QualifiedName target = statement.name().name();
+    SearchPath.checkSchemaExists(target.schema());
     String name =
         switch (statement.kind()) {
           case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT ->
@@ -286,6 +287,7 @@ public record ObjectBinder(BindContext context) {
     }
     MuroException error = createUndefinedError(drop.kind(), name);
     if (!drop.ifExists()) {
+      SearchPath.checkSchemaExists(objectName.name().schema());
       throw error;
     }
     notices.accept(new Notice(SqlState.SUCCESSFUL_COMPLETION, error.getMessage() + ", skipping"));
@@ -308,6 +310,7 @@ public record ObjectBinder(BindContext context) {
   }
 
   private EnumDescriptor requireEnum(QualifiedName name) {
+    SearchPath.checkSchemaExists(name.schema());
     return createTargetResolver()
         .findEnum(name)
         .orElseThrow(() -> createUndefinedError(ObjectKind.TYPE, name.toString()));

@@ -27,6 +27,7 @@ import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -92,7 +93,7 @@ public final class SchemaBinder {
               new IndexBinder(context, create).bindIndex(), create.ifNotExists());
       case Statement.AlterTable alter ->
           new AlterTableBinder(
-                  this, context.getNames(), context.getNames().resolveTable(alter.table()))
+                  this, context.getNames(), context.getNames().resolveUtilityTarget(alter.table()))
               .bindActions(alter.actions());
       case Statement.IfTableExists(var table, var alteration) ->
           NameResolver.isUserObject(targets.resolveRelation(table))
@@ -100,7 +101,7 @@ public final class SchemaBinder {
               ? bindChange(alteration)
               : skipAlteration(table);
       case Statement.SetTableParameters set ->
-          new LayoutBinder(context.getNames().resolveTable(set.table()), set.parameters())
+          new LayoutBinder(context.getNames().resolveUtilityTarget(set.table()), set.parameters())
               .bindStatement();
       case Statement.Truncate truncate ->
           new BoundStatement.Truncate(
@@ -112,21 +113,27 @@ public final class SchemaBinder {
         Stream<TableDescriptor> tables =
             maintenance.names().isEmpty()
                 ? resolver.getCatalog().tables().values().stream()
-                : maintenance.names().stream().map(resolver::resolveTable);
+                : maintenance.names().stream().map(resolver::resolveUtilityTarget);
         yield new BoundStatement.Maintenance(
             maintenance.commandTag(), tables.map(TableDescriptor::name).toList());
       }
       case Statement.DropTable drop ->
-          new BoundStatement.DropTable(resolveNames(drop.names()), drop.ifExists(), drop.cascade());
+          new BoundStatement.DropTable(
+              resolveNames(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade());
       case Statement.CreateView create -> new ViewBinder(context).bindCreation(create);
       case Statement.DropView drop ->
-          new BoundStatement.DropView(resolveNames(drop.names()), drop.ifExists(), drop.cascade());
+          new BoundStatement.DropView(
+              resolveNames(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade());
       case Statement.DropIndex drop ->
-          new BoundStatement.DropIndex(resolveNames(drop.names()), drop.ifExists());
+          new BoundStatement.DropIndex(
+              resolveNames(drop.names(), drop.ifExists()), drop.ifExists());
     };
   }
 
-  private List<QualifiedName> resolveNames(List<QualifiedName> names) {
+  private List<QualifiedName> resolveNames(List<QualifiedName> names, boolean ifExists) {
+    if (!ifExists) {
+      names.forEach(name -> SearchPath.checkSchemaExists(name.schema()));
+    }
     return names.stream().map(targets::resolveRelation).distinct().toList();
   }
 

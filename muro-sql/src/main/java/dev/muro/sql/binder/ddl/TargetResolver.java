@@ -38,13 +38,17 @@ record TargetResolver(NameResolver names) {
           throw new MuroException(
               SqlState.INSUFFICIENT_PRIVILEGE,
               "permission denied to create \"pg_catalog." + name.name() + "\"");
-      default -> throw createOtherSchemaError();
+      case SearchPath.TEMPORARY_SCHEMA -> throw createOtherSchemaError();
+      default -> {
+        SearchPath.checkSchemaExists(name.schema());
+        throw createOtherSchemaError();
+      }
     };
   }
 
   /**
-   * Returns the relation {@code name} in {@code public}, or without a schema if the path lacks
-   * that.
+   * Returns the relation {@code name} in {@code public}, or without a schema if the path lacks that
+   * or the qualifier names no schema.
    */
   QualifiedName resolveRelation(QualifiedName name) {
     QualifiedName resolved = names.resolveRelation(name);
@@ -55,11 +59,14 @@ record TargetResolver(NameResolver names) {
               SqlState.INSUFFICIENT_PRIVILEGE,
               "permission denied: \"" + resolved + "\" is a system catalog");
     }
-    return checkSchema(resolved);
+    return SearchPath.isMissingSchema(name.schema())
+        ? new QualifiedName(null, name.name())
+        : checkSchema(resolved);
   }
 
   /** Returns the name in {@code public} of the relation {@code name}, or fails with 42P01. */
   String requireRelation(QualifiedName name) {
+    SearchPath.checkSchemaExists(name.schema());
     if (!NameResolver.isUserObject(resolveRelation(name))) {
       throw NameResolver.createUndefinedRelationError(name);
     }
@@ -120,7 +127,9 @@ record TargetResolver(NameResolver names) {
   }
 
   private static QualifiedName checkSchema(QualifiedName name) {
-    if (name.schema() != null && !NameResolver.isUserObject(name)) {
+    if (name.schema() != null
+        && !NameResolver.isUserObject(name)
+        && !SearchPath.isMissingSchema(name.schema())) {
       throw createOtherSchemaError();
     }
     return name;

@@ -1,5 +1,6 @@
 package dev.muro.sql.binder.dml;
 
+import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
@@ -30,12 +31,14 @@ import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.CatalogFunctions;
 import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds INSERT, UPDATE, DELETE and COPY. */
@@ -68,6 +71,7 @@ public final class ModificationBinder {
 
   BoundStatement bindInsert(Statement.Insert insert, Scope scope) {
     TableDescriptor table = context.getNames().resolveTable(insert.table().name());
+    recordCatalogLookups(table);
     context.getNamedRelations().add(table.name());
     overridesSystemValue = insert.overridesSystemValue();
     Query query = insert.source();
@@ -154,6 +158,7 @@ public final class ModificationBinder {
 
   BoundStatement bindUpdate(Statement.Update update, Scope scope, boolean hasOtherSteps) {
     TableDescriptor table = context.getNames().resolveTable(update.table().name());
+    recordCatalogLookups(table);
     TargetRows source = bindTargetRows(table, update.table(), update.from(), update.where(), scope);
     List<Assignment> assignments =
         bindAssignments(
@@ -254,7 +259,7 @@ public final class ModificationBinder {
   }
 
   public BoundStatement bindCopy(Statement.CopyFrom copy) {
-    TableDescriptor table = context.getNames().resolveTable(copy.table());
+    TableDescriptor table = context.getNames().resolveUtilityTarget(copy.table());
     context.getNamedRelations().add(table.name());
     List<Integer> targets = resolveColumns(table, copy.columns());
     List<Assignment> defaults =
@@ -320,6 +325,22 @@ public final class ModificationBinder {
       }
     }
     return context.getBuilder().coerceForAssignment(value, column.type(), column.name());
+  }
+
+  /**
+   * Gives the statement a catalog if a check or default of {@code table} or its shadow needs one.
+   */
+  private void recordCatalogLookups(TableDescriptor table) {
+    if (Stream.concat(
+            table.checks().stream().map(CheckConstraint::condition),
+            table.columns().stream().flatMap(column -> Stream.ofNullable(column.defaultValue())))
+        .anyMatch(CatalogFunctions::needsCatalog)) {
+      context.getRoutineUsage().recordGatewayCall();
+      context.getRoutineUsage().recordCatalogRead();
+    }
+    if (table.shadow() != null) {
+      recordCatalogLookups(table.shadow().table());
+    }
   }
 
   private Expression getDefault(TableDescriptor table, int columnIndex) {

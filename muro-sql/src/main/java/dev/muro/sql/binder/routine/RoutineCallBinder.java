@@ -16,6 +16,7 @@ import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.binder.query.RowSetPlanner;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -53,6 +54,10 @@ public record RoutineCallBinder(BindContext context) {
       Expr.Call call, ExpressionBinder binder, boolean isProcedure) {
     QualifiedName name = call.getQualifiedName();
     List<RoutineDescriptor> overloads = context.getNames().listRoutines(name);
+    int qualifierLength = call.name().indexOf('.');
+    if (overloads.isEmpty() && qualifierLength > 0) {
+      SearchPath.checkSchemaExists(call.name().substring(0, qualifierLength));
+    }
     if (overloads.isEmpty() || call.withinGroup()) {
       return null;
     }
