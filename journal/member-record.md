@@ -13,7 +13,9 @@ change for ever, and its groups resumed after a restart only by an override that
 | Where are the keys? | All in the record: `init` and `upgrade` would need absent nodes' keys, and new credentials would need a new cluster. | The authority certifies the founders by identifier, and the record has the keys of later members. Identifiers are never reused, so removal revokes both kinds. |
 | How does a node learn of a member before a message names it? | The whole record on each connection is about 46 KB × 600 connections × 1,025 nodes = 28 GB per change (computed). Dropping messages until a fetch fails requests at each join. | Each entry has an epoch, so any subset merges. A link queues the changed entries before its next frame. Only a connection that opens with different records exchanges them whole. |
 | How do 79 files see a changing topology? | A snapshot parameter everywhere, or a live view. | A live view whose lookups never fail, because removed members stay. A plan and an allocator round take a snapshot. |
-| When is a copied directory discarded? | At once: a copied cluster would destroy itself. Once the system group serves: after a restart of all nodes, that group waits for this node. | Once a peer reaches most members or most sites. |
+| When is a copied directory discarded? | At once: a copied cluster would destroy itself. Once the system group serves: after a restart of all nodes, that group waits for this node. Once a peer reaches most members: after three of seven directories were copied, all three copies of a group were quarantined (measured). | Once most voters of each of its groups also answer with their data. |
+| And another cluster's directory? | Quarantine it: after a `cluster init` on unmounted volumes, mounting them one by one would quarantine all data. | Peers refuse it, and an operator decides. |
+| May an upgrade stamp empty nodes? | The first version did. With two of three volumes unmounted, neither `upgrade` nor `recover` accepted their data afterwards (measured). | Only those named with `--absent`. |
 | When is a disk from before a recovery discarded? | The first version believed any peer that ran a successor. One volume of a recovered clone would then have quarantined the whole original. | Only a successor with a majority counts, and a frozen node never acts. |
 | Who drives a removal? | Every node polls all others, or the command does. | The command. Its steps are repeatable, and a revoked member that is never removed only costs time. |
 

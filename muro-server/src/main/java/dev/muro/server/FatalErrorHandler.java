@@ -1,9 +1,11 @@
 package dev.muro.server;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskFullException;
 import dev.muro.server.membership.NodeTermination;
 import java.io.IOException;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -13,13 +15,27 @@ final class FatalErrorHandler implements NodeTermination {
   private static final int FATAL_ERROR_EXIT_CODE = 70;
 
   private final DataDirectory directory;
-  private final boolean hasPeers;
+  private final boolean hasConfiguredPeers;
   private final Runnable restartProcess;
+  private volatile @Nullable ClusterTopology topology;
 
-  FatalErrorHandler(DataDirectory directory, boolean hasPeers, Runnable restartProcess) {
+  FatalErrorHandler(DataDirectory directory, boolean hasConfiguredPeers, Runnable restartProcess) {
     this.directory = directory;
-    this.hasPeers = hasPeers;
+    this.hasConfiguredPeers = hasConfiguredPeers;
     this.restartProcess = restartProcess;
+  }
+
+  void attachTopology(ClusterTopology newTopology) {
+    topology = newTopology;
+  }
+
+  /**
+   * Returns whether another member may have this node's data. The configuration also lists removed
+   * ones.
+   */
+  private boolean hasPeers() {
+    ClusterTopology current = topology;
+    return hasConfiguredPeers && (current == null || current.getNodeIds().size() > 1);
   }
 
   /** A broken invariant must not go on to write. The log makes the restart safe. */
@@ -32,7 +48,7 @@ final class FatalErrorHandler implements NodeTermination {
 
   /** Restarts the process if the next start repairs {@code failure}; otherwise returns false. */
   synchronized boolean restartIfRepairable(Throwable failure) {
-    if (hasPeers && CorruptDataException.isCauseOf(failure)) {
+    if (hasPeers() && CorruptDataException.isCauseOf(failure)) {
       LOG.error("the data is corrupt; the node restarts to replace it", failure);
       try {
         directory.markCorrupt(failure.toString());

@@ -231,6 +231,7 @@ public final class MuroNode implements AutoCloseable {
     NodeId nodeId = base.identity().getNodeId();
     ClusterTopology topology =
         new ClusterTopology(Objects.requireNonNull(base.identity().findMembership()));
+    fatalErrors.attachTopology(topology);
     ColumnStore columns =
         new ColumnStore(
             store, directory.getColumnDirectory(), BlockLimits.createDefault(directory.root()));

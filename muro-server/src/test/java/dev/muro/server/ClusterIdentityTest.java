@@ -172,6 +172,43 @@ class ClusterIdentityTest {
     }
   }
 
+  @Test
+  void upgradeRefusesEmptyNodesThatAreNotNamedAsAbsent() throws Exception {
+    ReleasedData.extractArchive("0.3.0", directory);
+    Files.move(directory.resolve("node1"), directory.resolve("unmounted"));
+    try (TestCluster cluster = new TestCluster(directory, ports)) {
+      cluster.openNodes();
+      ClusterCreation creation = new ClusterCreation(cluster.openSession());
+
+      assertThatThrownBy(() -> creation.upgradeCluster(List.of()))
+          .hasMessageContaining("start the nodes [s1-1] on their data");
+
+      creation.upgradeCluster(List.of("s1"));
+      assertStates(cluster, DirectoryState.BOUND);
+    }
+  }
+
+  /** Most members run, but only one of them has data. */
+  @Test
+  void copiedDirectoryIsKeptWhileItsGroupsLackAMajority() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.close();
+      Files.delete(cluster.getDataDirectory(1).getAnchorFile());
+      Files.move(directory.resolve("node2"), directory.resolve("unmounted"));
+      cluster.restartNode(0);
+      cluster.restartNode(2);
+      CountDownLatch restart = new CountDownLatch(1);
+
+      cluster.openNode(1, restart::countDown);
+
+      assertThat(restart.await(4, SECONDS)).as("quarantine beside an empty voter").isFalse();
+      cluster.stopNode(2);
+      exchangePaths(directory.resolve("node2"), directory.resolve("unmounted"));
+      cluster.restartNode(2);
+      assertThat(restart.await(60, SECONDS)).as("quarantine beside two other copies").isTrue();
+    }
+  }
+
   private static void assertStates(TestCluster cluster, DirectoryState expected) {
     assertThat(MembershipProtocol.describeNodes(cluster.openSession()).responses().values())
         .map(NodeDescription::state)

@@ -51,7 +51,7 @@ record Survivors(Membership membership, Set<NodeId> lostNodes, Map<String, Respo
                     member.name(),
                     replies
                         .failures()
-                        .getOrDefault(member.name(), "the cluster file does not list it")));
+                        .getOrDefault(member.name(), "if it runs, add it to the cluster file")));
       } else if (namedNodes.contains(member.id())) {
         errors.add("node %s is running; stop it, or omit it from --lost".formatted(member.name()));
       } else {

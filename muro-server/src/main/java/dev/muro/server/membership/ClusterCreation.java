@@ -74,8 +74,8 @@ public final class ClusterCreation {
    * Stamps the directories of an earlier release with a new member record, and returns it.
    * Repeating the call completes an interrupted one.
    *
-   * @param absentTargets the nodes and sites that need not answer. Their data is quarantined when
-   *     they start
+   * @param absentTargets the nodes and sites that need not answer or have data. Their data is
+   *     quarantined when they start
    */
   public Membership upgradeCluster(List<String> absentTargets) throws IOException {
     Replies<NodeDescription> nodes = MembershipProtocol.describeNodes(session);
@@ -91,13 +91,16 @@ public final class ClusterCreation {
     }
     Membership membership = createMembership(nodes);
     Set<String> missing = new TreeSet<>(membership.members().stream().map(Member::name).toList());
-    missing.removeAll(nodes.responses().keySet());
+    // An empty node may only lack its volume, whose data would be unusable after the upgrade.
+    descriptions.stream()
+        .filter(node -> node.state() == DirectoryState.UNSTAMPED)
+        .forEach(node -> missing.remove(node.name()));
     absentTargets.forEach(
         target ->
             membership.resolveTarget(target).forEach(member -> missing.remove(member.name())));
     if (!missing.isEmpty()) {
       throw new IOException(
-          "start the nodes %s, or name them with --absent, which gives up their copies%s"
+          "start the nodes %s on their data, or name them with --absent, which gives up their copies%s"
               .formatted(missing, nodes.formatFailures()));
     }
     session

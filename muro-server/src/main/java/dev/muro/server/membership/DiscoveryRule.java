@@ -12,6 +12,8 @@ final class DiscoveryRule {
     /** Learn the peer's member record, which may have the keys of all nodes that still run. */
     MERGE,
     QUARANTINE,
+    /** Like QUARANTINE, once a {@link RedundancyCheck} has passed. */
+    QUARANTINE_IF_REDUNDANT,
     RETIRE,
     /** Like NONE, because the cluster has this member at another address. */
     REPORT_ADDRESS
@@ -51,8 +53,12 @@ final class DiscoveryRule {
     if (self.state() == DirectoryState.BOUND && isSameCluster) {
       return Action.MERGE;
     }
-    return isSuperseded || (peer.reachesMajority() && !self.reachesMajority())
-        ? Action.QUARANTINE
+    if (isSuperseded) {
+      return Action.QUARANTINE;
+    }
+    // The peer's cluster cannot tell whether the data of an unrelated one has other copies.
+    return peer.reachesMajority() && (own == null || isSameCluster)
+        ? Action.QUARANTINE_IF_REDUNDANT
         : Action.NONE;
   }
 }

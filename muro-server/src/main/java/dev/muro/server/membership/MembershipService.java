@@ -39,6 +39,7 @@ public final class MembershipService implements AutoCloseable {
   private final OperatorService operators;
   private final NodeTermination termination;
   private final Executor executor;
+  private final RedundancyCheck redundancy;
   private final AtomicBoolean hasReportedAddress = new AtomicBoolean();
 
   private volatile @Nullable RunningNode runningNode;
@@ -63,6 +64,7 @@ public final class MembershipService implements AutoCloseable {
     this.operators = operators;
     this.termination = termination;
     this.executor = executor;
+    redundancy = new RedundancyCheck(config);
     operators.register(MembershipProtocol.DESCRIBE, _ -> describeNode());
     operators.register(
         MembershipProtocol.GET_ORIGIN,
@@ -148,14 +150,19 @@ public final class MembershipService implements AutoCloseable {
   }
 
   private void handlePeer(NodeDescription peer) {
+    // The check precedes the lock, so that a recovery's freeze does not wait for its calls.
+    boolean isRedundant =
+        DiscoveryRule.chooseAction(describeNode(), peer)
+                == DiscoveryRule.Action.QUARANTINE_IF_REDUNDANT
+            && redundancy.tryConfirmRedundancy(requireNonNull(peer.membership()));
     try {
-      identity.runExclusively(() -> applyDiscovery(peer));
+      identity.runExclusively(() -> applyDiscovery(peer, isRedundant));
     } catch (IOException e) {
       LOG.error("cannot follow the cluster of node {}: {}", peer.name(), e.getMessage());
     }
   }
 
-  private void applyDiscovery(NodeDescription peer) throws IOException {
+  private void applyDiscovery(NodeDescription peer, boolean isRedundant) throws IOException {
     Membership remote = peer.membership();
     if (closed || remote == null) {
       return;
@@ -166,14 +173,11 @@ public final class MembershipService implements AutoCloseable {
       case ADOPT -> identity.adopt(remote);
       case MERGE ->
           Optional.ofNullable(runningNode).ifPresent(node -> node.publishMembership(remote));
-      case QUARANTINE -> {
-        closed = true;
-        termination.quarantineData(
-            "node %s runs in cluster %s, to which this %s directory does not belong"
-                .formatted(
-                    peer.name(),
-                    remote.formatClusterId(),
-                    self.state().name().toLowerCase(Locale.ROOT)));
+      case QUARANTINE -> quarantineData(peer.name(), remote);
+      case QUARANTINE_IF_REDUNDANT -> {
+        if (isRedundant) {
+          quarantineData(peer.name(), remote);
+        }
       }
       case RETIRE -> {
         closed = true;
@@ -189,6 +193,16 @@ public final class MembershipService implements AutoCloseable {
         }
       }
     }
+  }
+
+  private void quarantineData(String peerName, Membership remote) throws IOException {
+    closed = true;
+    termination.quarantineData(
+        "node %s runs in cluster %s, to which this %s directory does not belong"
+            .formatted(
+                peerName,
+                remote.formatClusterId(),
+                identity.getState().name().toLowerCase(Locale.ROOT)));
   }
 
   /** Stores {@code membership}, and flushes if log entries may now name or omit other nodes. */

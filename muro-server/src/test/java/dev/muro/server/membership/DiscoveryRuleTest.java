@@ -11,6 +11,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.VersionRange;
 import dev.muro.server.membership.DiscoveryRule.Action;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 
 /** The cluster is too large for a full mesh, which no rule may depend on. */
@@ -44,14 +45,28 @@ class DiscoveryRuleTest {
 
   @Test
   void dataIsQuarantinedOnlyWhileAMajorityRunsWithoutIt() {
-    for (NodeDescription self :
-        List.of(
-            describeSelf(DirectoryState.COPIED, SUCCESSOR),
-            describeSelf(DirectoryState.UNSTAMPED, null),
-            describeSelf(DirectoryState.BOUND, ORIGINAL),
-            describeSelf(DirectoryState.BOUND, ORIGINAL.createSuccessor(4, List.of())))) {
-      assertThat(chooseAction(self, describePeer(SUCCESSOR, false))).isEqualTo(Action.NONE);
-      assertThat(chooseAction(self, describePeer(SUCCESSOR, true))).isEqualTo(Action.QUARANTINE);
+    Map.of(
+            describeSelf(DirectoryState.COPIED, SUCCESSOR), Action.QUARANTINE_IF_REDUNDANT,
+            describeSelf(DirectoryState.UNSTAMPED, null), Action.QUARANTINE_IF_REDUNDANT,
+            describeSelf(DirectoryState.BOUND, ORIGINAL), Action.QUARANTINE)
+        .forEach(
+            (self, expected) -> {
+              assertThat(chooseAction(self, describePeer(SUCCESSOR, false))).isEqualTo(Action.NONE);
+              assertThat(chooseAction(self, describePeer(SUCCESSOR, true))).isEqualTo(expected);
+            });
+  }
+
+  /** The peers ran {@code cluster init} without their volumes, which now return one by one. */
+  @Test
+  void dataOfAnotherClusterIsKept() {
+    Membership unrelated =
+        Membership.createInitial(5, 0, ClusterTopology.createUniform(41, 25).getNodes());
+
+    for (Membership own : List.of(unrelated, ORIGINAL.createSuccessor(4, List.of()))) {
+      for (DirectoryState state : List.of(DirectoryState.BOUND, DirectoryState.COPIED)) {
+        assertThat(chooseAction(describeSelf(state, own), describePeer(SUCCESSOR, true)))
+            .isEqualTo(Action.NONE);
+      }
     }
   }
 
