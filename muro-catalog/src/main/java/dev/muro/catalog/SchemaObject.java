@@ -8,4 +8,5 @@ public sealed interface SchemaObject
         EnumDescriptor,
         TablePlacement,
         RelationOid,
-        RowRewrite {}
+        RowRewrite,
+        SuspendedCounter {}

@@ -145,7 +145,12 @@ public final class SchemaObjects {
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _ -> before.tables().values();
-              case ObjectComment _, RelationOid _, RowRewrite _, TablePlacement _ -> List.of();
+              case ObjectComment _,
+                  RelationOid _,
+                  RowRewrite _,
+                  SuspendedCounter _,
+                  TablePlacement _ ->
+                  List.of();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }

@@ -2,6 +2,7 @@ package dev.muro.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.server.NodeConfig;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -14,6 +15,8 @@ import java.net.http.HttpResponse;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -42,6 +45,7 @@ class LostDataCommandTest {
     assertThat(
             runClusterCommand("start --sites=3 --base-port=" + ClusterCommandTest.findBasePort()))
         .isZero();
+    executeUpdate("CREATE TABLE events (id serial)");
 
     assertThat(runClusterCommand("fault kill r02")).isZero();
     editConfig("r02-1", "\"data_directory\" *: *\"[^\"]*", "\"data_directory\": \"" + volume);
@@ -62,6 +66,7 @@ class LostDataCommandTest {
         .isZero();
     waitUntil(() -> fetchPage("r02-1", "/ready").equals("ready\n"));
     assertThat(restart.get()).isZero();
+    assertThat(executeUpdate("INSERT INTO events DEFAULT VALUES")).isOne();
   }
 
   @Test
@@ -84,6 +89,14 @@ class LostDataCommandTest {
       assertThat(fetchPage(node, "/health")).isEqualTo("ok\n");
     }
     assertThat(runClusterCommand("init")).isZero();
+  }
+
+  private int executeUpdate(String sql) throws Exception {
+    ClusterFile cluster = ClusterFile.read(directory.resolve("cluster.json"));
+    try (Connection connection =
+        cluster.connect(cluster.listNodes().getFirst(), Duration.ofMinutes(1))) {
+      return connection.createStatement().executeUpdate(sql);
+    }
   }
 
   private Path getConfigFile(String node) {

@@ -6,6 +6,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.SqlProbe;
@@ -49,7 +50,7 @@ public final class ConsistencyChecks {
     Set<String> affectedNames = schema.listAffectedNames();
     for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
       SequenceDescriptor.Owner owner = sequence.owner();
-      if (affectedNames.contains(sequence.name()) && owner != null) {
+      if (SuspendedCounter.isSuspended(catalog, sequence) && owner != null) {
         runCheck(
             "sequence " + sequence.name(),
             () ->
@@ -98,9 +99,10 @@ public final class ConsistencyChecks {
     String column = formatColumn("t", table, columnIndex);
     for (String value :
         runQuery(
-            "SELECT pg_catalog.%s(%s)::int8 FROM %s t WHERE %s BETWEEN ?::int8 AND ?::int8"
+            "SELECT coalesce(pg_catalog.%s(%s)::int8, ?::int8) FROM %s t WHERE %s BETWEEN ?::int8 AND ?::int8"
                 .formatted(
                     sequence.increment() > 0 ? "max" : "min", column, formatTable(table), column),
+            String.valueOf(sequence.increment() > 0 ? sequence.minValue() : sequence.maxValue()),
             String.valueOf(sequence.minValue()),
             String.valueOf(sequence.maxValue()))) {
       runQuery("CALL muro.raise_sequence(?, ?::int8)", sequence.name(), value);

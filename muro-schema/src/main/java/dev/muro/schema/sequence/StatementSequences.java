@@ -3,6 +3,7 @@ package dev.muro.schema.sequence;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.SuspendedCounter;
 import dev.muro.schema.sequence.SequenceProtocol.Grant;
 import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
 import dev.muro.types.AttemptAccess;
@@ -41,6 +42,7 @@ public final class StatementSequences implements SequenceAccess {
   public long getNextValue(String sequenceName, @Nullable AttemptAccess attempt) {
     Catalog catalog = catalogs.get();
     SequenceDescriptor sequence = catalog.getSequence(sequenceName);
+    SuspendedCounter.checkNotSuspended(catalog, sequence);
     if (!sequence.isOrdered()) {
       return allocator.getBlockCache(sequence, catalog).takeValue(attempt);
     }

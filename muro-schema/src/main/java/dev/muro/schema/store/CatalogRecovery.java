@@ -6,6 +6,7 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
@@ -121,7 +123,9 @@ public final class CatalogRecovery {
             + plan.groups().stream()
                 .mapToLong(group -> group.source().summary().getProgressTimestamp())
                 .reduce(newest.minimumTimestamp(), Math::max);
-    StoredCatalog repaired = repairCatalog(chosen);
+    RecoveredSchema report = describeLosses(chosen.catalog());
+    StoredCatalog repaired =
+        suspendOwnedSequences(repairCatalog(chosen), report.listAffectedNames());
     long version =
         1
             + Math.max(
@@ -129,7 +133,6 @@ public final class CatalogRecovery {
                 findHighestFence(List.of(Span.ALL)));
     // Each recovery skips further, since the counters that an earlier one has raised can be lost.
     int skippedCount = SKIPPED_KEY_SPACE_COUNT * plan.membership().predecessorIds().size();
-    RecoveredSchema report = describeLosses(chosen.catalog());
     Bytes encoded =
         repaired
             .withCatalog(
@@ -167,6 +170,17 @@ public final class CatalogRecovery {
         commands,
         RecoveredSchema.CODEC.encode(
             new RecoveredSchema(encoded, report.losses(), report.sharers())));
+  }
+
+  private static StoredCatalog suspendOwnedSequences(
+      StoredCatalog stored, Set<String> affectedNames) {
+    Catalog catalog = stored.catalog();
+    for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
+      if (sequence.owner() != null && affectedNames.contains(sequence.name())) {
+        catalog = new SuspendedCounter(sequence.counterId()).addTo(catalog);
+      }
+    }
+    return stored.withCatalog(catalog);
   }
 
   /**

@@ -5,6 +5,8 @@ import static dev.muro.types.SqlType.TEXT;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.schema.sequence.SequenceAllocator;
 import dev.muro.schema.store.CatalogStore;
@@ -23,13 +25,25 @@ record RecoveryProcedures(
         ProcedureDefinition.ofCommand(
                 "raise_sequence",
                 arguments ->
-                    sequences.raiseCounter(
+                    raiseSequence(
                         newestCatalog
                             .get()
                             .getSequence(arguments.getValue("sequence_name", String.class)),
                         arguments.getValue("value", Long.class)))
             .addParameter("sequence_name", TEXT)
             .addParameter("value", INT8));
+  }
+
+  private void raiseSequence(SequenceDescriptor sequence, long value) {
+    sequences.raiseCounter(sequence, value);
+    catalogStore.changeCatalog(
+        stored ->
+            SuspendedCounter.isSuspended(stored.catalog(), sequence)
+                ? stored.withCatalog(
+                    new SuspendedCounter(sequence.counterId())
+                        .removeFrom(stored.catalog())
+                        .incrementVersion())
+                : stored);
   }
 
   private void acceptTableLoss(String tableName) {

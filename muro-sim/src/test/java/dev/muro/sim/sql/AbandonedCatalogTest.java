@@ -220,6 +220,22 @@ class AbandonedCatalogTest {
         .doesNotHaveDuplicates();
   }
 
+  @Test
+  void ownedSequenceIssuesNoValueUntilItIsRaised() {
+    String insert = "INSERT INTO events DEFAULT VALUES RETURNING id";
+    cluster.runStatement(0, "CREATE TABLE events (id bigserial)");
+    cluster.runStatement(0, insert);
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(2).getFirst());
+    recoverWithoutTwoDisks();
+
+    assertThatThrownBy(() -> cluster.runStatement(3, insert))
+        .hasMessageContaining("could repeat values");
+    cluster.runStatement(0, "CALL muro.raise_sequence('events_id_seq', 5000000)");
+    runForSeconds(1);
+    assertThat(cluster.runStatement(3, insert).rows().getFirst()[0]).isEqualTo(5_000_001L);
+  }
+
   private void moveUserGroup(int... sites) {
     List<NodeId> voters =
         IntStream.of(sites).mapToObj(site -> cluster.listSiteNodes(site).getFirst()).toList();
