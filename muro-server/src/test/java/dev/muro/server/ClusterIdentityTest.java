@@ -3,6 +3,7 @@ package dev.muro.server;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Membership;
@@ -10,6 +11,7 @@ import dev.muro.server.membership.ClusterCreation;
 import dev.muro.server.membership.DirectoryState;
 import dev.muro.server.membership.MembershipProtocol;
 import dev.muro.server.membership.NodeDescription;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -169,6 +171,22 @@ class ClusterIdentityTest {
     }
     try (TestCluster smaller = new TestCluster(directory, List.of("hq"), ports)) {
       assertThatThrownBy(smaller::openNodes).hasMessageContaining("the nodes cannot change");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "upgrade-accepts-foreign-directory", message = "refusal of the upgrade")
+  void upgradeRefusesAnotherClustersDirectoryWithoutAnIdentity() throws Exception {
+    ReleasedData.extractArchive("0.3.0", directory);
+    ReleasedData.extractArchive("0.2.0", otherDirectory);
+    exchangePaths(directory.resolve("node1"), otherDirectory.resolve("node1"));
+    try (TestCluster cluster = new TestCluster(directory, ports)) {
+      cluster.openNodes();
+      ClusterCreation creation = new ClusterCreation(cluster.openSession());
+
+      assertThat(catchThrowable(() -> creation.upgradeCluster(List.of())))
+          .as("refusal of the upgrade")
+          .hasMessageContaining("belong to different clusters");
     }
   }
 
