@@ -21,7 +21,7 @@ public record ProvenAge(Duration bound, boolean coversAllSpans) {
   public String formatDetail() {
     return "The result is at most "
         + Math.ceilDiv(bound.toNanos(), 1_000_000)
-        + " ms old, by monotonic clocks."
+        + " ms old, by monotonic clocks, at the statement's start."
         + (coversAllSpans
             ? ""
             : " For fragments whose copies have not answered, the bound is muro.max_staleness.");
