@@ -8,16 +8,19 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.FaultInjector.Fault;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
@@ -68,6 +71,44 @@ class LargeTransactionTest {
 
     assertThat(batches.checkFinalState()).isPositive();
     assertNothingIsStaged(cluster);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "staged-load-prevents-split", message = "committing a large transaction")
+  void groupIsSplitDuringOverlappingStagedCommits() {
+    KvCluster cluster = createCluster(1);
+    List<CompletableFuture<Long>> loads =
+        IntStream.range(0, 4)
+            .mapToObj(
+                index -> loadRows(cluster, index * 10_000, (index + 1) * 10_000, 400 + 170 * index))
+            .toList();
+    cluster
+        .getSimulation()
+        .runUntil(() -> countStagedChunks(cluster, HOME_LEADER) > 0, KvCluster.AWAIT_TIMEOUT);
+    Span span = new Span(encodeLedgerKey(0, 0), encodeLedgerKey(0, 40_000));
+    GroupId group = cluster.getLayout(HOME_LEADER).locateKey(span.start()).getGroupId();
+    GroupAdmin admin = cluster.getAdmin(HOME_LEADER);
+
+    var split = admin.split(group, GroupAdmin.ANY_GENERATION, List.of(span));
+    for (int retryCount = 0; retryCount < 10; retryCount++) {
+      split =
+          split.exceptionallyCompose(
+              _ -> admin.split(group, GroupAdmin.ANY_GENERATION, List.of(span)));
+    }
+    cluster.getSimulation().runUntil(split::isDone, KvCluster.AWAIT_TIMEOUT);
+
+    assertThat(loads).noneMatch(CompletableFuture::isDone);
+    cluster.await(split);
+  }
+
+  private static CompletableFuture<Long> loadRows(
+      KvCluster cluster, int firstRow, int endRow, int rowsPerCommit) {
+    int nextRow = Math.min(firstRow + rowsPerCommit, endRow);
+    CompletableFuture<Long> commit =
+        beginInserts(cluster, HOME_NEIGHBOR, firstRow, nextRow).commit();
+    return nextRow == endRow
+        ? commit
+        : commit.thenCompose(_ -> loadRows(cluster, nextRow, endRow, rowsPerCommit));
   }
 
   @Test

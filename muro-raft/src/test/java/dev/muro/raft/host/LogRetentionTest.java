@@ -3,18 +3,57 @@ package dev.muro.raft.host;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.simenv.SimulatedDisk;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class LogRetentionTest {
   private static final NodeId LEADER = new NodeId(1);
+
+  @Test
+  @ExpectedFailure(
+      bug = "idle-log-keeps-deleted-values",
+      message = "log files with the applied value")
+  void idleNodeErasesAppliedEntries() {
+    TestCluster cluster = new TestCluster(1, 3, 3, TestCluster.SMALL_LOG);
+    Duration timeout = Duration.ofSeconds(10);
+    cluster.commitWrite(TestCluster.ROOT, timeout);
+    Bytes value = Bytes.ofUtf8("a value that the store does not retain");
+    cluster.await(
+        cluster.proposeCommand(
+            cluster.findGroup(LEADER, TestCluster.ROOT),
+            ChainMachine.encodeWrite(0, 0).concat(value)),
+        timeout);
+    assertThat(countFilesContaining(cluster, value)).isPositive();
+    cluster.getProcesses().forEach(TestProcess::flushStore);
+
+    cluster.runFor(Duration.ofHours(1));
+
+    assertThat(countFilesContaining(cluster, value))
+        .as("log files with the applied value")
+        .isZero();
+  }
+
+  private static long countFilesContaining(TestCluster cluster, Bytes value) {
+    return cluster.copyDisk(LEADER).files().files().values().stream()
+        .filter(
+            file ->
+                IntStream.rangeClosed(0, file.length() - value.length())
+                    .anyMatch(
+                        offset ->
+                            IntStream.range(0, value.length())
+                                .allMatch(index -> file.get(offset + index) == value.get(index))))
+        .count();
+  }
 
   @Test
   void entriesForAnAbsentFollowerAreGivenUpWhenSpaceIsShort() throws IOException {

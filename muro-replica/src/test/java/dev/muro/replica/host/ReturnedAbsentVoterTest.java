@@ -10,6 +10,8 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.Replica;
+import dev.muro.replica.host.lifecycle.HostedReplica;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -37,6 +39,31 @@ final class ReturnedAbsentVoterTest {
     cluster.runForSeconds(1);
 
     assertKeysAreServedWithoutTheLeader(0);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "voter-loss-during-promotion",
+      message = "service after an interrupted promotion")
+  void movedGroupServesAfterALossDuringThePromotion() {
+    cluster.runForSeconds(1);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(4));
+    cluster.runForSeconds(3);
+    GroupId source = splitRegion(INITIAL_USER_GROUP, 0);
+    var _ = admin.changeReplicas(source, ANY_GENERATION, VOTERS, toNodeIds(4));
+    HostedReplica leader = (HostedReplica) cluster.getManager(1).findReplica(source);
+    cluster
+        .getSimulation()
+        .runUntil(() -> leader.getAppliedConfiguration().isJoint(), SimulatedCluster.TIMEOUT);
+
+    cluster.crashNode(2);
+    cluster.getSimulation().getNetwork().heal();
+    cluster.runForSeconds(60);
+    boolean isServedByMajority = cluster.isServed(getRegion(0).start());
+
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
+    assertThat(isServedByMajority).as("service after an interrupted promotion").isTrue();
   }
 
   @Test
