@@ -30,6 +30,31 @@ class TellerRoundTripTest {
   @Test
   void concurrentSalariesAndOtherUpdatesTakeOnlyTheirBaselines() {
     createBank();
+    cluster
+        .getSimulation()
+        .getNodes()
+        .forEach(node -> node.setMaxOffloadTime(Duration.ofNanos(50_000)));
+    cluster.getSimulation().runFor(Duration.ofMillis(10));
+
+    assertThat(measureSalaryExcessMillis()).allMatch(excess -> excess >= 0 && excess < 3);
+  }
+
+  /**
+   * A commit has at most two log writes in sequence. Each takes up to 2 ms, and can wait as long
+   * for the previous one, so a rare commit needs 8 ms for them.
+   */
+  @Test
+  void concurrentSalariesWaitForNoAdditionalLogWrite() {
+    createBank();
+    List<Long> excessMillis = measureSalaryExcessMillis();
+
+    assertThat(excessMillis).allMatch(excess -> excess >= 0 && excess <= 8);
+    assertThat(excessMillis).filteredOn(excess -> excess >= LOCAL_MILLIS).hasSizeLessThan(3);
+    assertThat(excessMillis.stream().mapToLong(Long::longValue).average().orElseThrow())
+        .isLessThan(2);
+  }
+
+  private List<Long> measureSalaryExcessMillis() {
     long crossMillis = REMOTE_MILLIS + REPLICATION_MILLIS;
     List<CompletableFuture<Long>> excessMillis = new ArrayList<>();
     for (int round = 0; round < 40; round++) {
@@ -46,8 +71,7 @@ class TellerRoundTripTest {
       cluster.getSimulation().runFor(Duration.ofMillis(5));
     }
 
-    assertThat(cluster.await(Futures.collectAll(excessMillis)))
-        .allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
+    return cluster.await(Futures.collectAll(excessMillis));
   }
 
   @Test
