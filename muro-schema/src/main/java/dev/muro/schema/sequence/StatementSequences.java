@@ -64,6 +64,7 @@ public final class StatementSequences implements SequenceAccess {
             catalog
                 .findSequence(name)
                 .filter(sequence -> sequence.isOrdered() && findUnusedValues(sequence) == null)
+                .filter(sequence -> !SuspendedCounter.isSuspended(catalog, sequence))
                 .ifPresent(
                     sequence ->
                         requests.put(
