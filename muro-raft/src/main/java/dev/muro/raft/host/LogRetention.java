@@ -16,13 +16,16 @@ final class LogRetention {
 
   private final SharedLog sharedLog;
   private final RaftOptions options;
+  private final SegmentAges ages;
 
-  LogRetention(SharedLog sharedLog, RaftOptions options) {
+  LogRetention(SharedLog sharedLog, RaftOptions options, long nowNanos) {
+    ages = new SegmentAges(sharedLog, nowNanos);
     this.sharedLog = sharedLog;
     this.options = options;
   }
 
-  void truncateLogs(List<HostedGroup> groups) {
+  void truncateLogs(List<HostedGroup> groups, long nowNanos) {
+    ages.sampleIfDue(nowNanos);
     long totalEntryCount = 0;
     for (HostedGroup group : groups) {
       totalEntryCount += group.getLog().getEntryCount();
@@ -73,7 +76,9 @@ final class LogRetention {
 
   /** Returns the oldest segment that is kept for followers, which must not fill this disk. */
   private int findFirstRetainedSegment(int nextSegmentNumber) {
-    int first = nextSegmentNumber - options.maxSegmentCount();
+    int first =
+        Math.max(
+            nextSegmentNumber - options.maxSegmentCount(), ages.getFirstUnexpiredSegmentNumber());
     return sharedLog.getDiskMonitor().hasSpareSpace()
         ? first
         : Math.max(
@@ -101,7 +106,11 @@ final class LogRetention {
         Math.min(group.getStateMachine().getDurableIndex(), group.getAppliedIndex());
     log.truncateThrough(Math.min(expendableIndex, durableIndex));
 
-    long flushIndex = log.findLastIndexBefore(nextSegmentNumber - options.flushSegmentCount());
+    long flushIndex =
+        log.findLastIndexBefore(
+            Math.max(
+                nextSegmentNumber - options.flushSegmentCount(),
+                ages.getFirstRecentSegmentNumber()));
     if (totalEntryCount > options.maxEntryCount() / 2) {
       flushIndex = Math.max(flushIndex, excessIndex);
     }

@@ -61,6 +61,12 @@ final class SegmentStore {
 
   private int syncedLengthBytes;
 
+  /** Whether a failed append may have left records above {@link #syncedLengthBytes}. */
+  private boolean hasUnsyncedTail;
+
+  /** Whether the next record starts a new segment although the last one is not full. */
+  private boolean isLastSegmentSealed;
+
   /** The oldest segment whose deletion has not begun. */
   private final SegmentBound firstBound;
 
@@ -187,6 +193,24 @@ final class SegmentStore {
     segments.put(number, segment);
     lengthBytes = Segment.HEADER_BYTES;
     syncedLengthBytes = lengthBytes;
+    isLastSegmentSealed = false;
+  }
+
+  /**
+   * Deletes the recycled spares, and makes the next record start a segment in a file without old
+   * records. Does nothing after a failed append, whose records must be overwritten first.
+   */
+  void sealLastSegment() throws IOException {
+    if (hasUnsyncedTail) {
+      return;
+    }
+    for (String name : List.copyOf(spareNames)) {
+      if (!name.equals(NEW_SPARE_NAME)) {
+        spareNames.remove(name);
+        disk.delete(name);
+      }
+    }
+    isLastSegmentSealed = true;
   }
 
   /**
@@ -197,7 +221,9 @@ final class SegmentStore {
   List<RecordLocation> appendAndSync(List<LogRecord> records) throws IOException {
     List<RecordLocation> locations = new ArrayList<>(records.size());
     try {
+      hasUnsyncedTail |= !records.isEmpty();
       appendRecords(records, locations);
+      hasUnsyncedTail &= records.isEmpty();
     } catch (IOException e) {
       if (!DiskFullException.isCauseOf(e)) {
         throw e;
@@ -216,7 +242,7 @@ final class SegmentStore {
       throws IOException {
     Segment segment = getLastSegment();
     for (LogRecord record : records) {
-      if (lengthBytes >= segmentBytes) {
+      if (lengthBytes >= segmentBytes || isLastSegmentSealed) {
         syncSegment(segment);
         startSegment(segment.number() + 1);
         segment = getLastSegment();
@@ -294,6 +320,10 @@ final class SegmentStore {
       if (reusable && disk.list().contains(name)) {
         String spareName = formatName(SPARE_PREFIX, segment.number());
         disk.rename(name, spareName);
+        try (DiskFile spare = disk.open(spareName)) {
+          // A reuse overwrites only the first segmentBytes for certain.
+          spare.truncate(Math.min(spare.size(), segmentBytes));
+        }
         spareNames.add(spareName);
       } else {
         disk.delete(name);

@@ -90,6 +90,9 @@ public final class SharedLog implements AutoCloseable {
   /** Whether a queued record may not wait for {@link #writeTimer}. */
   private boolean writeDue;
 
+  /** Whether the next write starts a new segment. */
+  private boolean sealRequested;
+
   private boolean prewriting;
   private boolean closed;
 
@@ -209,6 +212,15 @@ public final class SharedLog implements AutoCloseable {
     }
   }
 
+  /**
+   * Ends the current segment with the next write, and deletes the spares. A log that grows slowly
+   * would otherwise keep truncated entries in those files.
+   */
+  public void sealCurrentSegment() {
+    sealRequested = true;
+    logs.values().forEach(GroupLog::writeState);
+  }
+
   /** Tries to move all entries of {@code log} to the current segment, in the background. */
   public void copyEntries(GroupLog log) {
     copier.startCopy(log);
@@ -249,10 +261,15 @@ public final class SharedLog implements AutoCloseable {
     writeDue = !queue.isEmpty();
     writeTimer.cancel();
     int firstRequired = firstRequiredSegmentNumber;
+    boolean seal = sealRequested;
+    sealRequested = false;
     offload(
         WorkClass.LOG,
         () -> {
           segments.deleteSegmentsBelow(firstRequired);
+          if (seal) {
+            segments.sealLastSegment();
+          }
           long startNanos = environment.clock().getMonotonicNanos();
           List<RecordLocation> locations = segments.appendAndSync(batch);
           environment.recordDurationSince(Timing.LOG_SYNC, startNanos);

@@ -10,37 +10,61 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.log.GroupLog;
 import dev.muro.simenv.SimulatedDisk;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LogRetentionTest {
   private static final NodeId LEADER = new NodeId(1);
 
-  @Test
-  @ExpectedFailure(
-      bug = "idle-log-keeps-deleted-values",
-      message = "log files with the applied value")
-  void idleNodeErasesAppliedEntries() {
+  private static final Bytes VALUE = Bytes.ofUtf8("a value that the store does not retain");
+
+  /** With more than one write, the value is also in spares and in the tail of a recycled file. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 300})
+  void idleNodeErasesAppliedEntries(int writeCount) {
     TestCluster cluster = new TestCluster(1, 3, 3, TestCluster.SMALL_LOG);
-    Duration timeout = Duration.ofSeconds(10);
-    cluster.commitWrite(TestCluster.ROOT, timeout);
-    Bytes value = Bytes.ofUtf8("a value that the store does not retain");
-    cluster.await(
-        cluster.proposeCommand(
-            cluster.findGroup(LEADER, TestCluster.ROOT),
-            ChainMachine.encodeWrite(0, 0).concat(value)),
-        timeout);
-    assertThat(countFilesContaining(cluster, value)).isPositive();
-    cluster.getProcesses().forEach(TestProcess::flushStore);
+    commitValue(cluster, writeCount);
 
-    cluster.runFor(Duration.ofHours(1));
+    cluster.runFor(Duration.ofMinutes(21));
 
-    assertThat(countFilesContaining(cluster, value))
+    assertThat(countFilesContaining(cluster, VALUE))
         .as("log files with the applied value")
         .isZero();
+    cluster.crashNode(LEADER);
+    cluster.startNode(LEADER);
+    cluster.commitWrite(TestCluster.ROOT, Duration.ofSeconds(10));
+  }
+
+  @Test
+  void entriesForAnAbsentFollowerExpire() {
+    TestCluster cluster =
+        new TestCluster(1, 3, 3, new RaftOptions(4 << 10, 2, 1000, 100_000, 8 << 10));
+    cluster.commitWrite(TestCluster.ROOT, Duration.ofSeconds(10));
+    cluster.crashNode(new NodeId(3));
+    commitValue(cluster, 1);
+
+    cluster.runFor(Duration.ofHours(6));
+    assertThat(countFilesContaining(cluster, VALUE)).isPositive();
+    cluster.runFor(Duration.ofMinutes(21));
+
+    assertThat(countFilesContaining(cluster, VALUE)).isZero();
+  }
+
+  private static void commitValue(TestCluster cluster, int writeCount) {
+    Duration timeout = Duration.ofSeconds(10);
+    cluster.commitWrite(TestCluster.ROOT, timeout);
+    for (int count = 0; count < writeCount; count++) {
+      cluster.await(
+          cluster.proposeCommand(
+              cluster.findGroup(LEADER, TestCluster.ROOT),
+              ChainMachine.encodeWrite(0, 0).concat(VALUE)),
+          timeout);
+    }
+    assertThat(countFilesContaining(cluster, VALUE)).isPositive();
   }
 
   private static long countFilesContaining(TestCluster cluster, Bytes value) {
