@@ -12,9 +12,12 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.simenv.SimulatedClock;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -137,6 +140,39 @@ class StaleReadTimeTest {
       }
     }
     assertThat(missedCount).isPositive();
+  }
+
+  /**
+   * Until its lease ends, a cut-off leader proves its copy young, but an entry without a known
+   * outcome holds back its closed timestamp. The other voters commit that entry.
+   */
+  @Test
+  void resultHasAnUnacknowledgedCommitBeforeItsTime() {
+    KvTransaction transaction = cluster.getClient(HOME_LEADER).begin(1, null);
+    transaction.put(HOME_KEY, Bytes.of(1));
+    var _ = transaction.commit();
+    cluster.runFor(Duration.ofMillis(18));
+    cluster.getNetwork().partition(HOME_NODES);
+    long cutNanos = getWallNanos();
+    cluster.runFor(Duration.ofSeconds(2));
+
+    List<CompletableFuture<KvSnapshot>> snapshots = new ArrayList<>();
+    for (int round = 0; round < 40; round++) {
+      snapshots.add(
+          cluster
+              .getClient(HOME_LEADER)
+              .beginStaleSnapshot(1, List.of(Span.ofKey(HOME_KEY)), Duration.ofSeconds(4)));
+      cluster.runFor(Duration.ofMillis(100));
+    }
+
+    assertThat(cluster.readValue(BankFixture.FAR_LEADER, HOME_KEY)).isEqualTo(Bytes.of(1));
+    assertThat(snapshots.stream().map(cluster::await).filter(KvSnapshot::isStale))
+        .isNotEmpty()
+        .allSatisfy(
+            snapshot -> {
+              assertThat(readValue(snapshot, HOME_KEY)).isNull();
+              assertThat(snapshot.getEpochNanos()).isLessThan(cutNanos);
+            });
   }
 
   /** Sets all wall clocks ahead for a moment, which leaves the cluster's timestamps ahead. */

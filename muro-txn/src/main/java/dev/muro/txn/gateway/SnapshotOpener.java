@@ -162,6 +162,7 @@ final class SnapshotOpener {
       long schemaVersion, List<Span> spans, long maxStalenessNanos, long preferredTimestamp) {
     long beganNanos = node.getMonotonicNanos();
     long beganEpochNanos = node.getClock().getPhysicalTime();
+    long oldestEpochNanos = beganEpochNanos - maxStalenessNanos;
     return CopyBounds.probeCopies(node, spans, maxStalenessNanos, true, _ -> {})
         .thenCompose(
             answers -> {
@@ -169,7 +170,11 @@ final class SnapshotOpener {
               if (bounds.isEmpty()) {
                 return openFresh(schemaVersion, spans);
               }
-              long lowest = bounds.stream().mapToLong(b -> b.lowest()).max().orElseThrow();
+              long lowest =
+                  bounds.stream()
+                      .mapToLong(b -> Math.clamp(oldestEpochNanos, b.lowest(), b.closed()))
+                      .max()
+                      .orElseThrow();
               // A copy that has fallen behind the others is left out; its reads go to its leader.
               long highest =
                   bounds.stream()
@@ -189,10 +194,11 @@ final class SnapshotOpener {
                       : CompletableFuture.completedFuture(new SnapshotTime(timestamp, List.of()));
               return pendingTime.thenCompose(
                   time -> {
-                    // After an outage, a copy can be proven young before its closed timestamp
-                    // advances.
-                    long epochNanos =
-                        Math.max(time.epochNanos(), beganEpochNanos - maxStalenessNanos);
+                    // A copy can be proven young while its closed timestamp is old. A later time
+                    // must not be reported: an unacknowledged commit may lie in between.
+                    if (time.epochNanos() < oldestEpochNanos) {
+                      return openFresh(schemaVersion, spans);
+                    }
                     long lagNanos =
                         (beganEpochNanos == 0 ? node.getWallNanos() : beganEpochNanos) - timestamp;
                     Staleness staleness =
@@ -202,7 +208,7 @@ final class SnapshotOpener {
                             timestamp,
                             beganNanos,
                             maxStalenessNanos,
-                            epochNanos,
+                            time.epochNanos(),
                             answers);
                     FixedSnapshot stale =
                         new FixedSnapshot(
