@@ -6,15 +6,20 @@ import dev.muro.common.FileChecks;
 import dev.muro.net.netty.FileDisk;
 import java.io.IOException;
 import java.io.InterruptedIOException;
+import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -24,13 +29,15 @@ public record DataDirectory(Path root) {
 
   private static final Duration SPACE_POLL_INTERVAL = Duration.ofSeconds(1);
   private static final String CORRUPTION_MARKER = "corrupt";
+  private static final String DAMAGE_MARKER = "damaged";
+  private static final String CLUSTER_FILE_PREFIX = "cluster-";
   private static final String REMOVAL_MARKER = "removed";
 
   Path getStoreDirectory() {
     return root.resolve("store");
   }
 
-  Path getLogDirectory() {
+  public Path getLogDirectory() {
     return root.resolve("log");
   }
 
@@ -101,7 +108,53 @@ public record DataDirectory(Path root) {
     }
   }
 
-  /** Makes the next start quarantine the data. */
+  /** Records the cluster in a file's name, where corruption of the store does not hide it. */
+  void recordClusterId(long clusterId) throws IOException {
+    Long previous = findClusterId();
+    Path file = root.resolve(CLUSTER_FILE_PREFIX + HexFormat.of().toHexDigits(clusterId));
+    if (previous == null) {
+      Files.createFile(file);
+    } else {
+      Files.move(root.resolve(CLUSTER_FILE_PREFIX + HexFormat.of().toHexDigits(previous)), file);
+    }
+    syncDirectory(root);
+  }
+
+  /** Returns the cluster in which the node last ran, or null if this release has not run here. */
+  @Nullable Long findClusterId() {
+    try (Stream<Path> paths = Files.list(root)) {
+      return paths
+          .map(path -> String.valueOf(path.getFileName()))
+          .filter(name -> name.matches(CLUSTER_FILE_PREFIX + "[0-9a-f]{16}"))
+          .map(name -> HexFormat.fromHexDigitsToLong(name.substring(CLUSTER_FILE_PREFIX.length())))
+          .findFirst()
+          .orElse(null);
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot list " + root, e);
+    }
+  }
+
+  /** Tells the next start that damage has ended this process. */
+  void markDamaged(String reason) throws IOException {
+    Files.writeString(root.resolve(DAMAGE_MARKER), reason);
+  }
+
+  /** Returns and deletes the reason of {@link #markDamaged}, or returns null. */
+  @Nullable String takeDamageMarker() throws IOException {
+    Path marker = root.resolve(DAMAGE_MARKER);
+    if (!FileChecks.exists(marker)) {
+      return null;
+    }
+    String reason = Files.readString(marker, StandardCharsets.ISO_8859_1);
+    Files.delete(marker);
+    return reason;
+  }
+
+  boolean isMarkedCorrupt() throws IOException {
+    return FileChecks.exists(root.resolve(CORRUPTION_MARKER));
+  }
+
+  /** Makes the next start quarantine the data, which must be redundant. */
   void markCorrupt(String reason) throws IOException {
     Files.writeString(root.resolve(CORRUPTION_MARKER), reason + "\n");
     syncDirectory(root);
@@ -113,10 +166,10 @@ public record DataDirectory(Path root) {
    * the rest.
    */
   void quarantineIfCorrupt() throws IOException {
-    Path marker = root.resolve(CORRUPTION_MARKER);
-    if (!FileChecks.exists(marker)) {
+    if (!isMarkedCorrupt()) {
       return;
     }
+    Path marker = root.resolve(CORRUPTION_MARKER);
     Path target = Files.createDirectories(findUnusedQuarantine());
     syncDirectory(getQuarantineDirectory());
     for (Path source :

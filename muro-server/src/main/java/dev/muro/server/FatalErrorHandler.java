@@ -46,14 +46,14 @@ final class FatalErrorHandler implements NodeTermination {
     }
   }
 
-  /** Restarts the process if the next start repairs {@code failure}; otherwise returns false. */
+  /** Restarts the process if the next start may repair {@code failure}; otherwise returns false. */
   synchronized boolean restartIfRepairable(Throwable failure) {
     if (hasPeers() && CorruptDataException.isCauseOf(failure)) {
-      LOG.error("the data is corrupt; the node restarts to replace it", failure);
+      LOG.error("the data is corrupt; the node restarts", failure);
       try {
-        directory.markCorrupt(failure.toString());
+        directory.markDamaged(failure.toString());
       } catch (IOException e) {
-        LOG.error("cannot mark {} as corrupt", directory.root(), e);
+        LOG.error("cannot mark {} as damaged", directory.root(), e);
         return false;
       }
     } else if (DiskFullException.isCauseOf(failure)) {

@@ -38,6 +38,7 @@ import dev.muro.server.http.PrometheusMetrics;
 import dev.muro.server.membership.MembershipService;
 import dev.muro.server.membership.NodeIdentity;
 import dev.muro.server.membership.PeerSilence;
+import dev.muro.server.membership.RedundancyCheck;
 import dev.muro.server.membership.RunningNode;
 import dev.muro.server.recovery.RecoveryService;
 import dev.muro.server.scrub.ScrubJob;
@@ -83,6 +84,8 @@ public final class MuroNode implements AutoCloseable {
 
   private final DataDirectory directory;
   private final FatalErrorHandler fatalErrors;
+  private final RedundancyCheck redundancy;
+  private final DamageRepair repair;
   private final OperatorService operators;
   private final ExecutorService background = Executors.newVirtualThreadPerTaskExecutor();
 
@@ -114,6 +117,8 @@ public final class MuroNode implements AutoCloseable {
     this.operators = new OperatorService(config.password(), this::executeUnlessClosed);
     this.directory = new DataDirectory(Path.of(config.dataDirectory()));
     this.fatalErrors = new FatalErrorHandler(directory, config.nodes().size() > 1, restartProcess);
+    this.redundancy = new RedundancyCheck(config);
+    this.repair = new DamageRepair(config, directory, redundancy, fatalErrors);
   }
 
   /**
@@ -154,9 +159,14 @@ public final class MuroNode implements AutoCloseable {
     LOG.info("node {} accepts clients on {}:{}", config.name(), config.host(), config.sqlPort());
   }
 
-  private void handleStartFailure(Exception failure) {
+  private void handleStartFailure(Exception failure) throws IOException {
     close();
-    fatalErrors.restartIfRepairable(failure);
+    repair.handleStartFailure(failure);
+  }
+
+  /** Receives each corruption that a read of the store meets. */
+  void reportDamage(Throwable failure) {
+    repair.reportDamage(failure);
   }
 
   /** For tests that arrange a layout. */
@@ -186,7 +196,7 @@ public final class MuroNode implements AutoCloseable {
     }
     directory.restrictToOwner();
     directory.waitForSpace();
-    directory.quarantineIfCorrupt();
+    repair.prepareStart();
     // First, because RocksDB's lock file keeps a second process out of the data directory.
     RocksStore store =
         register(
@@ -194,7 +204,7 @@ public final class MuroNode implements AutoCloseable {
                 directory.getStoreDirectory(),
                 (long) (Runtime.getRuntime().maxMemory() * BLOCK_CACHE_HEAP_RATIO),
                 (long) (Runtime.getRuntime().maxMemory() * ROW_CACHE_HEAP_RATIO),
-                fatalErrors::restartIfRepairable));
+                this::reportDamage));
     FileDisk logDisk = new FileDisk(directory.getLogDirectory());
     NodeIdentity identity = NodeIdentity.open(config, store, logDisk, directory.getAnchorFile());
     RecoveryService recovery =
@@ -212,7 +222,7 @@ public final class MuroNode implements AutoCloseable {
     MembershipService membership =
         register(
             new MembershipService(
-                config, identity, operators, fatalErrors, this::executeUnlessClosed));
+                config, identity, operators, fatalErrors, redundancy, this::executeUnlessClosed));
     PeerListener listener =
         register(
             new PeerListener(
@@ -232,6 +242,8 @@ public final class MuroNode implements AutoCloseable {
     ClusterTopology topology =
         new ClusterTopology(Objects.requireNonNull(base.identity().findMembership()));
     fatalErrors.attachTopology(topology);
+    directory.recordClusterId(topology.getMembership().clusterId());
+    executeUnlessClosed(() -> repair.monitorNode(topology));
     ColumnStore columns =
         new ColumnStore(
             store, directory.getColumnDirectory(), BlockLimits.createDefault(directory.root()));

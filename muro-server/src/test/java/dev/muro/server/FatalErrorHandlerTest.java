@@ -16,12 +16,13 @@ class FatalErrorHandlerTest {
   /** After a recovery, the configuration still lists the lost nodes. */
   @ParameterizedTest
   @CsvSource({"1, false", "3, true"})
-  void corruptDataIsQuarantinedOnlyIfAnotherMemberRemains(int memberCount, boolean expected) {
+  void corruptionRestartsTheNodeOnlyIfAnotherMemberRemains(int memberCount, boolean expected) {
     FatalErrorHandler handler = new FatalErrorHandler(new DataDirectory(directory), true, () -> {});
     handler.attachTopology(ClusterTopology.createUniform(memberCount, 1));
 
     assertThat(handler.restartIfRepairable(new CorruptDataException("checksum mismatch")))
         .isEqualTo(expected);
-    assertThat(Files.exists(directory.resolve("corrupt"))).isEqualTo(expected);
+    assertThat(Files.exists(directory.resolve("damaged"))).isEqualTo(expected);
+    assertThat(directory.resolve("corrupt")).doesNotExist();
   }
 }

@@ -30,6 +30,13 @@ public final class OfflineLog implements AutoCloseable {
     return positions;
   }
 
+  /** Returns the highest index that each group's log shows as committed. */
+  public Map<GroupId, Long> getCommitIndexes() {
+    Map<GroupId, Long> indexes = new TreeMap<>();
+    logs.forEach((groupId, log) -> indexes.put(groupId, log.getCommitIndex()));
+    return indexes;
+  }
+
   /**
    * Returns the next entries after {@code position}; none at the end of the log, or if the log does
    * not contain {@code position}.

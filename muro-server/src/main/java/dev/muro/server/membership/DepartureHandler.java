@@ -11,7 +11,6 @@ import dev.muro.server.membership.DepartureProtocol.Query;
 import dev.muro.server.membership.DepartureProtocol.ReplicaPosition;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import java.io.IOException;
-import java.util.Collections;
 import java.util.List;
 
 /** A running node's side of the {@link DepartureProtocol}. */
@@ -39,11 +38,7 @@ final class DepartureHandler {
   }
 
   private Inspection inspectTargets(Query query) {
-    Membership membership = node.topology().getMembership();
-    if (membership.clusterId() != query.clusterId()) {
-      throw new IllegalArgumentException(
-          "the node runs in another cluster, " + membership.formatClusterId());
-    }
+    Membership membership = node.requireCluster(query.clusterId());
     List<NodeId> targets = query.targets();
     return new Inspection(
         node.environment().nodeId(),
@@ -51,9 +46,7 @@ final class DepartureHandler {
         targets.stream().anyMatch(node.transport()::isReachable),
         targets.stream().mapToLong(node.silence()::getSilenceNanos).min().orElse(0),
         node.replicas().isDiskLost(),
-        node.replicas().getDirectory().getLayout().getRoutes().stream()
-            .filter(route -> !Collections.disjoint(route.descriptor().voters(), targets))
-            .toList(),
+        node.listRoutesOfVoters(targets),
         node.replicas().getReplicas().stream()
             .map(
                 replica ->

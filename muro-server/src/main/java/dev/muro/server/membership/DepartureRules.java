@@ -64,26 +64,6 @@ final class DepartureRules {
     return Optional.empty();
   }
 
-  /**
-   * Returns whether, in each group of the inspected node, most voters have answered and have not
-   * lost their disks.
-   *
-   * @param inspections the responses of the other members
-   */
-  static boolean areCopiesRedundant(Collection<Inspection> inspections) {
-    Set<NodeId> nodesWithData = new HashSet<>();
-    inspections.stream()
-        .filter(inspection -> !inspection.diskLost())
-        .forEach(inspection -> nodesWithData.add(inspection.node()));
-    return !nodesWithData.isEmpty()
-        && inspections.stream()
-            .flatMap(inspection -> inspection.targetRoutes().stream())
-            .map(route -> route.descriptor().voters())
-            .allMatch(
-                voters ->
-                    2 * voters.stream().filter(nodesWithData::contains).count() > voters.size());
-  }
-
   /** Returns why the active members of {@code membership} cannot hold the copies of the others. */
   static Optional<String> findDrainRefusal(Membership membership, Catalog catalog) {
     ClusterTopology topology = new ClusterTopology(membership);

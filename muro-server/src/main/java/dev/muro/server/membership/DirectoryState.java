@@ -23,7 +23,7 @@ public enum DirectoryState {
       case UNSTAMPED ->
           "its data is of an earlier release; start all nodes and run 'muro cluster upgrade'";
       case COPIED ->
-          "its data directory is a copy or has another address; it catches up once its cluster runs with most voters of each of its groups, or 'muro recover' starts a new cluster from the copies";
+          "its data directory is a copy or has another address; it catches up once its cluster runs with a current majority of each of its groups, or 'muro recover' starts a new cluster from the copies";
       case BOUND -> "it is starting";
     };
   }

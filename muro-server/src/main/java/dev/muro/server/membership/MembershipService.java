@@ -2,6 +2,7 @@ package dev.muro.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.GroupId;
 import dev.muro.common.Member;
 import dev.muro.common.MemberState;
 import dev.muro.common.Membership;
@@ -10,16 +11,20 @@ import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.operator.OperatorService;
+import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.replica.recovery.ForcedRecoveryCheck;
+import dev.muro.server.DataDirectory;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.membership.MembershipProtocol.Adoption;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import dev.muro.server.membership.MembershipProtocol.Origin;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -45,6 +50,9 @@ public final class MembershipService implements AutoCloseable {
   private volatile @Nullable RunningNode runningNode;
   private volatile boolean closed;
 
+  /** Those of a directory that does not belong to this member; null until they are needed. */
+  private volatile @Nullable Map<GroupId, Long> commitIndexes;
+
   /** Set only by {@code cluster init}, and never stored, so a restart creates no group. */
   private boolean createsGroups;
 
@@ -58,13 +66,14 @@ public final class MembershipService implements AutoCloseable {
       NodeIdentity identity,
       OperatorService operators,
       NodeTermination termination,
+      RedundancyCheck redundancy,
       Executor executor) {
     this.config = config;
     this.identity = identity;
     this.operators = operators;
     this.termination = termination;
     this.executor = executor;
-    redundancy = new RedundancyCheck(config);
+    this.redundancy = redundancy;
     operators.register(MembershipProtocol.DESCRIBE, _ -> describeNode());
     operators.register(
         MembershipProtocol.GET_ORIGIN,
@@ -91,6 +100,7 @@ public final class MembershipService implements AutoCloseable {
     }
     startLoop(() -> maintainRecord(node));
     new DepartureHandler(node, identity, termination).registerOperations(operators);
+    redundancy.registerOperation(operators, node);
     new JoinHandler(node, config.tls().toFiles()).registerOperations(operators);
   }
 
@@ -150,16 +160,30 @@ public final class MembershipService implements AutoCloseable {
   }
 
   private void handlePeer(NodeDescription peer) {
-    // The check precedes the lock, so that a recovery's freeze does not wait for its calls.
-    boolean isRedundant =
-        DiscoveryRule.chooseAction(describeNode(), peer)
-                == DiscoveryRule.Action.QUARANTINE_IF_REDUNDANT
-            && redundancy.tryConfirmRedundancy(requireNonNull(peer.membership()));
     try {
+      // The check precedes the lock, so that a recovery's freeze does not wait for its calls.
+      boolean isRedundant =
+          DiscoveryRule.chooseAction(describeNode(), peer)
+                  == DiscoveryRule.Action.QUARANTINE_IF_REDUNDANT
+              && confirmRedundancy(requireNonNull(peer.membership()));
       identity.runExclusively(() -> applyDiscovery(peer, isRedundant));
     } catch (IOException e) {
       LOG.error("cannot follow the cluster of node {}: {}", peer.name(), e.getMessage());
     }
+  }
+
+  private boolean confirmRedundancy(Membership remote) throws IOException {
+    // A recovery or an upgrade freezes the node before it opens the log.
+    identity.runExclusively(
+        () -> {
+          if (commitIndexes == null && !closed && !identity.isFrozen() && !identity.isReady()) {
+            commitIndexes =
+                CommitIndexes.readIndexes(
+                    () -> StoredReplica.readAll(identity.getStore()),
+                    new DataDirectory(Path.of(config.dataDirectory())).getLogDirectory());
+          }
+        });
+    return redundancy.tryConfirmRedundancy(remote, commitIndexes);
   }
 
   private void applyDiscovery(NodeDescription peer, boolean isRedundant) throws IOException {

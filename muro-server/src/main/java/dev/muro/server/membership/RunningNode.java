@@ -5,9 +5,12 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.Membership;
+import dev.muro.common.NodeId;
 import dev.muro.net.Transport;
+import dev.muro.replica.GroupRoute;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.txn.api.KvClient;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -37,6 +40,23 @@ public record RunningNode(
           topology.update(membership);
           return topology.getMembership();
         });
+  }
+
+  /** Returns the member record, which must be that of {@code clusterId}. */
+  Membership requireCluster(long clusterId) {
+    Membership membership = topology.getMembership();
+    if (membership.clusterId() != clusterId) {
+      throw new IllegalArgumentException(
+          "the node runs in another cluster, " + membership.formatClusterId());
+    }
+    return membership;
+  }
+
+  /** Returns the groups in which one of {@code nodes} votes. For the node loop. */
+  List<GroupRoute> listRoutesOfVoters(List<NodeId> nodes) {
+    return replicas.getDirectory().getLayout().getRoutes().stream()
+        .filter(route -> !Collections.disjoint(route.descriptor().voters(), nodes))
+        .toList();
   }
 
   boolean reachesMostMembers() {

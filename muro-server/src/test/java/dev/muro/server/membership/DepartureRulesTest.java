@@ -57,18 +57,6 @@ class DepartureRulesTest {
   }
 
   @Test
-  void copiesAreRedundantOnlyWhileMostOtherVotersAnswer() {
-    assertThat(areCopiesRedundant(inspectNode(A, CURRENT), inspectNode(B, CURRENT))).isTrue();
-    assertThat(areCopiesRedundant(inspectNode(A, CURRENT), inspectNode(D))).isFalse();
-    assertThat(areCopiesRedundant(inspectNode(D))).isFalse();
-    assertThat(areCopiesRedundant()).isFalse();
-  }
-
-  private static boolean areCopiesRedundant(Inspection... inspections) {
-    return DepartureRules.areCopiesRedundant(List.of(inspections));
-  }
-
-  @Test
   void onlyALeaseholderThatKnowsOfTheDrainConfirmsIt() {
     ReplicaPosition leader = new ReplicaPosition(createDescriptor(6, A, B, D), 7, false, true);
     ReplicaPosition follower = new ReplicaPosition(leader.descriptor(), 7, false, false);
