@@ -172,6 +172,12 @@ public final class BenchOptions implements Cloneable {
   public @Nullable String hotSiteName;
 
   @Option(
+      names = "--hot-rate",
+      description =
+          "The hot site's operations per second at the peak, while the other sites keep their rates. Default: 60%% of --rate moves there.")
+  public @Nullable Integer hotOperationsPerSecond;
+
+  @Option(
       names = "--fault",
       description =
           "pause, partition or kill: how outage loses the hot site."
@@ -273,6 +279,11 @@ public final class BenchOptions implements Cloneable {
     LoadSchedule schedule = LoadSchedule.create(scenario, siteNames.size(), seed, duration);
     if (hotSiteName != null) {
       schedule = schedule.withHotSite(findSiteIndex("--hot-site", hotSiteName, siteNames));
+    }
+    if (hotOperationsPerSecond != null) {
+      requireAtLeast("--hot-rate", hotOperationsPerSecond, 1);
+      requireAtLeast("the site count for --hot-rate", siteNames.size(), 2);
+      schedule = schedule.withHotRate((double) hotOperationsPerSecond / getOperationsPerSecond());
     }
     List<Integer> guestSites =
         scenario == Scenario.SHIFT && shiftSiteName != null

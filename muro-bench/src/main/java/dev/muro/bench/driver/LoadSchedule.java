@@ -8,12 +8,14 @@ import org.jspecify.annotations.Nullable;
  * Each site's share of the traffic over time. Payday is even for a sixth of the run, ramps for
  * another sixth but at most 30 s, and then stays at the peak.
  *
+ * @param keepsOtherRates whether the hot site's peak adds to the traffic, instead of moving it
  * @param burst null unless the rates of all sites rise beyond the peak's
  */
 public record LoadSchedule(
     int siteCount,
     int hotSiteIndex,
     double peakShare,
+    boolean keepsOtherRates,
     long rampStartNanos,
     long peakStartNanos,
     @Nullable Burst burst) {
@@ -38,14 +40,15 @@ public record LoadSchedule(
     long rampNanos = Math.min(sixthNanos, MAX_RAMP.toNanos());
     return switch (scenario) {
       case STEADY, REFERENCE, MONTH_END, HOT_KEYS, AUDITS ->
-          new LoadSchedule(siteCount, hotSiteIndex, evenShare, 0, 0, null);
+          new LoadSchedule(siteCount, hotSiteIndex, evenShare, false, 0, 0, null);
       case SHIFT, SPIKES, EMPLOYER ->
-          new LoadSchedule(siteCount, hotSiteIndex, evenShare, sixthNanos, sixthNanos, null);
+          new LoadSchedule(siteCount, hotSiteIndex, evenShare, false, sixthNanos, sixthNanos, null);
       case PAYDAY, BURST, OUTAGE ->
           new LoadSchedule(
               siteCount,
               hotSiteIndex,
               Math.max(evenShare, PAYDAY_SHARE),
+ false,
               sixthNanos,
               sixthNanos + rampNanos,
               scenario == Scenario.BURST
@@ -56,18 +59,28 @@ public record LoadSchedule(
 
   /** Returns this schedule with the peak at {@code siteIndex}. */
   public LoadSchedule withHotSite(int siteIndex) {
-    return new LoadSchedule(siteCount, siteIndex, peakShare, rampStartNanos, peakStartNanos, burst);
+    return new LoadSchedule(siteCount, siteIndex, peakShare, keepsOtherRates, rampStartNanos, peakStartNanos, burst);
+  }
+
+  /**
+   * Returns a schedule in which the other sites keep their rates, and the hot site's peak rate is {@code
+   * rateRatio} times {@code --rate}.
+   */
+  public LoadSchedule withHotRate(double rateRatio) {
+    double share = rateRatio / (rateRatio + 1 - 1.0 / siteCount);
+    return new LoadSchedule(siteCount, hotSiteIndex, share, true, rampStartNanos, peakStartNanos, burst);
   }
 
   /** Returns the rate over all sites at {@code elapsedNanos}, as a multiple of {@code --rate}. */
   public double getRateFactor(long elapsedNanos) {
+    double peakFactor = keepsOtherRates ? (1 - 1.0 / siteCount) / (1 - getHotShare(elapsedNanos)) : 1;
     if (burst == null) {
-      return 1;
+      return peakFactor;
     }
     double progress =
         (double) (elapsedNanos - burst.rampStartNanos())
             / (burst.holdStartNanos() - burst.rampStartNanos());
-    return 1 + (BURST_FACTOR - 1) * Math.clamp(progress, 0, 1);
+    return peakFactor * (1 + (BURST_FACTOR - 1) * Math.clamp(progress, 0, 1));
   }
 
   /** Returns whether {@code elapsedNanos} lies after the ramp to the peak, and before any burst. */
