@@ -32,7 +32,7 @@ public final class PgServer implements AutoCloseable {
         new SocketListener(
             config.address(),
             config.maxConnections() + MAX_STARTING_CONNECTION_COUNT,
-            controls.metrics(),
+            controls,
             handler::serveConnection,
             connection ->
                 ConnectionHandler.sendFatalError(

@@ -2,7 +2,7 @@ package dev.muro.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.resource.Metrics;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.io.SocketListener;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
@@ -32,7 +32,7 @@ final class SocketListenerTest {
       new SocketListener(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
           1000,
-          Metrics.NONE,
+          ResourceControls.createUnlimited(),
           this::echo,
           _ -> {});
 

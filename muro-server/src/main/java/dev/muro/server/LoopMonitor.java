@@ -6,8 +6,9 @@ import dev.muro.common.resource.Timing;
 import java.time.Duration;
 
 /**
- * Measures the queueing delay of the node loop, and drives admission with it. The delay is the
- * lateness of a timer, which includes the time in which the loop does not read its sockets.
+ * Measures the queueing delay of the node loop, and drives admission and the background budget with
+ * it. The delay is the lateness of a timer, which includes the time in which the loop does not read
+ * its sockets.
  */
 final class LoopMonitor {
   private static final long IDLE_INTERVAL_NANOS = Duration.ofMillis(20).toNanos();
@@ -37,6 +38,7 @@ final class LoopMonitor {
     environment.controls().metrics().recordDuration(Timing.NODE_LOOP_DELAY, delayNanos);
     admission.runTick(delayNanos);
     readAdmission.runTick(delayNanos);
+    environment.controls().background().runTick(delayNanos);
     scheduleProbe();
   }
 }

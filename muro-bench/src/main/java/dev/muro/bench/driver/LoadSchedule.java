@@ -48,7 +48,7 @@ public record LoadSchedule(
               siteCount,
               hotSiteIndex,
               Math.max(evenShare, PAYDAY_SHARE),
- false,
+              false,
               sixthNanos,
               sixthNanos + rampNanos,
               scenario == Scenario.BURST
@@ -59,21 +59,24 @@ public record LoadSchedule(
 
   /** Returns this schedule with the peak at {@code siteIndex}. */
   public LoadSchedule withHotSite(int siteIndex) {
-    return new LoadSchedule(siteCount, siteIndex, peakShare, keepsOtherRates, rampStartNanos, peakStartNanos, burst);
+    return new LoadSchedule(
+        siteCount, siteIndex, peakShare, keepsOtherRates, rampStartNanos, peakStartNanos, burst);
   }
 
   /**
-   * Returns a schedule in which the other sites keep their rates, and the hot site's peak rate is {@code
-   * rateRatio} times {@code --rate}.
+   * Returns a schedule in which the other sites keep their rates, and the hot site's peak rate is
+   * {@code rateRatio} times {@code --rate}.
    */
   public LoadSchedule withHotRate(double rateRatio) {
     double share = rateRatio / (rateRatio + 1 - 1.0 / siteCount);
-    return new LoadSchedule(siteCount, hotSiteIndex, share, true, rampStartNanos, peakStartNanos, burst);
+    return new LoadSchedule(
+        siteCount, hotSiteIndex, share, true, rampStartNanos, peakStartNanos, burst);
   }
 
   /** Returns the rate over all sites at {@code elapsedNanos}, as a multiple of {@code --rate}. */
   public double getRateFactor(long elapsedNanos) {
-    double peakFactor = keepsOtherRates ? (1 - 1.0 / siteCount) / (1 - getHotShare(elapsedNanos)) : 1;
+    double peakFactor =
+        keepsOtherRates ? (1 - 1.0 / siteCount) / (1 - getHotShare(elapsedNanos)) : 1;
     if (burst == null) {
       return peakFactor;
     }

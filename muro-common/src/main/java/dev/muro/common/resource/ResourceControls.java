@@ -9,14 +9,19 @@ import java.util.function.LongSupplier;
  * @param readAdmission for reads, which must not wait for permits that are held during commits
  */
 public record ResourceControls(
-    Metrics metrics, MemoryLedger memory, AdmissionQueue admission, AdmissionQueue readAdmission) {
+    Metrics metrics,
+    MemoryLedger memory,
+    AdmissionQueue admission,
+    AdmissionQueue readAdmission,
+    BackgroundBudget background) {
   public static ResourceControls create(
       Metrics metrics, MemoryLedger memory, LongSupplier monotonicNanos) {
     return new ResourceControls(
         metrics,
         memory,
         new AdmissionQueue(monotonicNanos, metrics),
-        new AdmissionQueue(monotonicNanos, metrics));
+        new AdmissionQueue(monotonicNanos, metrics),
+        new BackgroundBudget(monotonicNanos));
   }
 
   /** Returns controls that record nothing and refuse nothing. */

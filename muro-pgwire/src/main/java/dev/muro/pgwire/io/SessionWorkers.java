@@ -1,6 +1,6 @@
 package dev.muro.pgwire.io;
 
-import dev.muro.common.resource.Metrics;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
 import java.util.Deque;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -22,7 +22,7 @@ final class SessionWorkers implements AutoCloseable {
 
   private final SessionLoop loop = new SessionLoop();
   private final Executor pool;
-  private final Metrics metrics;
+  private final ResourceControls controls;
   private final Deque<Worker> idleWorkers = new ConcurrentLinkedDeque<>();
   private final AtomicInteger idleCount = new AtomicInteger();
   private volatile boolean closed;
@@ -30,9 +30,9 @@ final class SessionWorkers implements AutoCloseable {
   /** A lost update only shifts the sampling. */
   private int submittedCount;
 
-  SessionWorkers(Executor pool, Metrics metrics) {
+  SessionWorkers(Executor pool, ResourceControls controls) {
     this.pool = pool;
-    this.metrics = metrics;
+    this.controls = controls;
   }
 
   SessionLoop getLoop() {
@@ -41,18 +41,21 @@ final class SessionWorkers implements AutoCloseable {
 
   /** Queues {@code task} on the loop, or on the pool if {@code debt} would delay the loop. */
   void submitTask(RunTimeDebt debt, Runnable task) {
-    Runnable queued = submittedCount++ % DELAY_SAMPLING_INTERVAL == 0 ? measureDelay(task) : task;
+
     if (debt.isAboveLimit() || closed) {
-      pool.execute(queued);
+      pool.execute(task);
     } else {
-      loop.submitSessionTask(queued);
+      loop.submitSessionTask(
+          submittedCount++ % DELAY_SAMPLING_INTERVAL == 0 ? measureDelay(task) : task);
     }
   }
 
   private Runnable measureDelay(Runnable task) {
     long submittedNanos = System.nanoTime();
     return () -> {
-      metrics.recordDuration(Timing.SESSION_LOOP_DELAY, System.nanoTime() - submittedNanos);
+      long delayNanos = System.nanoTime() - submittedNanos;
+      controls.metrics().recordDuration(Timing.SESSION_LOOP_DELAY, delayNanos);
+      controls.background().recordRequestDelay(delayNanos);
       task.run();
     };
   }

@@ -2,7 +2,7 @@ package dev.muro.pgwire.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.resource.Metrics;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -26,7 +26,8 @@ final class ChannelConnectionTest {
   @Test
   void lateRegistrationForReadingDoesNotBlockALaterWrite() throws Exception {
     Pipe pipe = Pipe.open();
-    try (SessionWorkers workers = new SessionWorkers(ForkJoinPool.commonPool(), Metrics.NONE);
+    try (SessionWorkers workers =
+            new SessionWorkers(ForkJoinPool.commonPool(), ResourceControls.createUnlimited());
         Pipe.SourceChannel source = pipe.source();
         Pipe.SinkChannel sink = pipe.sink();
         ServerSocketChannel server =

@@ -1,0 +1,31 @@
+package dev.muro.common.resource;
+
+/** The kinds of work that draw on the {@link BackgroundBudget}. */
+public enum BackgroundClass {
+  /** The tasks of analytic queries, for which a client waits. */
+  QUERIES(0.35),
+
+  /** Copies of replicas, which relieve a busy node. */
+  MOVES(0.2),
+
+  /** Fills the caches, which makes transactions cheaper. */
+  CACHE_LOADS(0.2),
+  JOBS(0.05),
+  HINTS(0.05),
+  STATISTICS(0.03),
+  COLUMN_BLOCKS(0.02),
+
+  /** Removes old versions and deleted data. */
+  COMPACTION(0.05);
+
+  private final double minCores;
+
+  BackgroundClass(double minCores) {
+    this.minCores = minCores;
+  }
+
+  /** Returns the cores that this class may use however long transactions queue. */
+  double getMinCores() {
+    return minCores;
+  }
+}
