@@ -26,6 +26,9 @@ public interface Disk {
 
   /** Returns whether so much is free that optional data may stay without the space becoming low. */
   default boolean hasSpareSpace() throws IOException {
-    return measureSpace() == DiskSpace.AVAILABLE;
+    return measureSpareBytes() >= 0;
   }
+
+  /** Measures {@link DiskSpace#computeSpareBytes}. */
+  long measureSpareBytes() throws IOException;
 }

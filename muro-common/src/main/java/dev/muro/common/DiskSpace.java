@@ -18,11 +18,20 @@ public enum DiskSpace {
 
   /** Classifies a file system that has {@code usableBytes} of {@code totalBytes} left. */
   public static DiskSpace classify(long usableBytes, long totalBytes) {
-    long thresholdBytes = Math.min(EXHAUSTED_BELOW_BYTES, totalBytes / TOTAL_BYTES_DIVISOR);
+    long thresholdBytes = computeExhaustedBytes(totalBytes);
     if (usableBytes < thresholdBytes) {
       return EXHAUSTED;
     }
     return usableBytes < LOW_THRESHOLD_FACTOR * thresholdBytes ? LOW : AVAILABLE;
+  }
+
+  /** Returns the free space beyond twice the threshold of {@link #LOW}, which can be negative. */
+  public static long computeSpareBytes(long usableBytes, long totalBytes) {
+    return usableBytes - 2 * LOW_THRESHOLD_FACTOR * computeExhaustedBytes(totalBytes);
+  }
+
+  private static long computeExhaustedBytes(long totalBytes) {
+    return Math.min(EXHAUSTED_BELOW_BYTES, totalBytes / TOTAL_BYTES_DIVISOR);
   }
 
   public boolean isAtLeast(DiskSpace other) {

@@ -83,6 +83,12 @@ public interface RaftGroup {
    */
   boolean hasBulkCapacity();
 
+  /**
+   * Returns {@code NONE} if no quorum has unreserved disk space, and {@code THROTTLED} if the next
+   * entry of a load should wait for a responsive voter's compaction or catch-up.
+   */
+  LoadCapacity getLoadCapacity();
+
   Role getRole();
 
   long getTerm();

@@ -39,6 +39,11 @@ public interface StateMachine {
   /** Asks for the applied state to be made durable soon, so that the log can be truncated. */
   void requestFlush();
 
+  /** Returns whether loads should slow down until the store has caught up. */
+  default boolean isCompactionBehind() {
+    return false;
+  }
+
   /**
    * Sends the state at {@link RaftGroup#getAppliedMetadata()} to {@code follower}, which then calls
    * {@link RaftGroup#installSnapshot} or opens the group.

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.Urgency;
 import dev.muro.storage.Store;
@@ -52,6 +53,9 @@ public interface Replica {
 
   /** See {@link dev.muro.raft.RaftGroup#hasBulkCapacity}. */
   boolean hasBulkCapacity();
+
+  /** See {@link dev.muro.raft.RaftGroup#getLoadCapacity}. */
+  LoadCapacity getLoadCapacity();
 
   /**
    * Returns whether large commits should wait, because this node is splitting or moving the group.

@@ -29,6 +29,11 @@ public interface ReplicaStateMachine {
    */
   void apply(long index, Bytes command, WriteBatch batch);
 
+  /** Returns the disk space that later entries will need for the work that is applied so far. */
+  default long getReservedBytes() {
+    return 0;
+  }
+
   /** Returns false to delay the committed entry at {@code index}. It is polled. */
   default boolean mayApply(long index) {
     return true;
@@ -51,6 +56,14 @@ public interface ReplicaStateMachine {
    * written.
    */
   void onDescriptorChanged(GroupDescriptor previous, GroupDescriptor current);
+
+  /**
+   * Returns whether a drain of {@code movedSpans} can start. While it is polled, the leader starts
+   * no further long-running work there.
+   */
+  default boolean prepareDrain(List<Span> movedSpans) {
+    return true;
+  }
 
   /**
    * Prepares the leader for a split or merge that takes {@code movedSpans} away. From this call

@@ -20,7 +20,6 @@ import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.mvcc.Mvcc;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
@@ -74,7 +73,6 @@ class LargeTransactionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "staged-load-prevents-split", message = "committing a large transaction")
   void groupIsSplitDuringOverlappingStagedCommits() {
     KvCluster cluster = createCluster(1);
     List<CompletableFuture<Long>> loads =
@@ -99,6 +97,36 @@ class LargeTransactionTest {
 
     assertThat(loads).noneMatch(CompletableFuture::isDone);
     cluster.await(split);
+  }
+
+  @Test
+  void loadBeyondTheDiskBudgetIsRefusedAndReleasesItsReservation() {
+    KvCluster cluster = createCluster(1);
+    setSpareBytes(cluster, 20_000);
+
+    assertThat(cluster.awaitSqlState(beginInserts(cluster, HOME_NEIGHBOR, 0, 5000).commit()))
+        .isEqualTo(SqlState.DISK_FULL);
+
+    assertNothingIsStaged(cluster);
+    cluster.await(beginInserts(cluster, HOME_NEIGHBOR, 0, 500).commit());
+    assertThat(countLedgerRows(cluster)).isEqualTo(500);
+  }
+
+  @Test
+  void smallCommitsOutlastLoadsOnAFillingDisk() {
+    KvCluster cluster = createCluster(1);
+    setSpareBytes(cluster, -1);
+
+    assertThat(cluster.awaitSqlState(beginInserts(cluster, HOME_LEADER, 0, 600).commit()))
+        .isEqualTo(SqlState.DISK_FULL);
+    cluster.await(beginInserts(cluster, HOME_LEADER, 0, 10).commit());
+  }
+
+  private static void setSpareBytes(KvCluster cluster, long byteCount) {
+    cluster
+        .getNodeIds()
+        .forEach(node -> cluster.getSimulation().getNode(node).getDisk().setSpareBytes(byteCount));
+    cluster.runFor(Duration.ofSeconds(1));
   }
 
   private static CompletableFuture<Long> loadRows(

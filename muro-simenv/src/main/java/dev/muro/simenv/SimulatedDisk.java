@@ -32,6 +32,7 @@ public final class SimulatedDisk implements Disk {
   private boolean powerFailing;
   private boolean powerLost;
   private DiskSpace reportedSpace = DiskSpace.AVAILABLE;
+  private long spareBytes = 1L << 40;
   private boolean full;
   private int syncCountUntilFailure;
 
@@ -69,6 +70,16 @@ public final class SimulatedDisk implements Disk {
   @Override
   public DiskSpace measureSpace() {
     return reportedSpace;
+  }
+
+  @Override
+  public long measureSpareBytes() {
+    return reportedSpace == DiskSpace.AVAILABLE ? spareBytes : -1;
+  }
+
+  /** Sets the result of {@link #measureSpareBytes} while the reported space is available. */
+  public void setSpareBytes(long byteCount) {
+    spareBytes = byteCount;
   }
 
   /** Sets the result of {@link #measureSpace}. It does not affect writes. */

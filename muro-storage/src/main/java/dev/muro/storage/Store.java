@@ -42,6 +42,11 @@ public interface Store extends StoreReader, AutoCloseable {
     return true;
   }
 
+  /** Returns whether so much waits for compaction that loads should slow down. */
+  default boolean isCompactionBehind() {
+    return false;
+  }
+
   /** Returns the cache through which this store reads, or null if it has none. */
   default @Nullable RowCache getRowCache() {
     return null;

@@ -99,9 +99,8 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public boolean hasSpareSpace() throws IOException {
-    return DiskSpace.classify(fileSystem.getUsableSpace() / 2, fileSystem.getTotalSpace())
-        == DiskSpace.AVAILABLE;
+  public long measureSpareBytes() throws IOException {
+    return DiskSpace.computeSpareBytes(fileSystem.getUsableSpace(), fileSystem.getTotalSpace());
   }
 
   private record ChannelFile(FileChannel channel) implements DiskFile {

@@ -174,6 +174,7 @@ final class Follower implements RoleState {
             replica.isSuspended() ? 0 : replica.getAppliedIndex(),
             replica.isRecovering(),
             replica.getContext().getDiskSpace(),
+            replica.getContext().getLoadCapacity(),
             solicited));
   }
 }

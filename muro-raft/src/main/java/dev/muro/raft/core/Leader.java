@@ -5,6 +5,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.StandbyRule;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.Urgency;
 import dev.muro.raft.core.Message.Acknowledgement;
 import dev.muro.raft.core.Message.AppendRejected;
@@ -18,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -228,11 +230,7 @@ public final class Leader implements RoleState {
     if (bulkWindow.isFull()) {
       long nowNanos = replica.getNowNanos();
       long lowestAppliedIndex =
-          replicators.values().stream()
-              .filter(
-                  replicator ->
-                      replicator.isResponsive(nowNanos)
-                          && log.getConfiguration().isVoter(replicator.getNode()))
+          streamResponsiveVoters(nowNanos)
               .mapToLong(Replicator::getAppliedIndex)
               .filter(bulkWindow::isTracked)
               .min()
@@ -240,6 +238,36 @@ public final class Leader implements RoleState {
       bulkWindow.advance(lowestAppliedIndex, nowNanos);
     }
     return !bulkWindow.isFull();
+  }
+
+  /** See {@link dev.muro.raft.RaftGroup#getLoadCapacity}. */
+  public LoadCapacity getLoadCapacity() {
+    long nowNanos = replica.getNowNanos();
+    LoadCapacity ownCapacity = replica.getContext().getLoadCapacity();
+    if (!Quorums.hasQuorum(
+        log.getConfiguration(),
+        node -> {
+          Replicator replicator = replicators.get(node);
+          return (replicator == null ? ownCapacity : replicator.getLoadCapacity())
+              != LoadCapacity.NONE;
+        })) {
+      return LoadCapacity.NONE;
+    }
+    boolean isThrottled =
+        ownCapacity == LoadCapacity.THROTTLED
+            || streamResponsiveVoters(nowNanos)
+                .anyMatch(voter -> bulkWindow.needsThrottle(voter, nowNanos));
+    return isThrottled && !bulkWindow.isThrottledAppendDue(nowNanos)
+        ? LoadCapacity.THROTTLED
+        : LoadCapacity.AVAILABLE;
+  }
+
+  private Stream<Replicator> streamResponsiveVoters(long nowNanos) {
+    return replicators.values().stream()
+        .filter(
+            replicator ->
+                replicator.isResponsive(nowNanos)
+                    && log.getConfiguration().isVoter(replicator.getNode()));
   }
 
   public List<FollowerStatus> getFollowers() {

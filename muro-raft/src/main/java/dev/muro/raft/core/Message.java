@@ -3,6 +3,7 @@ package dev.muro.raft.core;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.log.Entry;
 import dev.muro.raft.log.LogPosition;
 import java.util.List;
@@ -72,6 +73,7 @@ public sealed interface Message {
       long appliedIndex,
       boolean recovering,
       DiskSpace diskSpace,
+      LoadCapacity loadCapacity,
       boolean solicited)
       implements Message {}
 

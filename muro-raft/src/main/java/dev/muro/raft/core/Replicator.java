@@ -3,6 +3,7 @@ package dev.muro.raft.core;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.FollowerStatus;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.core.Message.Acknowledgement;
 import dev.muro.raft.core.Message.Append;
 import dev.muro.raft.core.Message.AppendRejected;
@@ -65,6 +66,10 @@ final class Replicator {
   private boolean recovering = true;
 
   private DiskSpace diskSpace = DiskSpace.AVAILABLE;
+  private LoadCapacity loadCapacity = LoadCapacity.AVAILABLE;
+
+  /** When {@link #appliedIndex} last advanced. */
+  private long applyProgressNanos;
 
   private long responseNanos;
   private long roundTripNanos = Long.MAX_VALUE;
@@ -120,7 +125,11 @@ final class Replicator {
     roundTripNanos = Math.min(roundTripNanos, responseNanos - echoNanos);
     pacer.recordRoundTrip(roundTripNanos);
     matchIndex = acknowledgement.matchIndex();
+    if (acknowledgement.appliedIndex() > appliedIndex) {
+      applyProgressNanos = responseNanos;
+    }
     appliedIndex = acknowledgement.appliedIndex();
+    loadCapacity = acknowledgement.loadCapacity();
     recovering = acknowledgement.recovering();
     diskSpace = acknowledgement.diskSpace();
     retainIndex = Math.max(retainIndex, matchIndex);
@@ -408,6 +417,14 @@ final class Replicator {
 
   long getAppliedIndex() {
     return appliedIndex;
+  }
+
+  long getApplyProgressNanos() {
+    return applyProgressNanos;
+  }
+
+  LoadCapacity getLoadCapacity() {
+    return loadCapacity;
   }
 
   NodeId getNode() {

@@ -4,6 +4,7 @@ import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.Event;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.core.AppendPacer;
 import dev.muro.raft.core.IsolationTimer;
 import dev.muro.raft.core.Message;
@@ -92,6 +93,16 @@ final class HostedContext implements ReplicaContext {
   @Override
   public DiskSpace getDiskSpace() {
     return host.getDiskSpace();
+  }
+
+  @Override
+  public LoadCapacity getLoadCapacity() {
+    if (host.getDiskBudget().getAvailableBytes() < 0) {
+      return LoadCapacity.NONE;
+    }
+    return group.getStateMachine().isCompactionBehind()
+        ? LoadCapacity.THROTTLED
+        : LoadCapacity.AVAILABLE;
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
@@ -436,6 +437,12 @@ final class HostedGroup implements RaftGroup {
   public DiskSpace getQuorumDiskSpace() {
     Leader leader = replica.getLeaderRole();
     return leader == null ? host.getDiskSpace() : leader.getQuorumDiskSpace();
+  }
+
+  @Override
+  public LoadCapacity getLoadCapacity() {
+    Leader leader = replica.getLeaderRole();
+    return leader == null ? LoadCapacity.AVAILABLE : leader.getLoadCapacity();
   }
 
   @Override

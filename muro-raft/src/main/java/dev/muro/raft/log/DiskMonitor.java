@@ -2,6 +2,7 @@ package dev.muro.raft.log;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import dev.muro.common.DiskBudget;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
 import dev.muro.common.WorkClass;
@@ -18,10 +19,10 @@ public final class DiskMonitor {
   /** Far above a healthy sync, and short enough for a failover within 2 s. */
   private static final long HANG_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
-  private record Measurement(DiskSpace space, boolean hasSpareSpace) {}
+  private record Measurement(DiskSpace space, long spareBytes) {}
 
   private final Environment environment;
-  private boolean hasSpareSpace = true;
+  private final DiskBudget budget = new DiskBudget();
 
   private DiskSpace measuredSpace;
   private long nanosSinceMeasurement;
@@ -37,6 +38,7 @@ public final class DiskMonitor {
   DiskMonitor(Environment environment) throws IOException {
     this.environment = environment;
     measuredSpace = environment.disk().measureSpace();
+    budget.setSpareBytes(environment.disk().measureSpareBytes());
   }
 
   public DiskSpace getSpace() {
@@ -48,13 +50,18 @@ public final class DiskMonitor {
     return writeDurationNanos >= HANG_TIMEOUT_NANOS || getSpace() == DiskSpace.EXHAUSTED;
   }
 
-  /** See {@link dev.muro.common.Disk#hasSpareSpace}. */
+  /** Like {@link dev.muro.common.Disk#hasSpareSpace}, after all reservations. */
   public boolean hasSpareSpace() {
-    return hasSpareSpace;
+    return budget.getAvailableBytes() >= 0;
+  }
+
+  public DiskBudget getBudget() {
+    return budget;
   }
 
   private Measurement measureDisk() throws IOException {
-    return new Measurement(environment.disk().measureSpace(), environment.disk().hasSpareSpace());
+    return new Measurement(
+        environment.disk().measureSpace(), environment.disk().measureSpareBytes());
   }
 
   boolean allowsWrite() {
@@ -98,7 +105,7 @@ public final class DiskMonitor {
                 if (failure != null) {
                   return;
                 }
-                hasSpareSpace = measurement.hasSpareSpace();
+                budget.setSpareBytes(measurement.spareBytes());
                 if (measurement.space() != measuredSpace) {
                   measuredSpace = measurement.space();
                   LOG.warn("the disk space of {} is {}", environment.nodeId(), measuredSpace);

@@ -6,6 +6,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.RaftGroup;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -39,6 +40,27 @@ final class BulkWindowTest {
     cluster.runUntil(leader::hasBulkCapacity, ofSeconds(3));
 
     assertThat(commitWhileAllowed(5)).isEqualTo(5);
+  }
+
+  @Test
+  void voterBehindTheWindowThrottlesLoadsUntilItHasCaughtUp() {
+    cluster.runUntil(leader::hasBulkCapacity, ofSeconds(3));
+    commitWhileAllowed(1);
+    assertThat(leader.getLoadCapacity()).isEqualTo(LoadCapacity.THROTTLED);
+
+    slowVoter.setStoreCongested(false);
+    cluster.runFor(ofSeconds(1));
+    commitWhileAllowed(1);
+
+    assertThat(leader.getLoadCapacity()).isEqualTo(LoadCapacity.AVAILABLE);
+  }
+
+  @Test
+  void voterThatAppliesNothingDoesNotThrottleLoads() {
+    cluster.runFor(ofSeconds(11));
+    commitWhileAllowed(1);
+
+    assertThat(leader.getLoadCapacity()).isEqualTo(LoadCapacity.AVAILABLE);
   }
 
   private int commitWhileAllowed(int maxEntryCount) {

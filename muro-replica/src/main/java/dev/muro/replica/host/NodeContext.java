@@ -1,6 +1,7 @@
 package dev.muro.replica.host;
 
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.DiskBudget;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
@@ -22,7 +23,8 @@ public record NodeContext(
     BackgroundWork background,
     LoadPause loadPause,
     SpanSizeCache spanSizes,
-    Supplier<DiskSpace> diskSpace) {
+    Supplier<DiskSpace> diskSpace,
+    DiskBudget diskBudget) {
 
   public NodeId self() {
     return environment.nodeId();

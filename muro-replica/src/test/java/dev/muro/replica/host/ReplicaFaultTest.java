@@ -192,7 +192,7 @@ final class ReplicaFaultTest {
                         Codec.of(Request.class),
                         Codec.of(Response.class)));
     CompletableFuture<Response> response =
-        sender.call(new NodeId(3), new Offer(1, stale), TrafficClass.BULK, TIMEOUT.toNanos());
+        sender.call(new NodeId(3), new Offer(1, stale, 0), TrafficClass.BULK, TIMEOUT.toNanos());
 
     assertThat(cluster.await(response))
         .isEqualTo(new Refused("the group has reached generation 1"));

@@ -64,6 +64,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+  public boolean isCompactionBehind() {
+    return store.isCompactionBehind();
+  }
+
+  @Override
   public List<Long> listImports() {
     return store.listImports();
   }

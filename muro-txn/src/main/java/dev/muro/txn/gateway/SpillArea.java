@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -42,7 +41,7 @@ public final class SpillArea {
    */
   void checkDiskSpace() {
     try {
-      if (environment.disk().measureSpace().isAtLeast(DiskSpace.AVAILABLE)) {
+      if (environment.disk().hasSpareSpace()) {
         return;
       }
     } catch (IOException e) {

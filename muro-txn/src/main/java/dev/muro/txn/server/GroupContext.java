@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
@@ -109,5 +110,12 @@ public record GroupContext(
   public boolean hasDiskSpace() {
     boolean system = getGroupId().equals(GroupDescriptor.SYSTEM_GROUP);
     return replica.getQuorumDiskSpace().isAtLeast(system ? DiskSpace.LOW : DiskSpace.AVAILABLE);
+  }
+
+  /** As above for a large commit, which also needs a quorum with unreserved space. */
+  public boolean hasLoadSpace() {
+    return hasDiskSpace()
+        && (getGroupId().equals(GroupDescriptor.SYSTEM_GROUP)
+            || replica.getLoadCapacity() != LoadCapacity.NONE);
   }
 }

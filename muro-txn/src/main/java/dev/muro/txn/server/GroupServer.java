@@ -189,6 +189,11 @@ public final class GroupServer implements ReplicaStateMachine {
   }
 
   @Override
+  public long getReservedBytes() {
+    return group.state().getStagedWrites().getSizeBytes();
+  }
+
+  @Override
   public boolean mayApply(long index) {
     return leader == null || leader.getMirrors().mayApply(index);
   }
@@ -220,6 +225,11 @@ public final class GroupServer implements ReplicaStateMachine {
   @Override
   public void onDescriptorChanged(GroupDescriptor previous, GroupDescriptor current) {
     scheduleWake();
+  }
+
+  @Override
+  public boolean prepareDrain(List<Span> movedSpans) {
+    return leader == null || leader.prepareDrain(movedSpans);
   }
 
   @Override

@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Urgency;
 import dev.muro.storage.mvcc.Mvcc;
@@ -262,6 +263,15 @@ public final class LeaderLog {
     if (sizeBytes <= RaftGroup.BULK_COMMAND_BYTES
         || (unappliedBytes < MAX_UNAPPLIED_BULK_BYTES && group.replica().hasBulkCapacity())) {
       return hasCapacity();
+    }
+    scheduleCapacityPoll();
+    return false;
+  }
+
+  /** As above for an entry of a load, which also waits while the group is throttled. */
+  public boolean hasLoadCapacity(List<Write> writes) {
+    if (group.replica().getLoadCapacity() != LoadCapacity.THROTTLED) {
+      return hasCapacity(writes);
     }
     scheduleCapacityPoll();
     return false;

@@ -35,6 +35,9 @@ public final class StagedWrites {
   private static final class ChunkIndex {
     int count;
 
+    /** The size of the chunks that this process has staged and not yet applied. */
+    long sizeBytes;
+
     /** The end of each chunk by its first key; null once a chunk's bounds were too long. */
     @Nullable NavigableMap<Bytes, Bytes> cachedBounds = new TreeMap<>();
 
@@ -65,6 +68,13 @@ public final class StagedWrites {
   /** Returns the transactions that have a chunk, as a view. */
   public Set<TransactionId> getTransactions() {
     return chunks.keySet();
+  }
+
+  /** Returns about how many bytes the application of all chunks will write. */
+  public long getSizeBytes() {
+    return chunks.isEmpty()
+        ? 0
+        : chunks.values().stream().mapToLong(index -> index.sizeBytes).sum();
   }
 
   public int countChunks(TransactionId transaction) {
@@ -115,8 +125,11 @@ public final class StagedWrites {
     boolean repeated =
         findChunks(stage.transaction(), KeyRange.ofKey(firstKey), 1).contains(firstKey);
     addBounds(bounds);
+    ChunkIndex index = requireNonNull(chunks.get(stage.transaction()));
     if (repeated) {
-      requireNonNull(chunks.get(stage.transaction())).count--;
+      index.count--;
+    } else {
+      index.sizeBytes += SortedWrites.computeSizeBytes(stage.writes());
     }
     batch.put(encodeKey(boundsSection, stage.transaction(), firstKey), BOUNDS_CODEC.encode(bounds));
     batch.put(
@@ -146,7 +159,9 @@ public final class StagedWrites {
     }
     batch.delete(encodeKey(boundsSection, transaction, firstKey));
     batch.delete(encodeKey(chunkSection, transaction, firstKey));
-    return readChunk(transaction, firstKey);
+    List<Write> writes = readChunk(transaction, firstKey);
+    index.sizeBytes = Math.max(0, index.sizeBytes - SortedWrites.computeSizeBytes(writes));
+    return writes;
   }
 
   void discardChunks(TransactionId transaction, WriteBatch batch) {

@@ -14,6 +14,9 @@ public final class LoadPause {
   /** The next step of a move follows within this time. */
   private static final long STEP_GAP_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
 
+  /** The longest pause of one operation: the time that the move of a small group takes. */
+  private static final long MAX_GROUP_PAUSE_NANOS = TimeUnit.SECONDS.toNanos(8);
+
   /** Longer than a split takes on a node without large commits. */
   private static final long MAX_SPLIT_PAUSE_NANOS = TimeUnit.MILLISECONDS.toNanos(1500);
 
@@ -44,9 +47,19 @@ public final class LoadPause {
     splitEndNanosByGroup.put(groupId, nowNanos.getAsLong() + MAX_SPLIT_PAUSE_NANOS);
   }
 
+  /** Pauses {@code groupId} for a change that starts now. */
+  void pauseGroup(GroupId groupId) {
+    extendPause(groupId, MAX_GROUP_PAUSE_NANOS);
+  }
+
   /** Pauses for a change of {@code groupId}, for at least {@code durationNanos} from now. */
   void extendPause(GroupId groupId, long durationNanos) {
     endNanosByGroup.merge(groupId, nowNanos.getAsLong() + durationNanos, Math::max);
+  }
+
+  void resumeLoads(GroupId groupId) {
+    endNanosByGroup.remove(groupId);
+    splitEndNanosByGroup.remove(groupId);
   }
 
   /** Lets the pause of {@code groupId} last only until its next step would have begun. */

@@ -36,11 +36,6 @@ public final class OperationRunner {
   /** A retry within this time, also at a new leader, reuses the learners and their snapshots. */
   private static final long LEARNER_GRACE_NANOS = SECONDS.toNanos(10);
 
-  /**
-   * The longest {@link LoadPause} of one operation: the time that the move of a small group takes.
-   */
-  private static final long BULK_PAUSE_NANOS = SECONDS.toNanos(8);
-
   /** Longer than the pauses between the attempts to place new key spaces. */
   private static final long PROVISIONAL_GRACE_NANOS = SECONDS.toNanos(60);
 
@@ -85,7 +80,7 @@ public final class OperationRunner {
     Execution started = new Execution(replica, request, createOperation.get());
     executions.put(request.groupId(), started);
     CompletableFuture<Outcome> outcome = started.awaitOutcome();
-    context.loadPause().extendPause(request.groupId(), BULK_PAUSE_NANOS);
+    context.loadPause().pauseGroup(request.groupId());
     if (request instanceof AdminProtocol.Split) {
       context.loadPause().pauseNode(request.groupId());
     }

@@ -1,5 +1,7 @@
 package dev.muro.replica.host.admin;
 
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -18,12 +20,16 @@ import org.jspecify.annotations.Nullable;
 /** Drains the moved spans and proposes the split, in one term. */
 final class SplitOperation implements GroupOperation {
 
+  /** How long the split waits for large transactions. Only later ones wait behind it. */
+  private static final long PREPARATION_TIMEOUT_NANOS = SECONDS.toNanos(30);
+
   private final NodeContext context;
   private final HostedReplica replica;
   private final long expectedGeneration;
   private final List<Span> spans;
   private final boolean provisional;
   private final SpanDrain drain;
+  private final long startNanos;
 
   SplitOperation(NodeContext context, HostedReplica replica, AdminProtocol.Split request) {
     this.context = context;
@@ -32,6 +38,7 @@ final class SplitOperation implements GroupOperation {
     spans = SpanSets.normalize(request.spans());
     provisional = request.provisional();
     drain = new SpanDrain(context, replica);
+    startNanos = context.getNowNanos();
   }
 
   @Override
@@ -43,10 +50,25 @@ final class SplitOperation implements GroupOperation {
     if (outcome == null
         && replica.isLeader()
         && !replica.getRaftGroup().getConfiguration().isJoint()) {
-      long generation = replica.getDescriptor().generation();
-      drain.start(spans, () -> proposeSplit(generation));
+      return tryStartDrain();
     }
     return outcome;
+  }
+
+  private @Nullable Outcome tryStartDrain() {
+    if (replica.getStateMachine().prepareDrain(spans)) {
+      long generation = replica.getDescriptor().generation();
+      context.loadPause().pauseGroup(replica.getGroupId());
+      context.loadPause().pauseNode(replica.getGroupId());
+      drain.start(spans, () -> proposeSplit(generation));
+      return null;
+    }
+    // The awaited transactions may have large commits of their own.
+    context.loadPause().resumeLoads(replica.getGroupId());
+    return context.getNowNanos() - startNanos > PREPARATION_TIMEOUT_NANOS
+        ? new Failed(
+            Reason.UNAVAILABLE, replica.getGroupId() + " is committing a large transaction")
+        : null;
   }
 
   /** Returns the outcome if the split has already happened or cannot happen. */

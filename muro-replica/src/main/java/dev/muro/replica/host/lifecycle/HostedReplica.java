@@ -3,11 +3,13 @@ package dev.muro.replica.host.lifecycle;
 import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
+import dev.muro.common.DiskBudget;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
+import dev.muro.raft.LoadCapacity;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.RaftGroup;
 import dev.muro.raft.Role;
@@ -52,6 +54,7 @@ public final class HostedReplica implements Replica, StateMachine {
   private final BufferedEncoder<Command> encoder = new BufferedEncoder<>(COMMAND_CODEC);
   private final Bytes positionKey;
   private final MoveWitnesses witnesses;
+  private final DiskBudget.Reservation reservation;
   private GroupDescriptor descriptor;
   private Configuration appliedConfiguration;
 
@@ -82,6 +85,7 @@ public final class HostedReplica implements Replica, StateMachine {
   HostedReplica(NodeContext context, ReplicaHost host, StoredReplica stored) {
     this.context = context;
     this.host = host;
+    reservation = context.diskBudget().createReservation();
     witnesses = new MoveWitnesses(context, host.getVoterRecords(), this);
     positionKey = StoreKeys.encodeAppliedPositionKey(stored.descriptor().groupId());
     descriptor = stored.descriptor();
@@ -105,6 +109,7 @@ public final class HostedReplica implements Replica, StateMachine {
     onLeadershipLost();
     ReplicaStateMachine closing = stateMachine;
     stateMachine = null;
+    reservation.setRemainingBytes(0);
     if (closing != null) {
       closing.close();
     }
@@ -261,6 +266,7 @@ public final class HostedReplica implements Replica, StateMachine {
       publishRoutes(children);
       getStateMachine().onDescriptorChanged(previous, next);
     }
+    reservation.setRemainingBytes(getStateMachine().getReservedBytes());
     getStateMachine().onApplied(index);
   }
 
@@ -477,6 +483,16 @@ public final class HostedReplica implements Replica, StateMachine {
   @Override
   public boolean hasBulkCapacity() {
     return getRaftGroup().hasBulkCapacity();
+  }
+
+  @Override
+  public LoadCapacity getLoadCapacity() {
+    return getRaftGroup().getLoadCapacity();
+  }
+
+  @Override
+  public boolean isCompactionBehind() {
+    return context.store().isCompactionBehind();
   }
 
   @Override

@@ -6,6 +6,7 @@ import dev.muro.replica.host.BackgroundWork;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.ChunkKind;
 import dev.muro.storage.RangeExport;
+import dev.muro.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,6 +26,7 @@ final class ChunkSource {
   private record StagedPart(int part, CompletableFuture<PartPatches.Signature> signature) {}
 
   private final BackgroundWork background;
+  private final Store store;
   private final List<Span> ranges;
   private final RangeExport export;
   private final IntFunction<CompletableFuture<PartPatches.Signature>> describePart;
@@ -37,9 +39,14 @@ final class ChunkSource {
       List<Span> ranges,
       IntFunction<CompletableFuture<PartPatches.Signature>> describePart) {
     background = context.background();
+    store = context.store();
     this.ranges = ranges;
     this.describePart = describePart;
     export = context.store().openExport(ranges);
+  }
+
+  CompletableFuture<Long> estimateSizeBytes() {
+    return background.call(() -> ranges.stream().mapToLong(store::estimateSizeBytes).sum());
   }
 
   void setStagedParts(List<Integer> parts) {

@@ -1,6 +1,7 @@
 package dev.muro.replica.host.snapshot;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.DiskBudget;
 import dev.muro.common.DiskSpace;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.lifecycle.ReplicaSet;
@@ -34,6 +35,7 @@ final class IncomingSnapshot {
   private final NodeContext context;
   private final StoredReplica snapshot;
   private final RangeImport staging;
+  private final DiskBudget.Reservation reservation;
   private final NavigableMap<Long, Chunk> pendingChunks = new TreeMap<>();
   private final List<CompletableFuture<Response>> delayedResponses = new ArrayList<>();
 
@@ -50,7 +52,10 @@ final class IncomingSnapshot {
   private boolean finishing;
 
   /** {@code released} completes when no earlier transfer uses the group's staging area. */
-  IncomingSnapshot(NodeContext context, StoredReplica snapshot, CompletableFuture<?> released) {
+  IncomingSnapshot(
+      NodeContext context, StoredReplica snapshot, long sizeBytes, CompletableFuture<?> released) {
+    reservation = context.diskBudget().createReservation();
+    reservation.setRemainingBytes(sizeBytes);
     lastStep = released;
     this.context = context;
     this.snapshot = snapshot;
@@ -121,6 +126,7 @@ final class IncomingSnapshot {
             .whenComplete(
                 (_, _) -> {
                   writingBytes -= byteCount;
+                  reservation.recordWrite(byteCount);
                   if (pendingBytes + writingBytes <= SOFT_BACKLOG_BYTES) {
                     List<CompletableFuture<Response>> responses = List.copyOf(delayedResponses);
                     delayedResponses.clear();
@@ -148,6 +154,7 @@ final class IncomingSnapshot {
       return respond(new Refused("the transfer is already finishing"));
     }
     finishing = true;
+    reservation.setRemainingBytes(0);
     writeOrderedChunks();
     if (!pendingChunks.isEmpty()) {
       return respond(new Refused("chunk " + nextSequenceNumber + " is missing"));
@@ -168,6 +175,7 @@ final class IncomingSnapshot {
    * Keeps the complete parts unless a step has failed. The future completes when they are released.
    */
   CompletableFuture<?> close() {
+    reservation.setRemainingBytes(0);
     delayedResponses.forEach(response -> response.complete(new Refused("the transfer has ended")));
     if (!finishing) {
       writeOrderedChunks();

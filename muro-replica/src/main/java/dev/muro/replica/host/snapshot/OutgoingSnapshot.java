@@ -84,14 +84,28 @@ final class OutgoingSnapshot {
 
   /** Starts the transfer. The result is whether it succeeded. */
   CompletableFuture<Boolean> start() {
+    context
+        .loop()
+        .onComplete(
+            source.estimateSizeBytes(),
+            (sizeBytes, failure) -> {
+              if (failure == null) {
+                sendOffer(sizeBytes);
+              } else {
+                abort("its size is unknown: " + failure);
+              }
+            });
+    return completion;
+  }
+
+  private void sendOffer(long sizeBytes) {
     call(
-        new SnapshotProtocol.Offer(transferId, snapshot),
+        new SnapshotProtocol.Offer(transferId, snapshot, sizeBytes),
         REQUEST_TIMEOUT_NANOS,
         response -> {
           source.setStagedParts(((SnapshotProtocol.Staged) response).parts());
           advance();
         });
-    return completion;
   }
 
   private CompletableFuture<PartPatches.Signature> describePart(int part) {

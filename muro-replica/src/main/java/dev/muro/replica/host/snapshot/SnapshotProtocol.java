@@ -16,7 +16,8 @@ public final class SnapshotProtocol {
 
   public sealed interface Request {}
 
-  public record Offer(long transferId, StoredReplica snapshot) implements Request {}
+  /** The receiver reserves {@code sizeBytes}, an estimate, on its disk. */
+  public record Offer(long transferId, StoredReplica snapshot, long sizeBytes) implements Request {}
 
   /** Chunks are numbered from 0. The receiver delays its response when its disk falls behind. */
   record Chunk(long transferId, long sequenceNumber, ChunkKind kind, Bytes data)

@@ -116,10 +116,15 @@ public final class SnapshotReceiver {
     if (transfers.size() >= MAX_TRANSFERS) {
       return refuse("the receiver has " + MAX_TRANSFERS + " transfers running");
     }
+    if (!context.diskBudget().canReserve(offer.sizeBytes())) {
+      return refuse(
+          "the receiver's disk has no unreserved space for " + offer.sizeBytes() + " bytes");
+    }
     IncomingSnapshot transfer =
         new IncomingSnapshot(
             context,
             offer.snapshot(),
+            offer.sizeBytes(),
             suspendedImports.takeArea(offer.snapshot().descriptor().groupId()));
     transfers.put(offer.transferId(), transfer);
     return transfer.listParts();

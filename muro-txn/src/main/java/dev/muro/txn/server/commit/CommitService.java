@@ -106,7 +106,7 @@ public final class CommitService {
       log.scheduleCapacityPoll();
       return false;
     }
-    return log.hasCapacity(request.part().writes());
+    return log.hasLoadCapacity(request.part().writes());
   }
 
   /** Ends the locks and the waiting requests of {@code transaction}, unless it has prepared. */
@@ -186,7 +186,7 @@ public final class CommitService {
     if (rejection == null && request.staged() != null) {
       rejection = staging.findStagingRejection(request);
     }
-    if (rejection == null && request.appendsEntry() && !group.hasDiskSpace()) {
+    if (rejection == null && request.appendsEntry() && !hasDiskSpace(request)) {
       rejection = new Response.DiskFull();
     }
     if (rejection != null) {
@@ -205,6 +205,12 @@ public final class CommitService {
     }
     holdCommit(request, call, admissible);
     return false;
+  }
+
+  private boolean hasDiskSpace(Request.Commit request) {
+    return request.part().writes().size() > LoadThrottle.MAX_SMALL_WRITE_COUNT
+        ? group.hasLoadSpace()
+        : group.hasDiskSpace();
   }
 
   private List<Bytes> listChainedKeys(Request.Commit request) {

@@ -1,6 +1,7 @@
 package dev.muro.txn.server.commit;
 
 import dev.muro.common.Span;
+import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
@@ -10,6 +11,7 @@ import dev.muro.txn.server.LeaderLog;
 import dev.muro.txn.state.Command;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A leader's background work on staged writes: it applies those of committed transactions chunk by
@@ -42,9 +44,15 @@ public final class StagedCommits {
 
   /** Returns whether a transaction that may still commit has staged writes in {@code spans}. */
   public boolean hasStagedWrites(List<Span> spans) {
+    return streamStagedHolders(locks, spans).findAny().isPresent();
+  }
+
+  static Stream<LockHolder> streamStagedHolders(LockTable locks, List<Span> spans) {
     return locks.listHolders().stream()
-        .flatMap(holder -> holder.getStagedSpans().stream())
-        .anyMatch(staged -> spans.stream().anyMatch(staged.span()::overlaps));
+        .filter(
+            holder ->
+                holder.getStagedSpans().stream()
+                    .anyMatch(staged -> spans.stream().anyMatch(staged.span()::overlaps)));
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.commit;
 
+import dev.muro.common.Span;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockTable;
@@ -26,6 +27,7 @@ public final class StagingService {
   private final LeaderLog log;
   private final LockTable locks;
   private final LockWaiter waiter;
+  private final StagingBarrier barrier;
 
   public StagingService(
       GroupContext group, LeaderGate gate, LeaderLog log, PrepareTracker prepares) {
@@ -35,6 +37,12 @@ public final class StagingService {
     this.log = log;
     locks = prepares.getLocks();
     waiter = new LockWaiter(group, gate, prepares);
+    barrier = new StagingBarrier(locks);
+  }
+
+  /** See {@link dev.muro.replica.ReplicaStateMachine#prepareDrain}. */
+  public boolean prepareDrain(List<Span> movedSpans) {
+    return barrier.blockSpans(movedSpans, node.getMonotonicNanos());
   }
 
   public void stageChunk(Request.Stage request, Call call) {
@@ -57,12 +65,15 @@ public final class StagingService {
   private void stageUnderLock(Request.Stage request, LockHolder holder, Call call) {
     List<KeyRange> ranges = request.listRanges();
     Response rejection = gate.findRejection(ranges, request.schemaVersion());
-    if (rejection != null || !group.hasDiskSpace()) {
+    if (rejection != null || !group.hasLoadSpace()) {
       call.sendReply(rejection == null ? new Response.DiskFull() : rejection);
       return;
     }
     BooleanSupplier admissible =
-        () -> !gate.overlapsDrain(ranges) && log.hasCapacity(request.writes());
+        () ->
+            !gate.overlapsDrain(ranges)
+                && !barrier.blocksRequest(request, node.getMonotonicNanos())
+                && log.hasLoadCapacity(request.writes());
     if (!admissible.getAsBoolean()) {
       group.waitList().waitUntil(call, admissible, () -> stageChunk(request, call));
       return;

@@ -1,0 +1,42 @@
+package dev.muro.storage.rocks;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/** Tells whether writes have outrun compaction, which costs disk space and slows reads down. */
+final class CompactionBacklog {
+  /** Three times the count that starts a compaction. */
+  static final int MAX_LEVEL_0_FILE_COUNT = 24;
+
+  /** RocksDB counts each excess byte about eleven times, for the bytes that it is merged with. */
+  private static final long MAX_PENDING_BYTES = 8L << 30;
+
+  private static final long MEASUREMENT_INTERVAL_NANOS = MILLISECONDS.toNanos(100);
+
+  private final RocksDB database;
+  private long nextMeasurementNanos = System.nanoTime();
+  private volatile boolean isExcessive;
+
+  CompactionBacklog(RocksDB database) {
+    this.database = database;
+  }
+
+  /** Takes RocksDB's mutex, so the node loop may not call it. One thread at a time. */
+  void measureIfDue(long nowNanos) throws RocksDBException {
+    if (nowNanos - nextMeasurementNanos >= 0) {
+      nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
+      isExcessive =
+          Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"))
+                  > MAX_LEVEL_0_FILE_COUNT
+              || database.getLongProperty("rocksdb.estimate-pending-compaction-bytes")
+                  > MAX_PENDING_BYTES;
+    }
+  }
+
+  /** Thread-safe. */
+  boolean isExcessive() {
+    return isExcessive;
+  }
+}
