@@ -62,7 +62,31 @@ A node with one core and 4 GiB, loading rows of 2.9 KB in transactions of 8 MB.
 | A restart after SIGKILL during the load took 23 s | Open, and not profiled. |
 | Right after a load of 4 GB, 22% of 850 operations/s were missed | Open, and not profiled. The node kept up only after 85 s. |
 
-## Not done
+## Handshakes
 
-Queries are still coordinated by one gateway, a long snapshot's pin and a catalog change go to every node, and every node polls the catalog at
-the system group's leader. That leader is the only idle node that talks to all others.
+6 × 24 nodes on six cores served no SQL after 7 minutes: handshakes timed out in the accept queues and were repeated after a fixed 200 ms, up to 3,300 a second.
+
+| Option | Verdict |
+|---|---|
+| Exponential backoff to 5 s for each link | Rejected: only one of two neighbors dials, so a single restarted node would wait up to 5 s for its peers. |
+| **A limit that grows with the number of failing links** | Chosen. Up to ten links redial as fast as before. |
+| One limit on concurrent handshakes | Rejected: dials to a silent site hold their slots until the timeout, just when a failover needs new connections. |
+| **Limits by site, and separately for unreachable peers** | Chosen. |
+
+## Forwarders
+
+With dials on demand, 41 × 24 nodes would still have formed most of the mesh: every pin, schema change and witness poll addresses all nodes. And a quiet
+gateway sends about one remote read a second to one of 960 leaders, so most would have waited two round trips for a handshake (computed).
+
+I first planned a relay per site in each of these protocols. Each would have needed its own aggregation and its own failure handling, and the witnesses'
+safety argument a new proof. One rule in the transport covers them all: an occasional message goes through a neighbor in the destination's site.
+Requests still go end to end, so a caller of all nodes pays two messages for each, but no connection. Raft stays direct, because a voter's own check of its peers'
+processes is part of the fencing.
+
+## The catalog poll
+
+At 3 × 24 idle nodes with the quick compiler only, the system group's leader took 14.2% of a core and the median node 5.0%. The profile showed the
+difference to be the 144 reads of the catalog's version per second, nearly all of it system calls and TLS.
+
+A site's first node now shares each read with its age, and the others' leases start that much earlier. A lease from the time of the request instead fails
+`SharedCatalogLeaseTest` in 7 of 8 seeds. A process makes its first read itself: its predecessor may have acknowledged a version that the site's first node lacks.

@@ -5,7 +5,9 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.NodeId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +22,8 @@ import org.slf4j.LoggerFactory;
  * Routes around a failed link. While a peer is unreachable, this node probes it through other
  * nodes, and sends through the first that gets an answer. Without that, a gateway that reaches a
  * group's majority but not its leader could serve nothing. A route has one relay at most.
+ *
+ * <p>It also sends occasional messages through {@linkplain SiteForwarding forwarders}.
  */
 public final class RelayingTransport implements Transport {
   private static final Logger LOG = LoggerFactory.getLogger(RelayingTransport.class);
@@ -38,7 +42,11 @@ public final class RelayingTransport implements Transport {
 
   private static final int LONG_OUTAGE_INTERVAL_ROUNDS = 8;
 
-  private static final int MAX_RELAYED_BYTES = MAX_MESSAGE_BYTES - 64;
+  /** Every 16 s for a peer that is no neighbor, whose return its site reports. */
+  private static final int REPORTED_OUTAGE_INTERVAL_ROUNDS = 64;
+
+  /** Leaves room for an envelope that names all nodes of a site. */
+  private static final int MAX_RELAYED_BYTES = MAX_MESSAGE_BYTES - (16 << 10);
 
   /** A message from {@code source} to {@code destination}, on either leg of its route. */
   record Envelope(NodeId source, NodeId destination, Content content) {}
@@ -52,11 +60,18 @@ public final class RelayingTransport implements Transport {
 
   record Payload(Service service, Bytes message) implements Content {}
 
+  /** The envelope's destination forwards {@code payload} to {@code receivers} in its site. */
+  record Multicast(List<NodeId> receivers, Payload payload) implements Content {}
+
+  /** Sent and answered without a relay, which opens a connection for a busy flow. */
+  record ConnectionProbe(boolean isAnswer) implements Content {}
+
   private record Route(NodeId relay, long answeredAtNanos) {}
 
   private final Environment environment;
   private final Transport direct;
   private final PeerGrid grid;
+  private final SiteForwarding forwarding;
   private final Map<Service, Handler> handlers = new ConcurrentHashMap<>();
 
   /** Written only on the node loop. */
@@ -77,6 +92,13 @@ public final class RelayingTransport implements Transport {
     this.grid = new PeerGrid(topology, environment.nodeId());
     this.environment = environment;
     this.direct = direct;
+    forwarding =
+        new SiteForwarding(
+            grid,
+            environment.clock(),
+            direct::isReachable,
+            (peer, trafficClass) ->
+                sendThrough(peer, peer, trafficClass, new ConnectionProbe(false)));
     direct.register(Service.RELAY, this::handleEnvelope);
     environment.loop().schedule(PROBE_INTERVAL_NANOS, this::probeRoutes);
   }
@@ -90,11 +112,37 @@ public final class RelayingTransport implements Transport {
   @Override
   public void send(NodeId destination, Service service, TrafficClass trafficClass, Bytes message) {
     Route route = routes.getOrDefault(destination, returnRoutes.get(destination));
-    if (route == null || message.length() > MAX_RELAYED_BYTES) {
+    NodeId relay = route == null ? null : route.relay();
+    // A voter admits the processes of its peers itself, which takes a connection.
+    if (relay == null && service != Service.RAFT) {
+      relay = forwarding.routeMessage(destination, trafficClass, message.length());
+    }
+    if (relay == null || message.length() > MAX_RELAYED_BYTES) {
       direct.send(destination, service, trafficClass, message);
     } else {
-      sendThrough(route.relay(), destination, trafficClass, new Payload(service, message));
+      sendThrough(relay, destination, trafficClass, new Payload(service, message));
     }
+  }
+
+  @Override
+  public void sendToAll(
+      List<NodeId> destinations, Service service, TrafficClass trafficClass, Bytes message) {
+    Map<NodeId, List<NodeId>> receiversByForwarder = new LinkedHashMap<>();
+    for (NodeId destination : destinations) {
+      NodeId forwarder =
+          forwarding.needsForwarder(destination) && message.length() <= MAX_RELAYED_BYTES
+              ? forwarding.findForwarder(destination)
+              : null;
+      if (forwarder == null) {
+        send(destination, service, trafficClass, message);
+      } else {
+        receiversByForwarder.computeIfAbsent(forwarder, _ -> new ArrayList<>()).add(destination);
+      }
+    }
+    Payload payload = new Payload(service, message);
+    receiversByForwarder.forEach(
+        (forwarder, receivers) ->
+            sendThrough(forwarder, forwarder, trafficClass, new Multicast(receivers, payload)));
   }
 
   /** A peer with a route counts as reachable. */
@@ -151,10 +199,13 @@ public final class RelayingTransport implements Transport {
         Math.ceilDiv(unreachable.size() - routes.size(), SHARED_PROBES_PER_ROUND);
     for (NodeId peer : unreachable) {
       long roundCount = outageRoundCounts.merge(peer, 1L, Long::sum);
+      int longIntervalRounds =
+          forwarding.needsForwarder(peer)
+              ? REPORTED_OUTAGE_INTERVAL_ROUNDS
+              : LONG_OUTAGE_INTERVAL_ROUNDS;
       long intervalRounds =
           Math.max(
-              sharedIntervalRounds,
-              roundCount < LONG_OUTAGE_ROUND_COUNT ? 1 : LONG_OUTAGE_INTERVAL_ROUNDS);
+              sharedIntervalRounds, roundCount < LONG_OUTAGE_ROUND_COUNT ? 1 : longIntervalRounds);
       Route route = routes.get(peer);
       if (route != null) {
         sendThrough(route.relay(), peer, TrafficClass.CONTROL, new Probe(true));
@@ -183,10 +234,7 @@ public final class RelayingTransport implements Transport {
       return;
     }
     if (!envelope.destination().equals(environment.nodeId())) {
-      // Otherwise all nodes would keep dialing a node that is down.
-      if (direct.isReachable(envelope.destination()) || !(envelope.content() instanceof Probe)) {
-        direct.send(envelope.destination(), Service.RELAY, trafficClass, encoded);
-      }
+      forwardEnvelope(sender, envelope, trafficClass, encoded);
       return;
     }
     switch (envelope.content()) {
@@ -197,6 +245,18 @@ public final class RelayingTransport implements Transport {
         }
         sendThrough(sender, envelope.source(), trafficClass, new ProbeAnswer());
       }
+      case ConnectionProbe(boolean isAnswer) -> {
+        forwarding.recordConnection(sender, trafficClass);
+        if (!isAnswer) {
+          sendThrough(sender, sender, trafficClass, new ConnectionProbe(true));
+        }
+      }
+      case Multicast(List<NodeId> receivers, Payload payload) -> {
+        for (NodeId receiver : receivers) {
+          Envelope copy = new Envelope(envelope.source(), receiver, payload);
+          forwardEnvelope(sender, copy, trafficClass, CODEC.encode(copy));
+        }
+      }
       case ProbeAnswer _ -> recordRoute(envelope.source(), sender);
       case Payload(Service service, Bytes message) -> {
         Handler handler = handlers.get(service);
@@ -204,6 +264,21 @@ public final class RelayingTransport implements Transport {
           handler.handleMessage(envelope.source(), trafficClass, message);
         }
       }
+    }
+  }
+
+  /** Only the first relay of a payload may use a route of its own, so no envelope circulates. */
+  private void forwardEnvelope(
+      NodeId sender, Envelope envelope, TrafficClass trafficClass, Bytes encoded) {
+    NodeId destination = envelope.destination();
+    Route route = routes.getOrDefault(destination, returnRoutes.get(destination));
+    if (route != null
+        && sender.equals(envelope.source())
+        && envelope.content() instanceof Payload) {
+      direct.send(route.relay(), Service.RELAY, trafficClass, encoded);
+    } else if (direct.isReachable(destination) || !(envelope.content() instanceof Probe)) {
+      // With every probe forwarded, all nodes would keep dialing a node that is down.
+      direct.send(destination, Service.RELAY, trafficClass, encoded);
     }
   }
 

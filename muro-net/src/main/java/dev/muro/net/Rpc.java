@@ -142,6 +142,12 @@ public final class Rpc<Q, R> {
     }
   }
 
+  /** Sends {@code request} by {@link Transport#sendToAll}, and discards the responses. */
+  public void sendToAll(List<NodeId> destinations, Q request, TrafficClass trafficClass) {
+    transport.sendToAll(
+        destinations, service, trafficClass, encodeMessage(ONE_WAY, 0, requestCodec, request));
+  }
+
   private void callLocally(
       long callId,
       Q request,

@@ -23,5 +23,6 @@ public enum Service {
   LOST_CATALOG,
   JOBS,
   SPAN_PASS,
-  SCRUB
+  SCRUB,
+  CATALOG_CONFIRMATION
 }

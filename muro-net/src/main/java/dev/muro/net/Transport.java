@@ -25,6 +25,12 @@ public interface Transport {
   /** Never blocks and never calls a handler itself. {@code destination} can be this node. */
   void send(NodeId destination, Service service, TrafficClass trafficClass, Bytes message);
 
+  /** Like {@link #send} to each of {@code destinations}, but one copy may serve a whole site. */
+  default void sendToAll(
+      List<NodeId> destinations, Service service, TrafficClass trafficClass, Bytes message) {
+    destinations.forEach(destination -> send(destination, service, trafficClass, message));
+  }
+
   /** Returns the peers that do not answer, ordered by identifier. The set is immutable. */
   Set<NodeId> getUnreachablePeers();
 

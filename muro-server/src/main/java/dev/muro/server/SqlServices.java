@@ -116,7 +116,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             resources.storage(),
             limits);
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
-    refreshTasks.put(CATALOG_TASK, data.leases().catalog()::refreshCache);
+    refreshTasks.put(CATALOG_TASK, data.leases().catalog()::confirmCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);

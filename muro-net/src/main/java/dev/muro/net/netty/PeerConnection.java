@@ -154,7 +154,6 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
       writeFrame(Frame.HELLO, admission.encodeHello(link.peer, link.trafficClass));
       channel.flush();
       link.attachConnection(this);
-      transport.dialPeer(link.peer);
     }
   }
 
@@ -286,6 +285,8 @@ final class PeerConnection extends ChannelInboundHandlerAdapter {
     if (acceptsLink) {
       link = helloLink;
       link.attachConnection(this);
+    } else if (dialed) {
+      transport.handleHandshake(requireNonNull(link));
     }
     if (!servesCalls && hello.membershipDigest() != admission.getMembershipDigest()) {
       helloLink.sendFrame(

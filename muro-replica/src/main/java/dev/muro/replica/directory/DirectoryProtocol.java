@@ -1,7 +1,6 @@
 package dev.muro.replica.directory;
 
 import dev.muro.common.GroupId;
-import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
 import java.util.List;
 
@@ -11,8 +10,8 @@ final class DirectoryProtocol {
 
   sealed interface Request {}
 
-  /** A leader's news, which the receiver passes on to {@code furtherReceivers}. */
-  record Announce(List<GroupRoute> routes, List<NodeId> furtherReceivers) implements Request {}
+  /** A leader's news. */
+  record Announce(List<GroupRoute> routes) implements Request {}
 
   /** Asks only for the receiver's digest, so that anti-entropy is cheap when nothing differs. */
   record GetDigest() implements Request {}

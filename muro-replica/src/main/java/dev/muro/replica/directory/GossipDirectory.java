@@ -8,7 +8,6 @@ import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
-import dev.muro.common.SiteId;
 import dev.muro.net.PeerGrid;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -29,7 +28,6 @@ import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -116,9 +114,6 @@ public final class GossipDirectory implements GroupDirectory {
           case GetDigest _ -> List.of();
           case Fetch fetch -> findNewerRoutes(fetch.knownVersions());
           case Announce announce -> {
-            for (NodeId node : announce.furtherReceivers()) {
-              rpc.send(node, new Announce(announce.routes(), List.of()), TrafficClass.CONTROL);
-            }
             mergeRoutesFrom(source, announce.routes());
             yield List.of();
           }
@@ -193,23 +188,15 @@ public final class GossipDirectory implements GroupDirectory {
     }
   }
 
-  /**
-   * Merges {@code routes} and sends them to every other node, without retries. In each site, one
-   * reachable neighbor forwards them to the nodes that are no neighbors.
-   */
+  /** Merges {@code routes} and sends them to every other node, without retries. */
   public void announceRoutes(List<GroupRoute> routes) {
     mergeRoutes(routes);
-    Set<SiteId> coveredSites = new HashSet<>();
-    for (NodeId peer : grid.getNeighbors()) {
-      List<NodeId> furtherReceivers =
-          transport.isReachable(peer) && coveredSites.add(grid.getTopology().getSiteOf(peer))
-              ? grid.getSiteNodes(peer).stream()
-                  .filter(
-                      node -> !node.equals(grid.getSelf()) && !grid.getNeighbors().contains(node))
-                  .toList()
-              : List.of();
-      rpc.send(peer, new Announce(routes, furtherReceivers), TrafficClass.CONTROL);
-    }
+    rpc.sendToAll(
+        grid.getTopology().getNodeIds().stream()
+            .filter(node -> !node.equals(grid.getSelf()))
+            .toList(),
+        new Announce(routes),
+        TrafficClass.CONTROL);
   }
 
   @Override

@@ -1,6 +1,8 @@
 package dev.muro.schema.lease;
 
 import dev.muro.common.Clock;
+import dev.muro.common.Environment;
+import dev.muro.net.Transport;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
@@ -27,11 +29,19 @@ public final class CatalogLease {
 
   private final Clock clock;
   private final CatalogStore store;
+  private final SiteConfirmations siteConfirmations;
   private final RenewedLease<Long> versionLease;
   private volatile boolean hasRefreshFailed;
 
-  public CatalogLease(Clock clock, CatalogStore store, Executor executor) {
-    this.clock = clock;
+  /**
+   * Until then, the cache may lack a version that an earlier process of this node has acknowledged.
+   */
+  private volatile boolean hasReadSystemGroup;
+
+  CatalogLease(
+      Environment environment, Transport transport, CatalogStore store, Executor executor) {
+    this.clock = environment.clock();
+    this.siteConfirmations = new SiteConfirmations(environment, transport, store);
     this.store = store;
     this.versionLease =
         new RenewedLease<>(
@@ -77,6 +87,21 @@ public final class CatalogLease {
 
   /** Brings the cache up to the newest version. Blocks. */
   public void refreshCache() {
+    readSystemGroup();
+  }
+
+  /** Brings the cache up to a version that was the newest less than a second ago. Blocks. */
+  public CatalogConfirmation confirmCache() {
+    CatalogConfirmation shared = hasReadSystemGroup ? siteConfirmations.fetchConfirmation() : null;
+    if (shared == null) {
+      return readSystemGroup();
+    }
+    hasRefreshFailed = false;
+    store.getCache().recordConfirmation(shared);
+    return shared;
+  }
+
+  private CatalogConfirmation readSystemGroup() {
     long uptimeNanos = clock.getUptimeNanos();
     long wallNanos = clock.getWallNanos();
     long timestamp;
@@ -88,15 +113,18 @@ public final class CatalogLease {
       throw e;
     }
     hasRefreshFailed = false;
+    hasReadSystemGroup = true;
     CatalogCache cache = store.getCache();
     // Wrong wall clocks can have left timestamps ahead of real time.
-    cache.recordConfirmation(
+    CatalogConfirmation confirmation =
         new CatalogConfirmation(
             cache.getCatalog().version(),
             clock.getBootId(),
             uptimeNanos,
             timestamp,
-            Math.min(wallNanos, timestamp)));
+            Math.min(wallNanos, timestamp));
+    cache.recordConfirmation(confirmation);
+    return confirmation;
   }
 
   /**
@@ -104,7 +132,7 @@ public final class CatalogLease {
    */
   public OptionalLong findCacheTimestamp(Duration maxAge) {
     CatalogConfirmation last = store.getCache().getConfirmation();
-    if (last == null || findAge(last).filter(age -> age.compareTo(maxAge) <= 0).isEmpty()) {
+    if (last == null || last.findAge(clock).filter(age -> age.compareTo(maxAge) <= 0).isEmpty()) {
       return OptionalLong.empty();
     }
     long elapsedNanos = clock.getUptimeNanos() - last.uptimeNanos();
@@ -120,27 +148,13 @@ public final class CatalogLease {
    */
   public String describeAge(ProvenAge rowAge) {
     return Optional.ofNullable(store.getCache().getConfirmation())
-        .flatMap(this::findAge)
+        .flatMap(confirmation -> confirmation.findAge(clock))
         .map(age -> rowAge.raiseBound(age.plus(age.dividedBy(10))).formatDetail())
         .orElse("The age of the cached catalog is unknown.");
   }
 
-  /**
-   * Returns an upper bound on the age of {@code confirmation}, unless the machine has rebooted
-   * since.
-   */
-  private Optional<Duration> findAge(CatalogConfirmation confirmation) {
-    if (confirmation.bootId() != clock.getBootId()) {
-      return Optional.empty();
-    }
-    long startNanos =
-        clock.getMonotonicNanos() - (clock.getUptimeNanos() - confirmation.uptimeNanos());
-    return Optional.of(
-        Duration.ofNanos(clock.getMonotonicUpperBoundNanos(startNanos) - startNanos));
-  }
-
-  private long fetchVersion() {
-    refreshCache();
-    return store.getCache().getCatalog().version();
+  private RenewedLease.Grant<Long> fetchVersion() {
+    long startNanos = confirmCache().computeMonotonicStartNanos(clock);
+    return new RenewedLease.Grant<>(store.getCache().getCatalog().version(), startNanos);
   }
 }

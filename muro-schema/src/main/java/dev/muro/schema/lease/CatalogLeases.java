@@ -19,7 +19,7 @@ public record CatalogLeases(
       CatalogStore store,
       Executor executor) {
     return new CatalogLeases(
-        new CatalogLease(environment.clock(), store, executor),
+        new CatalogLease(environment, transport, store, executor),
         new TableLeases(environment, transport, directory, store, executor),
         new OpenTransactions(store.getCache(), environment.clock()));
   }

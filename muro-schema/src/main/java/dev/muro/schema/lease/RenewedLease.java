@@ -10,20 +10,27 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A result that holds for {@link #DURATION} from the start of its request. Thread-safe. */
+/** A result that holds for {@link #DURATION} from the start of its grant. Thread-safe. */
 final class RenewedLease<T> {
   static final Duration DURATION = Duration.ofSeconds(2);
   private static final long DURATION_NANOS = DURATION.toNanos();
   private static final long RENEWAL_AGE_NANOS = DURATION_NANOS / 4;
 
+  /** A result whose lease starts at the monotonic time {@code startNanos}, or with its request. */
+  record Grant<T>(T result, long startNanos) {
+    Grant(T result) {
+      this(result, Long.MAX_VALUE);
+    }
+  }
+
   private record Renewal<T>(long startNanos, CompletableFuture<T> result) {}
 
   private final Clock clock;
-  private final Supplier<CompletableFuture<T>> request;
+  private final Supplier<CompletableFuture<Grant<T>>> request;
   private final AtomicReference<@Nullable Renewal<T>> lastStarted = new AtomicReference<>();
   private volatile @Nullable Renewal<T> lastSucceeded;
 
-  RenewedLease(Clock clock, Supplier<CompletableFuture<T>> request) {
+  RenewedLease(Clock clock, Supplier<CompletableFuture<Grant<T>>> request) {
     this.clock = clock;
     this.request = request;
   }
@@ -51,10 +58,12 @@ final class RenewedLease<T> {
         request
             .get()
             .whenComplete(
-                (result, failure) -> {
+                (grant, failure) -> {
                   if (failure == null) {
-                    lastSucceeded = renewal;
-                    renewal.result().complete(result);
+                    lastSucceeded =
+                        new Renewal<>(
+                            Math.min(renewal.startNanos(), grant.startNanos()), renewal.result());
+                    renewal.result().complete(grant.result());
                   } else {
                     renewal.result().completeExceptionally(Futures.unwrap(failure));
                   }

@@ -67,7 +67,8 @@ public final class TableLeases {
                     environment.clock(),
                     () ->
                         CompletableFuture.completedFuture(name)
-                            .thenComposeAsync(this::probeTable, executor)))
+                            .thenComposeAsync(this::probeTable, executor)
+                            .thenApply(RenewedLease.Grant::new)))
         .acquireResult();
   }
 

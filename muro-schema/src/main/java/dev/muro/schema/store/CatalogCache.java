@@ -95,6 +95,12 @@ public final class CatalogCache {
   }
 
   public synchronized void recordConfirmation(CatalogConfirmation latest) {
+    CatalogConfirmation previous = confirmation;
+    if (previous != null
+        && previous.bootId() == latest.bootId()
+        && previous.uptimeNanos() > latest.uptimeNanos()) {
+      return;
+    }
     confirmation = latest;
     CatalogConfirmation stored = storedConfirmation;
     if (stored == null

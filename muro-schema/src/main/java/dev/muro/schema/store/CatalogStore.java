@@ -184,10 +184,8 @@ public final class CatalogStore {
     if (committed.catalog().version() > cache.getCatalog().version()) {
       StoredCatalog announced = committed.raiseMinimumTimestamp(commitTimestamp);
       adoptCatalog(announced);
-      Bytes message = announced.encode();
-      topology
-          .getNodeIds()
-          .forEach(node -> transport.send(node, Service.CATALOG, TrafficClass.QUERY, message));
+      transport.sendToAll(
+          topology.getNodeIds(), Service.CATALOG, TrafficClass.QUERY, announced.encode());
     }
   }
 

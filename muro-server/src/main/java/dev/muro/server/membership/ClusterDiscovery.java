@@ -1,5 +1,6 @@
 package dev.muro.server.membership;
 
+import dev.muro.common.Backoff;
 import dev.muro.common.Member;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeAddress;
@@ -7,10 +8,12 @@ import dev.muro.net.operator.OperatorClient;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -24,11 +27,11 @@ import org.slf4j.LoggerFactory;
 final class ClusterDiscovery {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterDiscovery.class);
 
-  /** The interval of a waiting node grows by this step, since all nodes of a new cluster wait. */
-  private static final long WAITING_INTERVAL_STEP_MILLIS = 100;
+  /** All nodes of a new cluster wait, and each poll is a TLS handshake. */
+  private static final Backoff WAITING_BACKOFF =
+      new Backoff(Duration.ofMillis(50), Duration.ofSeconds(2));
 
-  private static final long MAX_WAITING_INTERVAL_MILLIS = 1000;
-  private static final long RUNNING_INTERVAL_MILLIS = 3000;
+  private static final Duration RUNNING_INTERVAL = Duration.ofSeconds(3);
 
   private final NodeConfig config;
   private final NodeIdentity identity;
@@ -52,11 +55,11 @@ final class ClusterDiscovery {
   /** Polls until the thread is interrupted. */
   void pollPeers() throws InterruptedException {
     OperatorClient client = null;
-    for (long pollCount = 0; ; pollCount++) {
+    for (int pollCount = 0; ; pollCount++) {
       Thread.sleep(
           identity.isReady()
-              ? RUNNING_INTERVAL_MILLIS
-              : Math.min(pollCount * WAITING_INTERVAL_STEP_MILLIS, MAX_WAITING_INTERVAL_MILLIS));
+              ? RUNNING_INTERVAL
+              : WAITING_BACKOFF.computeDelay(pollCount, ThreadLocalRandom.current()));
       List<NodeAddress> addresses = listUnconnectedPeers();
       if (!addresses.isEmpty() && !identity.isFrozen()) {
         client = Objects.requireNonNullElseGet(client, () -> new OperatorClient(config.password()));

@@ -62,7 +62,7 @@ class ClusterSizeTest {
     NodeId lastNode = topology.getNodeIds().getLast();
     assertThat(costs.getDestinations(lastNode))
         .filteredOn(peer -> !new PeerGrid(topology, lastNode).getNeighbors().contains(peer))
-        .isSubsetOf(routes.getFirst().leader());
+        .isEmpty();
   }
 
   private void createGroups() {

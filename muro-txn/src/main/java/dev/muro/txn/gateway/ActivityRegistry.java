@@ -1,7 +1,6 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.GroupId;
-import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
@@ -122,11 +121,6 @@ final class ActivityRegistry {
         .mapToLong(open -> open.snapshot().getTimestamp())
         .filter(timestamp -> timestamp > 0)
         .min()
-        .ifPresent(
-            oldest -> {
-              for (NodeId peer : node.listNodes()) {
-                node.sendNotification(peer, new Request.PinVersions(oldest));
-              }
-            });
+        .ifPresent(oldest -> node.notifyAllNodes(new Request.PinVersions(oldest)));
   }
 }
