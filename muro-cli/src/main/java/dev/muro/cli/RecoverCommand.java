@@ -28,6 +28,9 @@ import picocli.CommandLine.Spec;
     name = "recover",
     description = "After lost majorities: print a plan and each table's loss window, or apply it.")
 final class RecoverCommand implements Callable<Integer> {
+  /** The new cluster serves, but its data needs repairs. */
+  private static final int EXIT_REPAIR_NEEDED = 3;
+
   @Mixin HelpOption help = new HelpOption();
 
   @Spec CommandSpec spec = CommandSpec.create();
@@ -62,19 +65,21 @@ final class RecoverCommand implements Callable<Integer> {
                     : "nothing was changed")
                 + "; repeat with --accept-data-loss to apply this plan");
       }
-      case RecoveryCoordinator.Applied(RecoveryPlan plan) -> finishRecovery(coordinator, plan, out);
+      case RecoveryCoordinator.Applied(RecoveryPlan plan) -> {
+        return finishRecovery(coordinator, plan, out);
+      }
       case RecoveryCoordinator.Unnecessary done -> {
         out.println("no member and no commit is lost, so no new plan is needed");
         if (acceptsDataLoss && done.lastPlan() != null) {
           out.println("repeating the checks of the last recovery, which had this plan");
-          finishRecovery(coordinator, done.lastPlan(), out);
+          return finishRecovery(coordinator, done.lastPlan(), out);
         }
       }
     }
     return ExitCode.OK;
   }
 
-  private void finishRecovery(RecoveryCoordinator coordinator, RecoveryPlan plan, PrintWriter out)
+  private int finishRecovery(RecoveryCoordinator coordinator, RecoveryPlan plan, PrintWriter out)
       throws IOException, InterruptedException, SQLException {
     PlanReport.printPlan(plan, out);
     out.println("all members have joined the new cluster " + plan.membership().formatClusterId());
@@ -87,8 +92,14 @@ final class RecoverCommand implements Callable<Integer> {
     for (ClusterDescription.Node node : nodes) {
       SqlProbe.waitForAnswer(description, node);
     }
-    new ConsistencyChecks(description, nodes.getFirst(), out)
-        .runChecks(RecoveredSchema.decodeFrom(plan));
+    int findingCount =
+        new ConsistencyChecks(description, nodes.getFirst(), out)
+            .runChecks(RecoveredSchema.decodeFrom(plan));
     out.println("the recovery is finished");
+    if (findingCount > 0) {
+      out.println(findingCount + " of the findings above need a repair");
+      return EXIT_REPAIR_NEEDED;
+    }
+    return ExitCode.OK;
   }
 }

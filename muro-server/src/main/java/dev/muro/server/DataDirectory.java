@@ -41,7 +41,7 @@ public record DataDirectory(Path root) {
     return root.resolve("log");
   }
 
-  Path getCatalogDirectory() {
+  public Path getCatalogDirectory() {
     return root.resolve("catalog");
   }
 

@@ -11,7 +11,6 @@ import dev.muro.server.membership.ClusterCreation;
 import dev.muro.server.membership.DirectoryState;
 import dev.muro.server.membership.MembershipProtocol;
 import dev.muro.server.membership.NodeDescription;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -175,7 +174,6 @@ class ClusterIdentityTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "upgrade-accepts-foreign-directory", message = "refusal of the upgrade")
   void upgradeRefusesAnotherClustersDirectoryWithoutAnIdentity() throws Exception {
     ReleasedData.extractArchive("0.3.0", directory);
     ReleasedData.extractArchive("0.2.0", otherDirectory);
@@ -186,7 +184,13 @@ class ClusterIdentityTest {
 
       assertThat(catchThrowable(() -> creation.upgradeCluster(List.of())))
           .as("refusal of the upgrade")
-          .hasMessageContaining("belong to different clusters");
+          .hasMessageContainingAll("belong to different clusters", "[s1-1]");
+      assertStates(cluster, DirectoryState.UNSTAMPED);
+
+      creation.upgradeCluster(List.of("s1-1"));
+      assertThat(MembershipProtocol.describeNodes(cluster.openSession()).responses().values())
+          .map(NodeDescription::state)
+          .containsExactly(DirectoryState.BOUND, DirectoryState.UNSTAMPED, DirectoryState.BOUND);
     }
   }
 

@@ -62,6 +62,9 @@ class MemberReplacementTest {
         .hasMessageContaining("needs a new name");
     assertThatThrownBy(() -> ClusterJoin.joinCluster(createConfig(cluster, "s2-2"), "x"))
         .hasMessageContaining("is not a token");
+    String expired = ClusterJoin.createToken(cluster.openSession(), "s2", Duration.ZERO);
+    assertThatThrownBy(() -> ClusterJoin.joinCluster(createConfig(cluster, "s2-2"), expired))
+        .hasMessageContaining("has expired");
     NodeConfig config = ClusterJoin.joinCluster(createConfig(cluster, "s2-2"), token);
     assertThat(ClusterJoin.joinCluster(config, token)).as("a repeated join").isEqualTo(config);
     assertThatThrownBy(() -> ClusterJoin.joinCluster(createConfig(cluster, "s2-3"), token))

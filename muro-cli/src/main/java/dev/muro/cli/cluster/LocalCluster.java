@@ -234,6 +234,13 @@ public final class LocalCluster {
 
   /** Silently drops the traffic between {@code sites} and the other sites. */
   public void partitionSites(List<String> sites) throws IOException {
+    // The lock waits for the emulator of a node that is being added.
+    try (FileChannel _ = directory.acquireLock()) {
+      cutLinks(sites);
+    }
+  }
+
+  private void cutLinks(List<String> sites) throws IOException {
     boolean servesAnySite = false;
     for (String site : sites) {
       if (!description.listSiteNames().contains(site)) {
@@ -264,9 +271,11 @@ public final class LocalCluster {
 
   /** Ends all partitions. */
   public void healPartitions() throws IOException {
-    requireEmulator();
-    for (WanControlClient client : createEmulatorClients()) {
-      client.heal();
+    try (FileChannel _ = directory.acquireLock()) {
+      requireEmulator();
+      for (WanControlClient client : createEmulatorClients()) {
+        client.heal();
+      }
     }
   }
 

@@ -37,6 +37,7 @@ public final class ConsistencyChecks {
   private final ClusterDescription cluster;
   private final ClusterDescription.Node node;
   private final PrintWriter out;
+  private int findingCount;
 
   public ConsistencyChecks(
       ClusterDescription cluster, ClusterDescription.Node node, PrintWriter out) {
@@ -45,7 +46,8 @@ public final class ConsistencyChecks {
     this.out = out;
   }
 
-  public void runChecks(RecoveredSchema schema) throws SQLException, InterruptedException {
+  /** Returns the number of printed findings that the operator must repair. */
+  public int runChecks(RecoveredSchema schema) throws SQLException, InterruptedException {
     Catalog catalog = schema.decodeCatalog();
     Set<String> affectedNames = schema.listAffectedNames();
     for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
@@ -56,9 +58,9 @@ public final class ConsistencyChecks {
             () ->
                 raiseSequence(sequence, catalog.getTable(owner.tableName()), owner.columnIndex()));
       } else if (affectedNames.contains(sequence.name())) {
-        out.printf(
-            "sequence %s belongs to no column and may repeat values; call muro.raise_sequence%n",
-            quoteIfNeeded(sequence.name()));
+        reportFinding(
+            "sequence %s belongs to no column and may repeat values; call muro.raise_sequence"
+                .formatted(quoteIfNeeded(sequence.name())));
       }
     }
     if (catalog.tables().values().stream()
@@ -73,6 +75,12 @@ public final class ConsistencyChecks {
         }
       }
     }
+    return findingCount;
+  }
+
+  private void reportFinding(String message) {
+    out.println(message);
+    findingCount++;
   }
 
   private interface Check {
@@ -90,7 +98,7 @@ public final class ConsistencyChecks {
       if (!String.valueOf(e.getSQLState()).matches("XX001|42...")) {
         throw e;
       }
-      out.printf("%s is not checked: %s%n", subject, e.getMessage());
+      reportFinding(subject + " is not checked: " + e.getMessage());
     }
   }
 
@@ -128,7 +136,9 @@ public final class ConsistencyChecks {
     }
     runQuery(query)
         .forEach(
-            name -> out.printf("index %s stays invalid; see muro.rewrites%n", quoteIfNeeded(name)));
+            name ->
+                reportFinding(
+                    "index " + quoteIfNeeded(name) + " stays invalid; see muro.rewrites"));
   }
 
   private void validateForeignKey(TableDescriptor table, ForeignKey key, TableDescriptor target)
@@ -145,11 +155,14 @@ public final class ConsistencyChecks {
                 "SELECT count(*) FROM %s c WHERE %s AND NOT EXISTS (SELECT 1 FROM %s p WHERE %s)"
                     .formatted(formatTable(table), notNull, formatTable(target), matches))
             .getFirst();
-    out.printf(
-        "foreign key %s of table %s %s%n",
-        quoteIfNeeded(key.name()),
-        quoteIfNeeded(table.name()),
-        count.equals("0") ? "holds" : "is violated by " + count + " rows");
+    String subject =
+        "foreign key %s of table %s"
+            .formatted(quoteIfNeeded(key.name()), quoteIfNeeded(table.name()));
+    if (count.equals("0")) {
+      out.println(subject + " holds");
+    } else {
+      reportFinding(subject + " is violated by " + count + " rows");
+    }
   }
 
   private static String formatTable(TableDescriptor table) {

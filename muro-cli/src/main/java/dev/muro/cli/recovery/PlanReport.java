@@ -56,7 +56,7 @@ public final class PlanReport {
     for (RecoveredSchema.RelationLoss loss : schema.losses()) {
       out.printf(
           "%s %s: %s, in %d of its %d groups%n",
-          catalog.findTable(loss.name()).isPresent() ? "table" : "sequence",
+          getRelationKind(catalog, loss.name()),
           Identifiers.quoteIfNeeded(loss.name()),
           formatWindow(loss.closedTimestamp()),
           loss.damagedGroupCount(),
@@ -64,8 +64,10 @@ public final class PlanReport {
     }
     for (RecoveredSchema.Sharer sharer : schema.sharers()) {
       out.printf(
-          "table %s: its intact groups shared commits with those groups, and keep their part of them; %d undecided ones may abort%n",
-          Identifiers.quoteIfNeeded(sharer.tableName()), sharer.undecidedCount());
+          "%s %s: its intact groups shared commits with those groups, and keep their part of them; %d undecided ones may abort%n",
+          getRelationKind(catalog, sharer.tableName()),
+          Identifiers.quoteIfNeeded(sharer.tableName()),
+          sharer.undecidedCount());
     }
     Set<String> affectedNames = schema.listAffectedNames();
     for (TableDescriptor table : catalog.tables().values()) {
@@ -78,6 +80,10 @@ public final class PlanReport {
         out.printf("table %s: no commit is lost%n", name);
       }
     }
+  }
+
+  private static String getRelationKind(Catalog catalog, String name) {
+    return catalog.findTable(name).isPresent() ? "table" : "sequence";
   }
 
   private static String formatWindow(long closedTimestamp) {

@@ -2,6 +2,7 @@ package dev.muro.raft.log;
 
 import dev.muro.common.AddedField;
 import dev.muro.common.GroupId;
+import dev.muro.common.Membership;
 import dev.muro.common.NodeId;
 import dev.muro.raft.SnapshotMetadata;
 import org.jspecify.annotations.Nullable;
@@ -43,4 +44,7 @@ sealed interface LogRecord {
    * off.
    */
   record CopyRecord(EntryRecord original, boolean first, boolean last) implements LogRecord {}
+
+  /** The member record. It precedes every record that names a node which has joined the cluster. */
+  record MembershipRecord(Membership membership) implements LogRecord {}
 }

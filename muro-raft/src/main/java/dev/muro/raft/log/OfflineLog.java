@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The logs of a node on which Raft is not running. All methods block. Not thread-safe. */
 public final class OfflineLog implements AutoCloseable {
@@ -66,6 +67,19 @@ public final class OfflineLog implements AutoCloseable {
     if (segments.appendAndSync(records).size() < records.size()) {
       throw new IOException("the disk of the Raft log is full");
     }
+  }
+
+  /** Returns the group's entry at {@code index}, or null if the log does not hold it. */
+  public @Nullable Entry findEntry(GroupId groupId, long index) {
+    GroupLog log = logs.get(groupId);
+    List<Entry> entries = new ArrayList<>();
+    if (log != null
+        && !log.isRemoved()
+        && log.getBaseIndex() < index
+        && index <= log.getLastIndex()) {
+      log.tryRead(index, index, entries::addAll);
+    }
+    return entries.isEmpty() ? null : entries.getFirst();
   }
 
   /** Returns whether {@code position} is the base or an entry of the group's log. */

@@ -8,6 +8,7 @@ import dev.muro.common.DiskSpace;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
+import dev.muro.common.Membership;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.Timing;
 import dev.muro.raft.log.LogRecord.CopyRecord;
@@ -72,6 +73,7 @@ public final class SharedLog implements AutoCloseable {
   private final ArrayDeque<LogRecord> queue = new ArrayDeque<>();
   private final ArrayDeque<Waiter> waiters = new ArrayDeque<>();
   private final List<PendingRead> pendingReads = new ArrayList<>();
+  private @Nullable Membership membership;
   private long queuedSequenceNumber;
   private long durableSequenceNumber;
   private int currentSegmentNumber;
@@ -117,7 +119,7 @@ public final class SharedLog implements AutoCloseable {
         new SegmentStore(environment.disk(), segmentBytes, environment.random().nextLong());
     try {
       diskMonitor = new DiskMonitor(environment);
-      replaySegments(segments, storage, logs);
+      membership = replaySegments(segments, storage, logs);
     } catch (IOException e) {
       throw new UncheckedIOException("cannot open the Raft log", e);
     }
@@ -140,16 +142,19 @@ public final class SharedLog implements AutoCloseable {
 
   /**
    * Opens {@code segments}, and adds each group's log, backed by {@code storage}, to {@code logs}.
+   * Returns the last stored member record, or null.
    */
-  static void replaySegments(SegmentStore segments, LogStorage storage, Map<GroupId, GroupLog> logs)
-      throws IOException {
+  static @Nullable Membership replaySegments(
+      SegmentStore segments, LogStorage storage, Map<GroupId, GroupLog> logs) throws IOException {
     EntryCopier copies = new EntryCopier(storage);
+    List<Membership> memberships = new ArrayList<>();
     Function<GroupId, GroupLog> logOf =
         groupId -> logs.computeIfAbsent(groupId, _ -> new GroupLog(groupId, storage));
     segments.open(
         (record, location) -> {
           switch (record) {
             case EntryRecord entry -> logOf.apply(entry.groupId()).replayEntry(entry, location);
+            case LogRecord.MembershipRecord stored -> memberships.add(stored.membership());
             case StateRecord state -> logOf.apply(state.groupId()).replayState(state);
             case CopyRecord copy ->
                 copies.recordCopy(
@@ -159,6 +164,18 @@ public final class SharedLog implements AutoCloseable {
     for (GroupLog log : logs.values()) {
       log.finishReplay();
     }
+    return memberships.isEmpty() ? null : memberships.getLast();
+  }
+
+  /** Returns the last argument of {@link #writeMembership}, also that of an earlier process. */
+  public @Nullable Membership findMembership() {
+    return membership;
+  }
+
+  /** Stores {@code newMembership}, which is durable no later than any subsequent record. */
+  public void writeMembership(Membership newMembership) {
+    membership = newMembership;
+    storage.write(new LogRecord.MembershipRecord(newMembership), 0);
   }
 
   public GroupLog getOrCreateLog(GroupId groupId) {
@@ -203,7 +220,7 @@ public final class SharedLog implements AutoCloseable {
     if (oldest > firstLiveSegmentNumber) {
       int firstRequired = oldest;
       firstLiveSegmentNumber = firstRequired;
-      logs.values().forEach(GroupLog::writeState);
+      writeCheckpoint();
       storage.runAfterSync(
           () -> {
             firstRequiredSegmentNumber = firstRequired;
@@ -218,7 +235,15 @@ public final class SharedLog implements AutoCloseable {
    */
   public void sealCurrentSegment() {
     sealRequested = true;
+    writeCheckpoint();
+  }
+
+  /** Writes again what a replay needs of the earlier segments, apart from their entries. */
+  private void writeCheckpoint() {
     logs.values().forEach(GroupLog::writeState);
+    if (membership != null) {
+      writeMembership(membership);
+    }
   }
 
   /** Tries to move all entries of {@code log} to the current segment, in the background. */
@@ -230,7 +255,7 @@ public final class SharedLog implements AutoCloseable {
     return switch (record) {
       case EntryRecord entry -> entry.entry().estimateSizeBytes();
       case CopyRecord copy -> getEntryBytes(copy.original());
-      case StateRecord _ -> 0;
+      case StateRecord _, LogRecord.MembershipRecord _ -> 0;
     };
   }
 

@@ -27,6 +27,10 @@ public final class SystemKeys {
   static final Span DROPPED_SPANS =
       new Span(createDroppedSpansKey(0), createDroppedSpansKey(Long.MAX_VALUE));
 
+  /** The keys of {@link #createJoinTokenKey}. */
+  public static final Span JOIN_TOKENS =
+      new Span(createJoinTokenKey(Bytes.EMPTY), StorageKeys.createKey(1, Bytes.ofUtf8("join!")));
+
   private SystemKeys() {}
 
   /** Returns the key of the spans that the catalog of {@code version} has dropped. */

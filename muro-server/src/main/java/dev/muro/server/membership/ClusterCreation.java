@@ -23,13 +23,20 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Collectors;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The operator's side of {@code cluster init} and {@code cluster upgrade}, which draw a cluster
  * identifier.
  */
 public final class ClusterCreation {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterCreation.class);
+
   private final OperatorSession session;
 
   public ClusterCreation(OperatorSession session) {
@@ -83,7 +90,10 @@ public final class ClusterCreation {
     List<Membership> existing =
         descriptions.stream().map(NodeDescription::membership).filter(Objects::nonNull).toList();
     if (!existing.isEmpty()) {
-      return completeUpgrade(descriptions, existing);
+      Set<String> absentNames = resolveNames(existing.getFirst(), absentTargets);
+      return completeUpgrade(
+          descriptions.stream().filter(node -> !absentNames.contains(node.name())).toList(),
+          existing);
     }
     if (descriptions.stream().noneMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
       throw new IOException(
@@ -92,26 +102,78 @@ public final class ClusterCreation {
     Membership membership = createMembership(nodes);
     Set<String> missing = new TreeSet<>(membership.members().stream().map(Member::name).toList());
     // An empty node may only lack its volume, whose data would be unusable after the upgrade.
-    descriptions.stream()
-        .filter(node -> node.state() == DirectoryState.UNSTAMPED)
-        .forEach(node -> missing.remove(node.name()));
-    absentTargets.forEach(
-        target ->
-            membership.resolveTarget(target).forEach(member -> missing.remove(member.name())));
+    Set<String> dataNames =
+        descriptions.stream()
+            .filter(node -> node.state() == DirectoryState.UNSTAMPED)
+            .map(NodeDescription::name)
+            .collect(Collectors.toCollection(TreeSet::new));
+    Set<String> absentNames = resolveNames(membership, absentTargets);
+    missing.removeAll(dataNames);
+    missing.removeAll(absentNames);
     if (!missing.isEmpty()) {
       throw new IOException(
           "start the nodes %s on their data, or name them with --absent, which gives up their copies%s"
               .formatted(missing, nodes.formatFailures()));
     }
+    List<String> stampedNames = new ArrayList<>(nodes.responses().keySet());
+    stampedNames.removeIf(name -> dataNames.contains(name) && absentNames.contains(name));
+    dataNames.removeAll(absentNames);
+    requireOneIdentity(dataNames);
+    Set<String> unrelatedNames = findUnrelatedNodes(dataNames);
+    stampedNames.removeAll(unrelatedNames);
+    if (2 * stampedNames.size() <= membership.members().size()) {
+      throw new IOException(
+          "most nodes must have current data of one cluster, but %s are absent and %s are outdated or belong to different clusters"
+              .formatted(absentNames, unrelatedNames));
+    }
+    if (!unrelatedNames.isEmpty()) {
+      LOG.warn(
+          "the data of the nodes {} is outdated or of another cluster; they quarantine it and catch up",
+          unrelatedNames);
+    }
     session
-        .callAll(
-            nodes.responses().keySet(),
-            MembershipProtocol.PREPARE_UPGRADE,
-            new NoContent(),
-            WRITE_TIMEOUT)
+        .callAll(stampedNames, MembershipProtocol.PREPARE_UPGRADE, new NoContent(), WRITE_TIMEOUT)
         .requireAll("the upgrade has not begun");
-    stampDirectories(List.copyOf(nodes.responses().keySet()), membership);
+    stampDirectories(stampedNames, membership);
     return membership;
+  }
+
+  private static Set<String> resolveNames(Membership membership, List<String> targets) {
+    return targets.stream()
+        .flatMap(target -> membership.resolveTarget(target).stream())
+        .map(Member::name)
+        .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /**
+   * Asks each node for the ends of its logs, and then for its entries where the others' logs end.
+   */
+  private Set<String> findUnrelatedNodes(Set<String> nodeNames) throws IOException {
+    List<HistoryEvidence.EntryId> entryIds =
+        fetchEvidence(nodeNames, List.of()).values().stream()
+            .flatMap(evidence -> evidence.entries().stream())
+            .map(HistoryEvidence.EntryDigest::id)
+            .distinct()
+            .toList();
+    return HistoryComparison.findUnrelatedNodes(fetchEvidence(nodeNames, entryIds));
+  }
+
+  private SortedMap<String, HistoryEvidence> fetchEvidence(
+      Set<String> nodeNames, List<HistoryEvidence.EntryId> entryIds) throws IOException {
+    return new TreeMap<>(
+        session
+            .callAll(
+                nodeNames,
+                MembershipProtocol.GET_HISTORY,
+                new HistoryEvidence.Query(entryIds),
+                WRITE_TIMEOUT)
+            .requireAll("the upgrade has not begun"));
+  }
+
+  private Map<String, Origin> fetchOrigins(Set<String> nodeNames) throws IOException {
+    return session
+        .callAll(nodeNames, MembershipProtocol.GET_ORIGIN, new NoContent(), READ_TIMEOUT)
+        .requireAll("some nodes have stopped answering");
   }
 
   private Membership completeUpgrade(Collection<NodeDescription> nodes, List<Membership> existing)
@@ -153,21 +215,14 @@ public final class ClusterCreation {
 
   /** Returns a new record of the founders that the answering nodes agree on. */
   private Membership createMembership(Replies<NodeDescription> nodes) throws IOException {
-    Map<String, Origin> origins =
-        session
-            .callAll(
-                nodes.responses().keySet(),
-                MembershipProtocol.GET_ORIGIN,
-                new NoContent(),
-                READ_TIMEOUT)
-            .requireAll("some nodes have stopped answering");
+    Map<String, Origin> origins = fetchOrigins(nodes.responses().keySet());
     List<NodeInfo> founders =
         origins.values().stream().findFirst().map(Origin::founders).orElse(List.of());
     if (2 * origins.size() <= founders.size()) {
       throw new IOException(
           "most nodes must run, but only " + origins.size() + " answer" + nodes.formatFailures());
     }
-    requireOneCluster(origins, founders);
+    requireOneConfiguration(origins, founders);
     Membership initial =
         Membership.createInitial(
             Membership.drawClusterId(), NettyTransport.VERSIONS.max(), founders);
@@ -181,7 +236,7 @@ public final class ClusterCreation {
         initial.clusterId(), List.of(), 0, initial.activeVersion(), members.size(), members);
   }
 
-  static void requireOneCluster(Map<String, Origin> origins, List<NodeInfo> founders)
+  private static void requireOneConfiguration(Map<String, Origin> origins, List<NodeInfo> founders)
       throws IOException {
     for (Map.Entry<String, Origin> entry : origins.entrySet()) {
       StoredIdentity identity = entry.getValue().identity();
@@ -190,7 +245,14 @@ public final class ClusterCreation {
         throw new IOException(
             "node " + entry.getKey() + " is configured with another name or list of nodes");
       }
-      for (Origin other : origins.values()) {
+    }
+  }
+
+  private void requireOneIdentity(Set<String> nodeNames) throws IOException {
+    Collection<Origin> origins = fetchOrigins(nodeNames).values();
+    for (Origin origin : origins) {
+      StoredIdentity identity = origin.identity();
+      for (Origin other : origins) {
         if (identity.excludesDirectory(other.identity())) {
           throw new IOException(
               "the data directories of %s and %s belong to different clusters; empty the wrong one"

@@ -21,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.Comparator;
@@ -37,14 +38,24 @@ public final class ClusterJoin {
 
   private ClusterJoin() {}
 
-  /** Returns a token with which one node can join the site {@code siteName}. */
+  /** Returns a token with which one node can join the site {@code siteName} within 24 hours. */
   public static String createToken(OperatorSession session, String siteName) throws IOException {
+    return createToken(session, siteName, Duration.ofDays(1));
+  }
+
+  /** Returns a token that expires after {@code lifetime}. */
+  public static String createToken(OperatorSession session, String siteName, Duration lifetime)
+      throws IOException {
     Membership membership = MembershipProtocol.fetchMembership(session);
     byte[] secret = new byte[SECRET_BYTES];
     new SecureRandom().nextBytes(secret);
     Invitation invitation = new Invitation(Bytes.wrap(secret), siteName);
     Set<String> answeringNames = MembershipProtocol.describeNodes(session).responses().keySet();
-    MembershipProtocol.callAnyMember(session, answeringNames, JoinProtocol.INVITE, invitation);
+    MembershipProtocol.callAnyMember(
+        session,
+        answeringNames,
+        JoinProtocol.INVITE,
+        new JoinProtocol.Offer(invitation, lifetime.toSeconds()));
     List<NodeConfig.Member> seeds = new ArrayList<>();
     for (Member member :
         membership.members().stream().sorted(Comparator.comparingInt(Member::slot)).toList()) {

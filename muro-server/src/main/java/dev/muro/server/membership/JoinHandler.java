@@ -1,6 +1,7 @@
 package dev.muro.server.membership;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
 import dev.muro.common.Futures;
 import dev.muro.common.Member;
 import dev.muro.common.MemberState;
@@ -12,12 +13,14 @@ import dev.muro.server.membership.JoinProtocol.Admission;
 import dev.muro.server.membership.JoinProtocol.Application;
 import dev.muro.server.membership.JoinProtocol.Invitation;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
+import java.time.Instant;
 import java.util.List;
 import java.util.regex.Pattern;
 
@@ -28,6 +31,15 @@ import java.util.regex.Pattern;
 final class JoinHandler {
   /** Names become directory names, and elements of comma-separated lists. */
   private static final Pattern NAME_PATTERN = Pattern.compile("[a-z0-9][a-z0-9_-]{0,62}");
+
+  private static final ReadRequest TOKEN_SCAN =
+      new ReadRequest.Scan(
+          SystemKeys.JOIN_TOKENS, /* reverse= */ false, Membership.MAX_MEMBER_COUNT, 1 << 20);
+
+  /** An unspent token. It is valid before the Unix time {@code expirySeconds}. */
+  record StoredToken(String siteName, long expirySeconds) {
+    static final Codec<StoredToken> CODEC = Codec.ofStored(StoredToken.class);
+  }
 
   private final RunningNode node;
   private final MembershipStore store;
@@ -44,14 +56,37 @@ final class JoinHandler {
     operators.register(JoinProtocol.JOIN, this::admitNode);
   }
 
-  private NoContent storeInvitation(Invitation invitation) {
+  private NoContent storeInvitation(JoinProtocol.Offer offer) {
+    Invitation invitation = offer.invitation();
     store.updateMembership(
         (membership, transaction) -> {
           requireValidSiteName(membership, invitation.siteName());
-          transaction.put(createKey(invitation), Bytes.ofUtf8(invitation.siteName()));
+          deleteExpiredTokens(transaction);
+          transaction.put(
+              createKey(invitation),
+              StoredToken.CODEC.encode(
+                  new StoredToken(
+                      invitation.siteName(), getWallSeconds() + offer.lifetimeSeconds())));
           return membership;
         });
     return new NoContent();
+  }
+
+  private void deleteExpiredTokens(KvTransaction transaction) {
+    for (KeyValue row :
+        Futures.await(transaction.readForUpdate(List.of(TOKEN_SCAN))).getFirst().rows()) {
+      if (isExpired(StoredToken.CODEC.decode(row.value()))) {
+        transaction.delete(row.key());
+      }
+    }
+  }
+
+  private boolean isExpired(StoredToken token) {
+    return getWallSeconds() >= token.expirySeconds();
+  }
+
+  private static long getWallSeconds() {
+    return Instant.now().getEpochSecond();
   }
 
   private Admission admitNode(Application application) throws IOException {
@@ -65,7 +100,7 @@ final class JoinHandler {
     return admission;
   }
 
-  private static Membership spendToken(
+  private Membership spendToken(
       Membership membership, KvTransaction transaction, Application application) {
     Member existing = membership.findMember(application.name());
     if (existing != null
@@ -76,12 +111,14 @@ final class JoinHandler {
     }
     String siteName = application.invitation().siteName();
     Bytes key = createKey(application.invitation());
-    Bytes storedSiteName =
+    Bytes stored =
         Futures.await(transaction.readForUpdate(List.of(new ReadRequest.Get(key))))
             .getFirst()
             .getValue();
+    StoredToken token = stored == null ? null : StoredToken.CODEC.decode(stored);
     require(
-        Bytes.ofUtf8(siteName).equals(storedSiteName), "the token is spent, or of another cluster");
+        token != null && token.siteName().equals(siteName) && !isExpired(token),
+        "the token is spent, has expired, or is of another cluster");
     requireValidApplication(membership, application);
     transaction.delete(key);
     return membership.withNewMember(

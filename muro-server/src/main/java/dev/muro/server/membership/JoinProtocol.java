@@ -11,14 +11,17 @@ import java.util.List;
 
 /** The operations with which a node joins a running cluster. Both are repeatable. */
 final class JoinProtocol {
-  static final Operation<Invitation, NoContent> INVITE =
-      new Operation<>("invite", Codec.of(Invitation.class), Codec.of(NoContent.class));
+  static final Operation<Offer, NoContent> INVITE =
+      new Operation<>("invite", Codec.of(Offer.class), Codec.of(NoContent.class));
 
   static final Operation<Application, Admission> JOIN =
       new Operation<>("join", Codec.of(Application.class), Codec.of(Admission.class));
 
   /** Lets the holder of {@code secret} add one node to {@code siteName}. */
   record Invitation(Bytes secret, String siteName) {}
+
+  /** Makes {@code invitation} valid for {@code lifetimeSeconds} on the members' wall clocks. */
+  record Offer(Invitation invitation, long lifetimeSeconds) {}
 
   /** The content of a token. {@code seeds} are some members that the new node can ask. */
   record Token(Invitation invitation, List<NodeConfig.Member> seeds) {}

@@ -30,6 +30,10 @@ public final class MembershipProtocol {
   static final Operation<NoContent, Origin> GET_ORIGIN =
       new Operation<>("get-origin", Codec.of(NoContent.class), Codec.of(Origin.class));
 
+  static final Operation<HistoryEvidence.Query, HistoryEvidence> GET_HISTORY =
+      new Operation<>(
+          "get-history", Codec.of(HistoryEvidence.Query.class), Codec.of(HistoryEvidence.class));
+
   /** Freezes an unstamped node, so that it keeps its data when other nodes start before it. */
   static final Operation<NoContent, NoContent> PREPARE_UPGRADE =
       new Operation<>("prepare-upgrade", Codec.of(NoContent.class), Codec.of(NoContent.class));

@@ -12,7 +12,6 @@ import dev.muro.common.NodeId;
 import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.operator.OperatorService;
 import dev.muro.replica.host.lifecycle.StoredReplica;
-import dev.muro.replica.recovery.ForcedRecoveryCheck;
 import dev.muro.server.DataDirectory;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.membership.MembershipProtocol.Adoption;
@@ -78,8 +77,8 @@ public final class MembershipService implements AutoCloseable {
     operators.register(
         MembershipProtocol.GET_ORIGIN,
         _ -> new Origin(config.listFounders(), identity.getStored()));
-    operators.register(
-        MembershipProtocol.PREPARE_UPGRADE, _ -> changeIdentity(this::prepareUpgrade));
+    new UpgradeHandler(identity, new DataDirectory(Path.of(config.dataDirectory())))
+        .registerOperations(operators);
     operators.register(
         MembershipProtocol.ADOPT, adoption -> changeIdentity(() -> adoptCluster(adoption)));
   }
@@ -95,6 +94,8 @@ public final class MembershipService implements AutoCloseable {
   public synchronized void attachServices(RunningNode node) {
     runningNode = node;
     node.topology().addListener(() -> cacheMembership(node.topology().getMembership()));
+    // The Raft log may have had a newer record.
+    cacheMembership(node.topology().getMembership());
     if (createsGroups) {
       node.environment().loop().detach(node.replicas().bootstrap());
     }
@@ -133,13 +134,6 @@ public final class MembershipService implements AutoCloseable {
   private NoContent changeIdentity(NodeIdentity.Change change) throws IOException {
     identity.runExclusively(change);
     return new NoContent();
-  }
-
-  private void prepareUpgrade() throws IOException {
-    if (identity.getState() == DirectoryState.UNSTAMPED) {
-      ForcedRecoveryCheck.requireFinished(identity.getStore());
-      identity.freeze();
-    }
   }
 
   private void adoptCluster(Adoption adoption) throws IOException {
@@ -229,7 +223,7 @@ public final class MembershipService implements AutoCloseable {
                 identity.getState().name().toLowerCase(Locale.ROOT)));
   }
 
-  /** Stores {@code membership}, and flushes if log entries may now name or omit other nodes. */
+  /** Stores {@code membership}, and flushes if a member's state has changed. */
   private void cacheMembership(Membership membership) {
     if (membership.getMember(identity.getNodeId()).state().isRevoked()) {
       retireNode();

@@ -11,7 +11,6 @@ import dev.muro.net.netty.NettyTransport;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.membership.StoredIdentity.Stamp;
 import dev.muro.storage.Store;
-import dev.muro.storage.StoreReader;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
@@ -146,7 +145,7 @@ public final class NodeIdentity {
     }
   }
 
-  StoreReader getStore() {
+  Store getStore() {
     return store;
   }
 

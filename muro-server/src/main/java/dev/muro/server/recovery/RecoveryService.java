@@ -112,8 +112,13 @@ public final class RecoveryService implements RecoveryHost {
 
   @Override
   public OfflineLog openLog() throws IOException {
+    return openLog(directories.log());
+  }
+
+  /** Opens the Raft log in {@code logDirectory}, which Raft must not have open. */
+  public static OfflineLog openLog(Path logDirectory) throws IOException {
     return new OfflineLog(
-        new FileDisk(directories.log()),
+        new FileDisk(logDirectory),
         RaftOptions.DEFAULT.segmentBytes(),
         new SecureRandom().nextLong());
   }
