@@ -19,3 +19,5 @@
 - **Missed matches:** Seed 8802 showed that the JDK rules out valid starts. An empty iteration ends its loop, as in `((?=a)a*){2}b`, and its
   backtracking does not restore the inner group of `((.){2}.)*(.b)\2`. Such patterns now use the slower `PositionSearch`
   (`teller-repeated-patterns.sql`). The JDK still evaluates the inside of a lookaround.
+- **A lost preference:** Seed 32 showed that PostgreSQL ignores the `?` of `(b){1,1}?` at the end of a branch, so `((b){1,1}?)c*` is greedy. The parser
+  now does too. The other differences in the 100,000 expressions of seeds 31 to 34 are missed empty matches with back references.

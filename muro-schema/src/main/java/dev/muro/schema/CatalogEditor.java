@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Computes the catalog that a schema statement leads to. It touches no data. */
@@ -74,7 +75,14 @@ record CatalogEditor(
         List<String> names = tables.stream().map(TableDescriptor::name).toList();
         Catalog result =
             Views.dropDefinitions(
-                RowTypes.dropRoutines(catalog, tables, drop.cascade()), names, drop.cascade());
+                RowTypes.dropRoutines(catalog, tables, drop.cascade()),
+                Stream.concat(
+                        names.stream(),
+                        tables.stream()
+                            .flatMap(table -> table.indexes().stream())
+                            .map(IndexDescriptor::name))
+                    .toList(),
+                drop.cascade());
         yield SchemaObjects.dropOwnedSequences(
             result.dropTables(tables, drop.cascade()), names, drop.cascade());
       }
@@ -93,7 +101,8 @@ record CatalogEditor(
         Catalog result = catalog;
         for (IndexDescriptor index :
             resolveNames("index", drop.indexNames(), catalog::findIndex, drop.ifExists())) {
-          result = result.dropIndex(index);
+          result =
+              Views.dropDefinitions(result, List.of(index.name()), drop.cascade()).dropIndex(index);
         }
         yield result;
       }

@@ -173,6 +173,19 @@ class MigrationVisibilityTest extends ClusterTestBase {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"'vouchers'", "lower('VOUCHERS')"})
+  void readerDoesNotSeeASequenceFromAfterItsSnapshot(String name) throws SQLException {
+    executeSql(
+        "CREATE TABLE IF NOT EXISTS requests (id int)",
+        "DROP SEQUENCE IF EXISTS vouchers",
+        "BEGIN",
+        "TABLE requests");
+    runMigration("CREATE SEQUENCE vouchers");
+
+    assertSqlState("42P01", "SELECT nextval(" + name + ")");
+  }
+
   @Test
   void rejectedLabelOfAParameterIsValidated() throws SQLException {
     beginWriter("CREATE TYPE tier AS ENUM ('basic')");

@@ -20,3 +20,7 @@ SELECT tablename::text FROM pg_tables WHERE tablename IN ('own', 'pg_tables')
 CREATE VIEW both_tables AS SELECT o.tablename, s.schemaname FROM public.pg_tables o, pg_tables s WHERE s.tablename = 'pg_tables'
 SELECT * FROM both_tables
 DROP VIEW both_tables; DROP TABLE public.pg_tables, public.pg_class
+SELECT pg_catalog.extract('year', date '2020-01-02'), pg_catalog.position('abc', 'b'), pg_catalog.overlay('abc', 'x', 2)
+SELECT pg_catalog.substring('abc', 2, 1), pg_catalog.substring('foobar', '%#"o_b#"%', '#'), "substring"('foobar', lower('%#"O_B#"%'), '#')
+SELECT pg_catalog.extract(year FROM date '2020-01-02')
+SELECT pg_catalog.position('b' IN 'abc')

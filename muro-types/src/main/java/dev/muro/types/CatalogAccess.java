@@ -17,6 +17,9 @@ public interface CatalogAccess {
   @Nullable NamedOid findObject(
       TypeKind kind, String text, SearchPath inputPath, SearchPath outputPath);
 
+  /** Returns whether {@code public} has a table, view, index or sequence called {@code name}. */
+  boolean containsUserRelation(String name);
+
   /** Returns the result of {@code format_type} under {@code path}. */
   String formatType(long typeOid, int typeModifier, SearchPath path);
 }

@@ -103,6 +103,11 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   @Override
+  public boolean containsUserRelation(String name) {
+    return catalog.containsName(new LongNames(catalog).resolveIdentifier(name));
+  }
+
+  @Override
   public String formatType(long typeOid, int typeModifier, SearchPath path) {
     return Arrays.stream(TypeKind.values())
         .filter(kind -> kind.getOid() == typeOid)

@@ -201,7 +201,8 @@ public sealed interface Statement {
   record IndexColumn(Expr value, boolean descending) {}
 
   /** DROP INDEX. */
-  record DropIndex(List<QualifiedName> names, boolean ifExists) implements SchemaStatement {}
+  record DropIndex(List<QualifiedName> names, boolean ifExists, boolean cascade)
+      implements SchemaStatement {}
 
   /**
    * The modes of BEGIN or SET TRANSACTION. A null component was not specified.

@@ -12,6 +12,7 @@ import dev.muro.common.resource.HeapGuard;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.sql.binder.ddl.ViewDefinition;
 import dev.muro.sql.binder.expression.DeferredValue;
@@ -74,6 +75,7 @@ public final class BindContext {
   private final Map<ColumnReference, DeferredValue> deferredValues = new HashMap<>();
   private final Map<ColumnReference, ColumnOrigin> origins = new HashMap<>();
   private final Set<String> namedRelations = new LinkedHashSet<>();
+  private final Set<QualifiedName> absentRelations = new LinkedHashSet<>();
   private int viewReferenceCount;
   private int optionalOperatorCount;
   private int setCallCount;
@@ -409,6 +411,31 @@ public final class BindContext {
    */
   public Set<String> getNamedRelations() {
     return namedRelations;
+  }
+
+  /**
+   * Fails with 42P01 for the absent relation {@code name} of a literal, unless a schema change may
+   * yet create it.
+   */
+  public void requireCreatedRelation(String name) {
+    if (!isInViewText()) {
+      absentRelations.add(new QualifiedName(null, name));
+    }
+    if (!isSchemaChange()) {
+      checkCreatedRelations(Set.of());
+    }
+  }
+
+  /**
+   * Fails with 42P01 unless {@code createdNames} has all arguments of {@link
+   * #requireCreatedRelation}.
+   */
+  public void checkCreatedRelations(Set<String> createdNames) {
+    for (QualifiedName name : absentRelations) {
+      if (!createdNames.contains(name.name())) {
+        throw NameResolver.createUndefinedRelationError(name);
+      }
+    }
   }
 
   /** Returns {@code relation} in a form that has the same rows wherever a plan repeats it. */

@@ -53,10 +53,10 @@ final class CallParser {
   Expr.Call parseCall() {
     boolean isBuiltIn =
         tokens.peek().kind() == Kind.WORD && KEYWORD_FUNCTIONS.contains(tokens.peek().text());
-    boolean isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
+    boolean hasOwnSyntax = tokens.peek().kind() != Kind.QUOTED_IDENTIFIER;
     String name = tokens.parseLabel();
     if (tokens.accept(".")) {
-      isQuoted = tokens.peek().kind() == Kind.QUOTED_IDENTIFIER;
+      hasOwnSyntax = false;
       isBuiltIn = name.equals(SearchPath.SYSTEM_SCHEMA);
       name = (isBuiltIn ? "" : name + ".") + tokens.parseLabel();
     }
@@ -65,7 +65,7 @@ final class CallParser {
     }
     int start = tokens.getPosition();
     Expr.Call call =
-        switch (isQuoted ? "" : name) {
+        switch (hasOwnSyntax ? name : "") {
           case "extract" -> parseExtract();
           case "position" -> parsePosition();
           case "substring" -> parseSubstring();
@@ -169,14 +169,7 @@ final class CallParser {
         arguments.add(expressions.parseExpression());
       }
     }
-    if (arguments.size() == 3
-        && arguments.stream().skip(1).allMatch(Expr.StringLiteral.class::isInstance)) {
-      // Two strings are a pattern and its escape character, not a start and a length.
-      return Expr.Call.of(
-          "substring",
-          arguments.getFirst(),
-          Expr.Call.of("similar_to_escape", arguments.get(1), arguments.get(2)));
-    }
+
     return Expr.Call.of("substring", arguments.toArray(Expr[]::new));
   }
 

@@ -51,7 +51,7 @@ final class SchemaParser {
     }
     return table
         ? new Statement.DropTable(names, ifExists, cascade)
-        : new Statement.DropIndex(names, ifExists);
+        : new Statement.DropIndex(names, ifExists, cascade);
   }
 
   Statement parseTruncate() {

@@ -293,6 +293,6 @@ public record BoundStatement(
       implements TableRewrite {}
 
   /** DROP INDEX. The names are as in {@link DropTable}. */
-  public record DropIndex(List<QualifiedName> indexNames, boolean ifExists)
+  public record DropIndex(List<QualifiedName> indexNames, boolean ifExists, boolean cascade)
       implements TableRewrite {}
 }

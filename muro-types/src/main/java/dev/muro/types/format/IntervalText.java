@@ -110,7 +110,7 @@ final class IntervalText {
     boolean isDelimited =
         matcher.end() == body.length()
             || body.charAt(matcher.end()) == ' '
-            || DateTimeKeywords.isKeyword(word);
+            || (body.charAt(matcher.end()) != '-' && DateTimeKeywords.isKeyword(word));
     boolean isUnit =
         DateTimeField.findByName(word)
             .filter(

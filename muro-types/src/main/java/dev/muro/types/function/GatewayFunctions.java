@@ -9,6 +9,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.AttemptAccess;
+import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
@@ -276,7 +277,10 @@ public final class GatewayFunctions {
     NameString name = NameString.parse(text);
     SearchPath.checkSchemaExists(name.schema());
     String schema = CatalogFunctions.findRelationSchema(name, SearchPath.of(context));
-    if (SearchPath.USER_SCHEMA.equals(schema)) {
+    // Like a literal, the name must exist in the statement's catalog. The counters use a newer one.
+    CatalogAccess catalog = context.findAttachment(CatalogAccess.class);
+    if (SearchPath.USER_SCHEMA.equals(schema)
+        && (catalog == null || catalog.containsUserRelation(name.name()))) {
       return name.name();
     }
     throw schema != null && SystemRelations.containsName(schema, name.name())

@@ -49,14 +49,17 @@ final class RegexFunctions {
         TEXT,
         TEXT,
         (pattern, escape) -> RegexPatterns.convertSimilar((String) pattern, (String) escape));
+    functions.addImmutable("substring", List.of(TEXT, TEXT), TEXT, RegexFunctions::findSubstring);
     functions.addImmutable(
         "substring",
-        List.of(TEXT, TEXT),
+        List.of(TEXT, TEXT, TEXT),
         TEXT,
-        (values, context) -> {
-          RegexMatcher matcher = createMatcher(values, "", context);
-          return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
-        });
+        (values, context) ->
+            findSubstring(
+                new Object[] {
+                  values[0], RegexPatterns.convertSimilar((String) values[1], (String) values[2])
+                },
+                context));
     registerMatching(functions, "regexp_like", 2, BOOLEAN, (matcher, _) -> matcher.hasMatch());
     registerMatching(
         functions,
@@ -190,5 +193,10 @@ final class RegexFunctions {
       }
     }
     return result.append(text, start, text.length()).toString();
+  }
+
+  private static @Nullable String findSubstring(Object[] values, EvaluationContext context) {
+    RegexMatcher matcher = createMatcher(values, "", context);
+    return matcher.findNext() ? matcher.getGroup(Math.min(1, matcher.getGroupCount())) : null;
   }
 }

@@ -128,6 +128,15 @@ final class RegexParser {
     for (skipComments(); !lexer.isAtEnd() && !lexer.isAt("|") && !lexer.isAt(")"); skipComments()) {
       items.add(parseItem());
     }
+    // PostgreSQL ignores the preference of {1,1} on a last group that has none of its own.
+    if (!items.isEmpty()
+        && items.getLast() instanceof Repetition last
+        && last.minCount() == 1
+        && last.maxCount() == 1
+        && last.body().traits().needsDivision()
+        && last.body().traits().preference() == Preference.NONE) {
+      items.set(items.size() - 1, last.body());
+    }
     return Sequence.of(items);
   }
 

@@ -35,6 +35,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -274,12 +275,12 @@ public record ObjectBinder(BindContext context) {
       }
     } else {
       // The routines of one statement may depend on each other, so the first edit drops them all.
-      Catalog original = context.getNames().getCatalog();
-      if (findRoutine(original, drop.kind(), objectName).isPresent()) {
+
+      if (findDroppedRoutine(drop, objectName).isPresent()) {
         return Views.dropDefinitions(
             catalog,
             drop.names().stream()
-                .flatMap(each -> findRoutine(original, drop.kind(), each).stream())
+                .flatMap(each -> findDroppedRoutine(drop, each).stream())
                 .map(RoutineDescriptor::getSignature)
                 .toList(),
             drop.cascade());
@@ -292,6 +293,25 @@ public record ObjectBinder(BindContext context) {
     }
     notices.accept(new Notice(SqlState.SUCCESSFUL_COMPLETION, error.getMessage() + ", skipping"));
     return catalog;
+  }
+
+  /** With IF EXISTS, a routine is also absent if the type of a parameter is. */
+  private Optional<RoutineDescriptor> findDroppedRoutine(
+      Statement.DropObjects drop, Statement.ObjectName name) {
+    try {
+      return findRoutine(context.getNames().getCatalog(), drop.kind(), name);
+    } catch (MuroException e) {
+      if (drop.ifExists()
+          && Set.of(
+                  SqlState.UNDEFINED_OBJECT,
+                  SqlState.INVALID_SCHEMA_NAME,
+                  SqlState.UNDEFINED_TABLE,
+                  SqlState.UNDEFINED_COLUMN)
+              .contains(e.getSqlState())) {
+        return Optional.empty();
+      }
+      throw e;
+    }
   }
 
   private Optional<RoutineDescriptor> findRoutine(

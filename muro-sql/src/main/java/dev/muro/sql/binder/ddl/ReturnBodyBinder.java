@@ -26,6 +26,7 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the RETURN body of a function at its creation, so that it keeps its names like a view. */
@@ -41,6 +42,7 @@ public final class ReturnBodyBinder {
     TimeLiterals literals = new TimeLiterals(outer.getTimeLiterals().getSession());
     BindContext context = new BindContext(resolver, listInputTypes(routine), literals);
     SqlType type = bindBody(routine, context).columns().getFirst().type();
+    context.checkCreatedRelations(Set.of());
     List<SqlType> expected =
         routine.resultColumns().stream().map(RoutineDescriptor.Column::type).toList();
     if (!routine.returnsVoid()

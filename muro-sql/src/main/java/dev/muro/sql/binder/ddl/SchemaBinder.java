@@ -72,12 +72,21 @@ public final class SchemaBinder {
   private final List<String> columnNames = new ArrayList<>();
   private final Set<String> constraintNames = new HashSet<>();
 
+  /** The table and the sequences that the statement creates, which its literals may name. */
+  private final Set<String> createdNames = new HashSet<>();
+
   public SchemaBinder(BindContext context) {
     this.context = context;
     this.targets = new TargetResolver(context.getNames());
   }
 
   public BoundStatement.SchemaChange bindChange(Statement.SchemaStatement statement) {
+    BoundStatement.SchemaChange change = bindStatement(statement);
+    context.checkCreatedRelations(createdNames);
+    return change;
+  }
+
+  private BoundStatement.SchemaChange bindStatement(Statement.SchemaStatement statement) {
     return switch (statement) {
       case Statement.CreateTable create ->
           new BoundStatement.CreateTable(bindTable(create), create.ifNotExists(), sequenceEdits);
@@ -126,7 +135,7 @@ public final class SchemaBinder {
               resolveNames(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade());
       case Statement.DropIndex drop ->
           new BoundStatement.DropIndex(
-              resolveNames(drop.names(), drop.ifExists()), drop.ifExists());
+              resolveNames(drop.names(), drop.ifExists()), drop.ifExists(), drop.cascade());
     };
   }
 
@@ -139,6 +148,7 @@ public final class SchemaBinder {
 
   private TableDefinition bindTable(Statement.CreateTable create) {
     String table = targets.resolveNewName(create.name());
+    createdNames.add(table);
     collectNames(create);
     KeyDefinition primaryKey = bindPrimaryKey(table, create.constraints());
     List<ColumnDescriptor> columns = new ArrayList<>();
@@ -309,6 +319,7 @@ public final class SchemaBinder {
     SequenceDescriptor sequence =
         SequenceBinder.createSequence(catalog, name, type, options)
             .withOwner(new SequenceDescriptor.Owner(table, columnIndex, kind));
+    createdNames.add(name);
     sequenceEdits.add((current, _) -> SchemaObjects.createSequence(current, sequence));
     return new ColumnDescriptor(
         columnName,

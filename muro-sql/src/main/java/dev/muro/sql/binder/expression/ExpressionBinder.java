@@ -249,15 +249,14 @@ public final class ExpressionBinder {
       return bind(cast.operand());
     }
     SqlType type = context.getNames().resolveType(cast.type());
-    Expr operand =
-        (type.kind() == TypeKind.REGCLASS && cast.operand() instanceof Expr.StringLiteral literal)
-            ? new NameStringBinder(context).resolveRelationLiteral(literal)
-            : cast.operand();
+    if (type.kind().isNamedOid() && cast.operand() instanceof Expr.StringLiteral literal) {
+      return new NameStringBinder(context).bindObjectLiteral(literal, type, this);
+    }
     return new SystemCatalogBinder(context)
         .castValue(
             cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
                 ? builder.buildArray(bindAll(elements), type.getElementType())
-                : bind(operand),
+                : bind(cast.operand()),
             type);
   }
 

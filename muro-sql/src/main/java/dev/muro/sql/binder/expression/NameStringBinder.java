@@ -2,6 +2,7 @@ package dev.muro.sql.binder.expression;
 
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.TypeName;
@@ -10,6 +11,7 @@ import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.types.EnumType;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
@@ -62,19 +64,39 @@ record NameStringBinder(BindContext context) {
   }
 
   /**
-   * Returns {@code literal}, the operand of a cast to regclass, with its relation's present name.
+   * Returns the cast of {@code literal} to {@code type}, such as regclass. The object must exist.
    */
-  Expr.StringLiteral resolveRelationLiteral(Expr.StringLiteral literal) {
+  Expression bindObjectLiteral(Expr.StringLiteral literal, SqlType type, ExpressionBinder binder) {
+    boolean isRelation = type.kind() == TypeKind.REGCLASS;
+    Expression cast =
+        new SystemCatalogBinder(context)
+            .castValue(binder.bind(isRelation ? resolveRelationLiteral(literal) : literal), type);
+    if (!isRelation && context.isSchemaChange() && !context.isInViewText()) {
+      var _ =
+          Expressions.evaluate(
+              cast,
+              PostgresCatalog.attachCatalog(
+                  EvaluationContext.EMPTY, context.getNames().getCatalog()));
+    }
+    return cast;
+  }
+
+  /** Returns {@code literal} with its relation's present name. */
+  private Expr.StringLiteral resolveRelationLiteral(Expr.StringLiteral literal) {
     NameString original = NameString.tryParse(literal.value());
-    if (original == null || !(context.isInViewText() || context.isSchemaChange())) {
+    if (original == null || literal.value().matches("-|[0-9]+")) {
       return literal;
     }
     QualifiedName resolved = context.getNames().resolveRelation(original);
-    if (NameResolver.isUserObject(resolved)
-        && context.getNames().getCatalog().findTable(resolved.name()).isPresent()) {
-      context.getNamedRelations().add(resolved.name());
+    boolean isStored = context.isInViewText() || context.isSchemaChange();
+    if (NameResolver.isUserObject(resolved)) {
+      if (!context.getNames().getCatalog().containsName(resolved.name())) {
+        context.requireCreatedRelation(resolved.name());
+      } else if (isStored) {
+        context.getNamedRelations().add(resolved.name());
+      }
     }
-    if (resolved.name().equals(original.name())) {
+    if (!isStored || resolved.name().equals(original.name())) {
       return literal;
     }
     String text =
