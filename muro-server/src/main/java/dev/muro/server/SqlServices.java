@@ -1,5 +1,8 @@
 package dev.muro.server;
 
+import dev.muro.engine.batch.BatchService;
+import java.util.concurrent.CompletableFuture;
+
 import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -131,7 +134,9 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
           hints.preloadIndexes(
               catalog.getCatalog(), table -> statistics.getStatistics(table).rowCount());
         });
-    return new SqlServices(
+    // Batches run statements, and a statement starts them.
+    CompletableFuture<BatchService> batches = new CompletableFuture<>();
+    EngineServices engine =
         new EngineServices(
             environment.clock(),
             environment.controls(),
@@ -152,10 +157,12 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
                 data.allocatorControl(),
                 catalogStore,
                 data.jobs(),
+                batches::resultNow,
                 placements,
                 sequences),
             sessions,
-            views.listViews()),
-        refreshTasks);
+            views.listViews());
+    batches.complete(BatchService.start(engine, data.jobs(), executor));
+    return new SqlServices(engine, refreshTasks);
   }
 }

@@ -199,18 +199,24 @@ public final class HistoryChecker {
     finalState.ledgerRows.forEach(
         (account, rows) ->
             rows.stream()
-                .filter(row -> row.transferId() == run.transferId())
+                .filter(row -> isInterestRow(run, account, row))
                 .forEach(row -> interestRows.add(new AccountRow(account, row))));
     return interestRows;
   }
 
-  /** An interest run has a row in every account or in none, and its rows sum to zero. */
+  private boolean isInterestRow(Update.InterestRun run, int account, LedgerRow row) {
+    return account == Bank.INTEREST_PAYER_INDEX
+        ? bank.findAccountIndex(row.transferId() - Update.InterestRun.computeDebitBase(run.transferId())) >= 0
+        : row.transferId() == run.transferId();
+  }
+
+  /** An interest run's rows sum to zero. Once it is acknowledged, every customer's account has one. */
   private void matchInterestRows(Update.InterestRun run, Set<AccountRow> unmatchedRows) {
     List<AccountRow> rows = listInterestRows(run);
     boolean acknowledged = run.outcome() == Outcome.ACKNOWLEDGED;
-    boolean applied = acknowledged || (run.outcome().mayBeApplied() && !rows.isEmpty());
+    long creditCount = rows.stream().filter(row -> row.accountIndex() != Bank.INTEREST_PAYER_INDEX).count();
     long totalCents = rows.stream().mapToLong(row -> row.row().amountCents()).sum();
-    if (rows.size() != (applied ? bank.getParameters().accountCount() : 0) || totalCents != 0) {
+    if ((acknowledged && creditCount != bank.getParameters().accountCount() - 1) || totalCents != 0) {
       violations.add(
           Promise.P3,
           "interest run %d was %s but has %d rows that sum to %s",

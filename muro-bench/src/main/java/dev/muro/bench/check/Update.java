@@ -1,5 +1,7 @@
 package dev.muro.bench.check;
 
+import java.util.concurrent.TimeUnit;
+
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 
@@ -40,6 +42,16 @@ public sealed interface Update {
       int rateIndex, long quote, Interval interval, Outcome outcome, boolean hasUnknownAttempt)
       implements Update {}
 
-  /** Adds one row to every account: its interest, or for the bank's own account the total. */
-  record InterestRun(long transferId, Interval interval, Outcome outcome) implements Update {}
+  /**
+   * Adds a row with {@code transferId} to every account but the bank's own, which gets a row for each chunk.
+   */
+  record InterestRun(long transferId, Interval interval, Outcome outcome) implements Update {
+    /** No teller transfer has an identifier this far before the run's. */
+    private static final long DEBIT_OFFSET_MICROS = TimeUnit.DAYS.toMicros(30);
+
+    /** A chunk's debit has this identifier plus that of its lowest account. */
+    public static long computeDebitBase(long transferId) {
+      return transferId - DEBIT_OFFSET_MICROS;
+    }
+  }
 }

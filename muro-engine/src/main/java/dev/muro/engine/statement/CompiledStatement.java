@@ -1,5 +1,9 @@
 package dev.muro.engine.statement;
 
+import java.util.ArrayList;
+import dev.muro.raft.log.Entry;
+
+import dev.muro.sql.plan.ResultColumn.Source;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;
@@ -214,6 +218,13 @@ public final class CompiledStatement implements PreparedStatement {
 
   public Collection<String> getRelationNames() {
     return bound.relationNames();
+  }
+
+  /** Returns for each result column the column of a table or view that it repeats, or null. */
+  public List<@Nullable Source> listColumnSources() {
+    List<@Nullable Source> sources = new ArrayList<>();
+    bound.resultColumns().forEach(column -> sources.add(column.source()));
+    return sources;
   }
 
   public int getTextLength() {

@@ -1,5 +1,8 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.common.Bytes;
+import dev.muro.txn.api.ReadRequest;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.dependency.CatalogReadSet;
@@ -250,6 +253,22 @@ public final class ReadWriteTransaction extends AbstractTransaction
         statement,
         beginStatement(statement, context, ReadPolicy.LOCK),
         context.getEvaluationContext());
+  }
+
+  /**
+   * Locks and deletes {@code key}, which belongs to no table, before {@code prepared} executes.
+   *
+   * @return its value, or null if it is absent
+   */
+  public @Nullable Bytes removeValue(PreparedStatement prepared, StatementContext context, Bytes key) {
+    try {
+      KvTransaction current = beginStatement(bindStatement(prepared), context, ReadPolicy.LOCK);
+      Bytes value = Futures.await(current.readForUpdate(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
+      current.delete(key);
+      return value;
+    } catch (MuroException e) {
+      throw translateError(e);
+    }
   }
 
   private KvTransaction beginStatement(

@@ -55,6 +55,11 @@ public final class SystemKeys {
     return StorageKeys.createKey(1, Bytes.ofUtf8("join ").concat(secretHash));
   }
 
+  /** Returns the key of the state of the batch {@code name}. */
+  public static Bytes createBatchKey(String name) {
+    return StorageKeys.createKey(1, Bytes.ofUtf8("batch " + name));
+  }
+
   /** Returns the key of the progress of a rewrite's pass in stored formats 1 to 3. */
   public static Bytes createCheckpointKey(long rewriteId) {
     return StorageKeys.createKey(1, Bytes.ofUtf8("checkpoint " + rewriteId));

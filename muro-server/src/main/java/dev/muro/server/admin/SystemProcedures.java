@@ -1,5 +1,7 @@
 package dev.muro.server.admin;
 
+import dev.muro.engine.batch.BatchService;
+
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -33,6 +35,7 @@ public final class SystemProcedures implements ProcedureExecutor {
       AllocatorControl control,
       CatalogStore catalogStore,
       JobService jobs,
+      Supplier<BatchService> batches,
       PlacementStore placements,
       SequenceAllocator sequences) {
     Supplier<Catalog> catalog =
@@ -41,7 +44,7 @@ public final class SystemProcedures implements ProcedureExecutor {
           return catalogStore.getCache().getCatalog();
         };
     Stream.of(
-            JobProcedures.defineProcedures(jobs),
+            JobProcedures.defineProcedures(jobs, batches),
             new PolicyProcedures(topology, control, placements).defineProcedures(),
             new RecoveryProcedures(catalogStore, sequences, catalog).defineProcedures(),
             new DryRunProcedures(topology, control, catalog).defineProcedures(),

@@ -1,0 +1,59 @@
+package dev.muro.engine.batch;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.Codec;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvTransaction;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import java.util.Optional;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.common.Span;
+import dev.muro.types.SqlType;
+import dev.muro.schema.store.SystemKeys;
+
+/**
+ * The durable state of a batch name in the system group. It outlasts the jobs that work on it.
+ *
+ * @param batchId the identifier of its first job
+ * @param generation counts the attempts to store the chunks. Those of earlier attempts are never applied
+ * @param chunks null until all chunks of {@code generation} are stored
+ */
+record BatchRecord(long batchId, int generation, String query, String statement, @Nullable Chunks chunks, boolean isComplete) {
+  private static final Codec<BatchRecord> CODEC = Codec.ofStored(BatchRecord.class);
+
+  /**
+   * Describes the stored chunks.
+   *
+   * @param anchors contains the anchor of each chunk
+   */
+  record Chunks(List<SqlType> parameterTypes, Span anchors, long count) {}
+
+  /** Reads the record of {@code name}. Blocks. */
+  static Optional<BatchRecord> findRecord(KvClient client, String name) {
+    return Optional.ofNullable(ChunkStore.readFresh(client, new ReadRequest.Get(SystemKeys.createBatchKey(name))).getValue()).map(CODEC::decode);
+  }
+
+  void writeRecord(KvTransaction transaction, String name) {
+    transaction.put(SystemKeys.createBatchKey(name), CODEC.encode(this));
+  }
+
+  BatchRecord withChunks(Chunks storedChunks) {
+    return new BatchRecord(batchId, generation, query, statement, storedChunks, false);
+  }
+
+  BatchRecord toComplete(String lastStatement) {
+    return new BatchRecord(batchId, generation, query, lastStatement, chunks, true);
+  }
+
+  /** Returns the prefix of the keys of all generations' chunks. */
+  Bytes getBatchPrefix() {
+    return new BytesWriter().writeInt(ChunkStore.KEY_SPACE_ID).writeLong(batchId).toBytes();
+  }
+
+  /** Returns what precedes the anchor in the key of a chunk. */
+  Bytes getChunkPrefix() {
+    return new BytesWriter().writeRaw(getBatchPrefix()).writeInt(generation).toBytes();
+  }
+}

@@ -1,0 +1,17 @@
+package dev.muro.engine.batch;
+
+import dev.muro.common.Codec;
+import java.util.Map;
+
+/**
+ * The arguments of one call of {@code muro.run_batch}, and the payload of its job.
+ *
+ * @param settings the caller's session settings
+ */
+public record BatchRequest(String name, String query, String statement, Map<String, String> settings) {
+  static final Codec<BatchRequest> CODEC = Codec.ofStored(BatchRequest.class);
+
+  boolean hasSameSql(String otherQuery, String otherStatement) {
+    return query.equals(otherQuery) && statement.equals(otherStatement);
+  }
+}

@@ -1,0 +1,54 @@
+package dev.muro.engine.batch;
+
+import dev.muro.txn.api.KeyValue;
+import java.util.function.Consumer;
+import dev.muro.common.Futures;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
+import java.util.List;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.common.Span;
+import dev.muro.txn.api.Transactions;
+
+/**
+ * The chunks that are not applied yet. A chunk's key ends with its <em>anchor</em>, a key next to its first row, whose
+ * leader applies it. All methods block.
+ */
+record ChunkStore(KvClient client) {
+  /** Above every key space that a table can get. */
+  static final int KEY_SPACE_ID = Integer.MAX_VALUE - 1;
+
+  private static final int PAGE_BYTES = 1 << 20;
+  private static final int DELETION_PAGE_ROWS = 256;
+
+  static ReadResult readFresh(KvClient client, ReadRequest request) {
+    try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
+      return Futures.await(snapshot.read(List.of(request))).getFirst();
+    }
+  }
+
+  ReadResult scanChunks(Span span, int maxCount) {
+    return readFresh(client, new ReadRequest.Scan(span, false, maxCount, PAGE_BYTES));
+  }
+
+  void writeChunks(List<KeyValue> chunks) {
+    commitWrites(transaction -> chunks.forEach(chunk -> transaction.put(chunk.key(), chunk.value())));
+  }
+
+  void deleteChunks(Span span) {
+    for (Span remainder = span; remainder != null; ) {
+      ReadResult page = scanChunks(remainder, DELETION_PAGE_ROWS);
+      commitWrites(transaction -> page.rows().forEach(chunk -> transaction.delete(chunk.key())));
+      remainder = page.resumeSpan();
+    }
+  }
+
+  private void commitWrites(Consumer<KvTransaction> writes) {
+    var _ = Transactions.runWithRetries(client, KvClient.ANY_SCHEMA_VERSION, transaction -> {
+      writes.accept(transaction);
+      return true;
+    });
+  }
+}
