@@ -47,7 +47,7 @@ class BatchSqlTest extends ClusterTestBase {
     String call = formatCall("fees", "SELECT id FROM charged", statement);
 
     assertSqlState("23514", call);
-    assertThat(executeSql("SELECT count(*) FROM charged WHERE balance = 99")).containsExactly("2500");
+    assertThat(executeSql("SELECT count(*) FROM charged WHERE balance = 99")).containsExactly("2750");
     assertSqlState("42710", formatCall("fees", "SELECT id FROM charged WHERE id > 0", statement));
     executeSql("UPDATE charged SET balance = 100 WHERE id = 2900", "INSERT INTO charged VALUES (3001, 100)", call);
 

@@ -31,10 +31,10 @@ import dev.muro.pgwire.engine.TransactionOptions;
  */
 record ChunkWorker(EngineServices services, ChunkStore store, Executor executor) implements SpanPass.Worker<ChunkWorker.Request, ChunkWorker.Result> {
   private static final Duration STEP_DURATION = Duration.ofSeconds(1);
-  private static final int MAX_STEP_CHUNKS = 32;
+  private static final int MAX_STEP_CHUNKS = 128;
 
   /** One chunk executes while the others wait for their wide-area round trips. */
-  private static final int MAX_CONCURRENT_CHUNKS = 4;
+  private static final int MAX_CONCURRENT_CHUNKS = 8;
 
   /** Further attempts follow in a later step. */
   private static final int MAX_ATTEMPT_COUNT = 10;

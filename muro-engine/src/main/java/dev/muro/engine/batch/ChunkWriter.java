@@ -34,8 +34,8 @@ import dev.muro.types.Values;
 
 /** Runs a batch's query once, and stores its rows in chunks that each belong to one group. */
 final class ChunkWriter {
-  /** A chunk holds its rows' locks for about 30 ms before its commit. */
-  private static final int MAX_CHUNK_ROWS = 500;
+  /** An INSERT of up to 256 rows checks foreign keys at its commit, and so blocks no update of a parent row. */
+  private static final int MAX_CHUNK_ROWS = 250;
 
   private static final int MAX_CHUNK_BYTES = 256 << 10;
 

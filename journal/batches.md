@@ -1,0 +1,25 @@
+# Batches store their chunks, and each chunk's transaction deletes it
+
+**Problem.** An interest run over 30 million accounts in one transaction blocked their writers for ten minutes and failed at the 4 GiB limit.
+
+| Option | Why not |
+|---|---|
+| Pin the snapshot, rerun the query for each key range, and store a position | It needs a query that splits by key and repeats its rows. A batch that fails on Friday would hold back version collection until Monday. |
+| Commit each chunk with the job's checkpoint | Every commit then writes one key of the system group, so chunks run one at a time. |
+| Store the chunks in a table | It changes the catalog twice per batch, and shows in dumps. |
+
+**Chosen.** The rows are stored once, in a key space that no table uses. A chunk's transaction locks and deletes its key, so exactly-once needs no fence, clock or position,
+and survives splits, moves and two owners. The key ends with the storage key of the chunk's first row. An ordinary pass over the table's span therefore sends each chunk to the current
+leader of its rows. The cost is a two-phase commit per chunk, and one wide-area round trip before it locks any row.
+
+Only a complete set of chunks is applied. An owner that is lost during the query leaves an incomplete *generation*; its successor starts the next one at a new snapshot.
+
+## Chunk size
+
+300,000 accounts on three sites, where each chunk also debits one account at `hq`, on a busy machine:
+
+| Rows per chunk; chunks per leader | Accounts/s |
+|---|---|
+| 500; 4 | 1,700 |
+
+The postings' foreign key check share-locks the parent rows above 256 rows. All chunks then queued on the debited account, for a wide-area round trip each.
