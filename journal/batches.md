@@ -21,5 +21,6 @@ Only a complete set of chunks is applied. An owner that is lost during the query
 | Rows per chunk; chunks per leader | Accounts/s |
 |---|---|
 | 500; 4 | 1,700 |
+| 250; 8 | 16,700 |
 
 The postings' foreign key check share-locks the parent rows above 256 rows. All chunks then queued on the debited account, for a wide-area round trip each.

@@ -1,12 +1,10 @@
 package dev.muro.server;
 
-import dev.muro.engine.batch.BatchService;
-import java.util.concurrent.CompletableFuture;
-
 import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.engine.EngineServices;
+import dev.muro.engine.batch.BatchService;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.schedule.SpanSampler;
@@ -30,6 +28,7 @@ import dev.muro.server.status.SystemViews;
 import dev.muro.table.hint.HintDirectory;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**

@@ -1,19 +1,21 @@
 package dev.muro.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.sql.Connection;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** {@code muro.run_batch} through SQL. */
 @Timeout(120)
 class BatchSqlTest extends ClusterTestBase {
   private void createAccounts(String table, int rowCount) throws SQLException {
     executeSql(
-        "CREATE TABLE %s (id int PRIMARY KEY, balance numeric(9,2) NOT NULL CHECK (balance >= 0))".formatted(table),
+        "CREATE TABLE %s (id int PRIMARY KEY, balance numeric(9,2) NOT NULL CHECK (balance >= 0))"
+            .formatted(table),
         "INSERT INTO %s SELECT n, 100 FROM generate_series(1, %d) n".formatted(table, rowCount));
   }
 
@@ -24,9 +26,15 @@ class BatchSqlTest extends ClusterTestBase {
   @Test
   void appliesEachRowOnceAndIgnoresARepeatedCall() throws Exception {
     createAccounts("saved", 2600);
-    executeSql("CREATE TABLE postings (number serial, id int PRIMARY KEY REFERENCES saved, amount numeric, zone text)", "SET TIME ZONE 'Asia/Tokyo'");
+    executeSql(
+        "CREATE TABLE postings (number serial, id int PRIMARY KEY REFERENCES saved, amount numeric, zone text)",
+        "SET TIME ZONE 'Asia/Tokyo'");
     String query = "SELECT id, round(balance * id / 10000, 2) FROM saved";
-    String call = formatCall("interest", query, """
+    String call =
+        formatCall(
+            "interest",
+            query,
+            """
         WITH due AS (SELECT * FROM unnest($1, $2) AS due (id, amount)),
         posted AS (INSERT INTO postings (id, amount, zone) SELECT id, amount, current_setting('TimeZone') FROM due)
         UPDATE saved SET balance = balance + amount FROM due WHERE saved.id = due.id
@@ -34,9 +42,14 @@ class BatchSqlTest extends ClusterTestBase {
 
     executeSql(call, call);
 
-    assertThat(executeSql("SELECT count(*) FROM saved JOIN postings USING (id) WHERE amount = id / 100.0 AND balance = 100 + amount AND zone = 'Asia/Tokyo'")).containsExactly("2600");
-    assertThat(executeSql("SELECT state FROM muro.jobs WHERE kind = 'batch' AND name = 'interest'")).containsExactly("succeeded");
-    assertSqlState("42710", formatCall("interest", query, "DELETE FROM postings WHERE id = ANY ($1)"));
+    assertThat(
+            executeSql(
+                "SELECT count(*) FROM saved JOIN postings USING (id) WHERE amount = id / 100.0 AND balance = 100 + amount AND zone = 'Asia/Tokyo'"))
+        .containsExactly("2600");
+    assertThat(executeSql("SELECT state FROM muro.jobs WHERE kind = 'batch' AND name = 'interest'"))
+        .containsExactly("succeeded");
+    assertSqlState(
+        "42710", formatCall("interest", query, "DELETE FROM postings WHERE id = ANY ($1)"));
   }
 
   @Test
@@ -47,9 +60,13 @@ class BatchSqlTest extends ClusterTestBase {
     String call = formatCall("fees", "SELECT id FROM charged", statement);
 
     assertSqlState("23514", call);
-    assertThat(executeSql("SELECT count(*) FROM charged WHERE balance = 99")).containsExactly("2750");
+    assertThat(executeSql("SELECT count(*) FROM charged WHERE balance = 99"))
+        .containsExactly("2750");
     assertSqlState("42710", formatCall("fees", "SELECT id FROM charged WHERE id > 0", statement));
-    executeSql("UPDATE charged SET balance = 100 WHERE id = 2900", "INSERT INTO charged VALUES (3001, 100)", call);
+    executeSql(
+        "UPDATE charged SET balance = 100 WHERE id = 2900",
+        "INSERT INTO charged VALUES (3001, 100)",
+        call);
 
     assertThat(executeSql("SELECT id FROM charged WHERE balance <> 99")).containsExactly("3001");
   }
@@ -57,7 +74,11 @@ class BatchSqlTest extends ClusterTestBase {
   @Test
   void outlivesItsClientAndALockWait() throws Exception {
     createAccounts("locked", 1200);
-    String call = formatCall("bonus", "SELECT id FROM locked", "UPDATE locked SET balance = balance + 1 WHERE id = ANY ($1)");
+    String call =
+        formatCall(
+            "bonus",
+            "SELECT id FROM locked",
+            "UPDATE locked SET balance = balance + 1 WHERE id = ANY ($1)");
     try (Connection writer = cluster.connect(2)) {
       TestCluster.executeSql(writer, "BEGIN", "SELECT 1 FROM locked WHERE id = 1100 FOR UPDATE");
       executeSql("SET statement_timeout = '2s'");
@@ -79,14 +100,23 @@ class BatchSqlTest extends ClusterTestBase {
         "CREATE TYPE grade AS ENUM ('low', 'high')",
         "CREATE TABLE graded (number int, label text, grade grade)",
         "CREATE PROCEDURE insert_grades(numbers int[], labels text[], grades grade[]) LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE 'discarded'; INSERT INTO graded SELECT * FROM unnest(numbers, labels, grades); END $$",
-        formatCall("grades", "SELECT n, nullif(n % 2, 0)::text, 'high'::grade FROM generate_series(1, 1001) n", "CALL insert_grades($1, $2, $3)"),
+        formatCall(
+            "grades",
+            "SELECT n, nullif(n % 2, 0)::text, 'high'::grade FROM generate_series(1, 1001) n",
+            "CALL insert_grades($1, $2, $3)"),
         formatCall("empty", "SELECT 1 WHERE false", "DELETE FROM graded"));
 
-    assertThat(executeSql("SELECT concat_ws(' ', count(*), count(DISTINCT number), count(label), min(grade)) FROM graded")).containsExactly("1001 1001 501 high");
+    assertThat(
+            executeSql(
+                "SELECT concat_ws(' ', count(*), count(DISTINCT number), count(label), min(grade)) FROM graded"))
+        .containsExactly("1001 1001 501 high");
   }
 
   @ParameterizedTest
-  @CsvSource(delimiter = '|', textBlock = """
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
       42601 | SELEC 1 | SELECT 1
       42P01 | SELECT 1 | DELETE FROM missing
       22012 | SELECT 1 / (n - 700) FROM generate_series(1, 900) n | SELECT 1

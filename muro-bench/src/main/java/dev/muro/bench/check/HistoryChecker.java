@@ -206,17 +206,23 @@ public final class HistoryChecker {
 
   private boolean isInterestRow(Update.InterestRun run, int account, LedgerRow row) {
     return account == Bank.INTEREST_PAYER_INDEX
-        ? bank.findAccountIndex(row.transferId() - Update.InterestRun.computeDebitBase(run.transferId())) >= 0
+        ? bank.findAccountIndex(
+                row.transferId() - Update.InterestRun.computeDebitBase(run.transferId()))
+            >= 0
         : row.transferId() == run.transferId();
   }
 
-  /** An interest run's rows sum to zero. Once it is acknowledged, every customer's account has one. */
+  /**
+   * An interest run's rows sum to zero. Once it is acknowledged, every customer's account has one.
+   */
   private void matchInterestRows(Update.InterestRun run, Set<AccountRow> unmatchedRows) {
     List<AccountRow> rows = listInterestRows(run);
     boolean acknowledged = run.outcome() == Outcome.ACKNOWLEDGED;
-    long creditCount = rows.stream().filter(row -> row.accountIndex() != Bank.INTEREST_PAYER_INDEX).count();
+    long creditCount =
+        rows.stream().filter(row -> row.accountIndex() != Bank.INTEREST_PAYER_INDEX).count();
     long totalCents = rows.stream().mapToLong(row -> row.row().amountCents()).sum();
-    if ((acknowledged && creditCount != bank.getParameters().accountCount() - 1) || totalCents != 0) {
+    if ((acknowledged && creditCount != bank.getParameters().accountCount() - 1)
+        || totalCents != 0) {
       violations.add(
           Promise.P3,
           "interest run %d was %s but has %d rows that sum to %s",

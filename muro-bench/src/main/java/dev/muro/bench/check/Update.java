@@ -1,9 +1,8 @@
 package dev.muro.bench.check;
 
-import java.util.concurrent.TimeUnit;
-
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import java.util.concurrent.TimeUnit;
 
 /** An update that a client sent, with its outcome. */
 @JsonTypeInfo(use = JsonTypeInfo.Id.SIMPLE_NAME)
@@ -43,7 +42,8 @@ public sealed interface Update {
       implements Update {}
 
   /**
-   * Adds a row with {@code transferId} to every account but the bank's own, which gets a row for each chunk.
+   * Adds a row with {@code transferId} to every account but the bank's own, which gets a row for
+   * each chunk.
    */
   record InterestRun(long transferId, Interval interval, Outcome outcome) implements Update {
     /** No teller transfer has an identifier this far before the run's. */

@@ -5,8 +5,6 @@ import dev.muro.bench.check.Interval;
 import dev.muro.bench.check.Outcome;
 import dev.muro.bench.check.Update;
 import dev.muro.bench.cluster.FailoverConnection;
-import dev.muro.bench.cluster.FailureKind;
-import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.function.LongSupplier;
@@ -40,28 +38,41 @@ public final class InterestRunner {
           }
         }
         long endNanos = System.nanoTime();
-        context.history().addUpdate(new Update.InterestRun(transferId, new Interval(startNanos, endNanos), failure == null ? Outcome.ACKNOWLEDGED : Outcome.UNKNOWN));
+        context
+            .history()
+            .addUpdate(
+                new Update.InterestRun(
+                    transferId,
+                    new Interval(startNanos, endNanos),
+                    failure == null ? Outcome.ACKNOWLEDGED : Outcome.UNKNOWN));
         return new Result(attemptCount, (endNanos - startNanos) / 1e9, failure);
       }
     }
   }
 
-  private static void callBatch(Bank bank, FailoverConnection connection, long transferId) throws SQLException {
+  private static void callBatch(Bank bank, FailoverConnection connection, long transferId)
+      throws SQLException {
     long payerId = bank.getAccountId(Bank.INTEREST_PAYER_INDEX);
-    String query = "SELECT account_id, %s AS amount FROM accounts WHERE account_id <> %d".formatted(Bank.INTEREST_EXPRESSION, payerId);
+    String query =
+        "SELECT account_id, %s AS amount FROM accounts WHERE account_id <> %d"
+            .formatted(Bank.INTEREST_EXPRESSION, payerId);
     String statement = formatChunkStatement(payerId, transferId);
     try {
-      connection.execute("CALL muro.run_batch('interest %d', $sql$%s$sql$, $sql$%s$sql$)".formatted(transferId, query, statement));
+      connection.execute(
+          "CALL muro.run_batch('interest %d', $sql$%s$sql$, $sql$%s$sql$)"
+              .formatted(transferId, query, statement));
     } catch (SQLException e) {
       if (!INVALID_SCHEMA_NAME.equals(e.getSQLState())) {
         throw e;
       }
       // PostgreSQL has no batches, so all rows form one chunk.
-      connection.execute("""
+      connection.execute(
+          """
           DO $body$ DECLARE chunk record; BEGIN
           SELECT array_agg(account_id) AS ids, array_agg(amount) AS amounts INTO chunk FROM (%s) due;
           EXECUTE $sql$%s$sql$ USING chunk.ids, chunk.amounts; END $body$
-          """.formatted(query, statement));
+          """
+              .formatted(query, statement));
     }
   }
 
@@ -77,6 +88,12 @@ public final class InterestRunner {
           INSERT INTO transactions (account_id, transfer_id, counterparty_id, amount, posted_at, memo)
           SELECT *, 'interest' FROM entries)
         UPDATE accounts SET balance = balance + amount FROM entries WHERE accounts.account_id = entries.account_id
-        """.formatted(payerId, transferId, Bank.formatTimestampConstant(transferId), debitBase, Bank.formatTimestampConstant(debitBase));
+        """
+        .formatted(
+            payerId,
+            transferId,
+            Bank.formatTimestampConstant(transferId),
+            debitBase,
+            Bank.formatTimestampConstant(debitBase));
   }
 }

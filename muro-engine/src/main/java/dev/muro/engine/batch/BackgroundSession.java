@@ -1,20 +1,19 @@
 package dev.muro.engine.batch;
 
-import java.time.temporal.ChronoUnit;
 import dev.muro.common.Clock;
-import java.time.Duration;
-import dev.muro.types.EvaluationContext;
-import java.time.Instant;
 import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
+import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.pgwire.settings.Settings;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
-import dev.muro.pgwire.settings.Settings;
-import dev.muro.common.SqlState;
-import dev.muro.pgwire.engine.StatementContext;
-
-import dev.muro.pgwire.engine.Cancellation;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The session of one statement that has no client. It discards notices. */
 final class BackgroundSession implements StatementContext, SessionAccess {
@@ -31,35 +30,47 @@ final class BackgroundSession implements StatementContext, SessionAccess {
     this.initialSettings = settings;
     this.settings = settings;
     Instant now = Instant.EPOCH.plusNanos(clock.getWallNanos()).truncatedTo(ChronoUnit.MICROS);
-    evaluation = new EvaluationContext(parameters, now, now, settings.getTimeZone(), settings.getValues());
+    evaluation =
+        new EvaluationContext(parameters, now, now, settings.getTimeZone(), settings.getValues());
   }
 
   @Override
-  public EvaluationContext getEvaluationContext() { return evaluation.attach(this); }
+  public EvaluationContext getEvaluationContext() {
+    return evaluation.attach(this);
+  }
 
   @Override
-  public Cancellation getCancellation() { return cancellation; }
+  public Cancellation getCancellation() {
+    return cancellation;
+  }
 
   @Override
-  public Duration getLockTimeout() { return LOCK_TIMEOUT; }
+  public Duration getLockTimeout() {
+    return LOCK_TIMEOUT;
+  }
 
   @Override
   public void reportNotice(String sqlStateCode, String message) {}
 
   @Override
   public void reportStaleRead(Instant readTimestamp, String ageDetail) {
-    throw new IllegalStateException("a background statement got a stale snapshot at " + readTimestamp);
+    throw new IllegalStateException(
+        "a background statement got a stale snapshot at " + readTimestamp);
   }
 
   @Override
   public void sendNotice(String severity, String sqlStateCode, String message) {}
 
   @Override
-  public boolean admitsSeverity(String severity) { return false; }
+  public boolean admitsSeverity(String severity) {
+    return false;
+  }
 
   @Override
   public String setVariable(String name, @Nullable String value, boolean isLocal) {
-    settings = settings.withValue(name, value != null ? value : initialSettings.getValues().getOrDefault(name, ""));
+    settings =
+        settings.withValue(
+            name, value != null ? value : initialSettings.getValues().getOrDefault(name, ""));
     return settings.getValue(name);
   }
 
@@ -75,19 +86,28 @@ final class BackgroundSession implements StatementContext, SessionAccess {
   }
 
   @Override
-  public SearchPath getSearchPath() { return settings.getSearchPath(); }
+  public SearchPath getSearchPath() {
+    return settings.getSearchPath();
+  }
 
   @Override
-  public boolean isReadOnly() { return false; }
+  public boolean isReadOnly() {
+    return false;
+  }
 
   @Override
-  public void clearCancellation() { cancellation.reset(); }
+  public void clearCancellation() {
+    cancellation.reset();
+  }
 
   @Override
-  public SequenceValues getSequenceValues() { return sequenceValues; }
+  public SequenceValues getSequenceValues() {
+    return sequenceValues;
+  }
 
   @Override
   public boolean signalSession(int processId, boolean terminates) {
-    throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "signalling a session from a batch is not supported");
+    throw new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "signalling a session from a batch is not supported");
   }
 }

@@ -3,24 +3,31 @@ package dev.muro.engine.batch;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
+import dev.muro.common.Span;
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
 import dev.muro.txn.api.ReadRequest;
-import dev.muro.common.Span;
 import dev.muro.types.SqlType;
-import dev.muro.schema.store.SystemKeys;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of a batch name in the system group. It outlasts the jobs that work on it.
  *
  * @param batchId the identifier of its first job
- * @param generation counts the attempts to store the chunks. Those of earlier attempts are never applied
+ * @param generation counts the attempts to store the chunks. Those of earlier attempts are never
+ *     applied
  * @param chunks null until all chunks of {@code generation} are stored
  */
-record BatchRecord(long batchId, int generation, String query, String statement, @Nullable Chunks chunks, boolean isComplete) {
+record BatchRecord(
+    long batchId,
+    int generation,
+    String query,
+    String statement,
+    @Nullable Chunks chunks,
+    boolean isComplete) {
   private static final Codec<BatchRecord> CODEC = Codec.ofStored(BatchRecord.class);
 
   /**
@@ -32,7 +39,10 @@ record BatchRecord(long batchId, int generation, String query, String statement,
 
   /** Reads the record of {@code name}. Blocks. */
   static Optional<BatchRecord> findRecord(KvClient client, String name) {
-    return Optional.ofNullable(ChunkStore.readFresh(client, new ReadRequest.Get(SystemKeys.createBatchKey(name))).getValue()).map(CODEC::decode);
+    return Optional.ofNullable(
+            ChunkStore.readFresh(client, new ReadRequest.Get(SystemKeys.createBatchKey(name)))
+                .getValue())
+        .map(CODEC::decode);
   }
 
   void writeRecord(KvTransaction transaction, String name) {

@@ -8,7 +8,8 @@ import java.util.Map;
  *
  * @param settings the caller's session settings
  */
-public record BatchRequest(String name, String query, String statement, Map<String, String> settings) {
+public record BatchRequest(
+    String name, String query, String statement, Map<String, String> settings) {
   static final Codec<BatchRequest> CODEC = Codec.ofStored(BatchRequest.class);
 
   boolean hasSameSql(String otherQuery, String otherStatement) {

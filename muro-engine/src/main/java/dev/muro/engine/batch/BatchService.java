@@ -1,29 +1,31 @@
 package dev.muro.engine.batch;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
-import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
-import java.util.concurrent.Executor;
+import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobService;
 import dev.muro.jobs.JobType;
-import java.util.List;
-import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
-import java.util.Optional;
-import dev.muro.pgwire.settings.Settings;
-import dev.muro.common.Span;
 import dev.muro.jobs.SpanPass;
-import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.StatementContext;
-import static java.util.Objects.requireNonNull;
+import dev.muro.pgwire.settings.Settings;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Executor;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the jobs of {@code muro.run_batch}; see docs/batches.md. Thread-safe. */
 public final class BatchService implements JobType {
   private static final String KIND = "batch";
   private static final int MAX_NAME_LENGTH = 256;
-  private static final Codec<ChunkWorker.Result> CHECKPOINT_CODEC = Codec.ofStored(ChunkWorker.Result.class);
+  private static final Codec<ChunkWorker.Result> CHECKPOINT_CODEC =
+      Codec.ofStored(ChunkWorker.Result.class);
 
   private final EngineServices services;
   private final JobService jobs;
@@ -34,7 +36,12 @@ public final class BatchService implements JobType {
     this.services = services;
     this.jobs = jobs;
     store = new ChunkStore(services.client().withoutSampling());
-    pass = jobs.registerPass(KIND, Codec.of(ChunkWorker.Request.class), Codec.of(ChunkWorker.Result.class), new ChunkWorker(services, store, executor));
+    pass =
+        jobs.registerPass(
+            KIND,
+            Codec.of(ChunkWorker.Request.class),
+            Codec.of(ChunkWorker.Result.class),
+            new ChunkWorker(services, store, executor));
   }
 
   /** Lets this node own batches and apply their chunks, on threads of {@code executor}. */
@@ -47,17 +54,26 @@ public final class BatchService implements JobType {
   /** Starts, joins or resumes the batch of {@code request}, and blocks until its job has ended. */
   public void runBatch(BatchRequest request, StatementContext context) {
     if (request.name().isEmpty() || request.name().length() > MAX_NAME_LENGTH) {
-      throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, "argument name must have 1 to " + MAX_NAME_LENGTH + " characters");
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "argument name must have 1 to " + MAX_NAME_LENGTH + " characters");
     }
     if (findMatchingRecord(request).filter(BatchRecord::isComplete).isPresent()) {
-      context.reportNotice(SqlState.DUPLICATE_OBJECT.getCode(), "batch \"%s\" is already complete, skipping".formatted(request.name()));
+      context.reportNotice(
+          SqlState.DUPLICATE_OBJECT.getCode(),
+          "batch \"%s\" is already complete, skipping".formatted(request.name()));
       return;
     }
     long jobId = jobs.startJob(KIND, request.name(), BatchRequest.CODEC.encode(request));
-    boolean runsOtherSql = jobs.findJob(jobId)
-        .filter(job -> !job.state().isFinished())
-        .filter(job -> !BatchRequest.CODEC.decode(job.payload()).hasSameSql(request.query(), request.statement()))
-        .isPresent();
+    boolean runsOtherSql =
+        jobs.findJob(jobId)
+            .filter(job -> !job.state().isFinished())
+            .filter(
+                job ->
+                    !BatchRequest.CODEC
+                        .decode(job.payload())
+                        .hasSameSql(request.query(), request.statement()))
+            .isPresent();
     if (runsOtherSql) {
       throw createNameConflict(request);
     }
@@ -66,12 +82,18 @@ public final class BatchService implements JobType {
     var _ = findMatchingRecord(request);
   }
 
-  /** Fails with 42710 if the name belongs to other SQL. An unfinished batch may get a corrected statement. */
+  /**
+   * Fails with 42710 if the name belongs to other SQL. An unfinished batch may get a corrected
+   * statement.
+   */
   private Optional<BatchRecord> findMatchingRecord(BatchRequest request) {
     Optional<BatchRecord> stored = BatchRecord.findRecord(store.client(), request.name());
     if (stored
         .filter(batch -> batch.chunks() != null)
-        .filter(batch -> !request.hasSameSql(batch.query(), batch.isComplete() ? batch.statement() : request.statement()))
+        .filter(
+            batch ->
+                !request.hasSameSql(
+                    batch.query(), batch.isComplete() ? batch.statement() : request.statement()))
         .isPresent()) {
       throw createNameConflict(request);
     }
@@ -79,7 +101,9 @@ public final class BatchService implements JobType {
   }
 
   private static MuroException createNameConflict(BatchRequest request) {
-    return new MuroException(SqlState.DUPLICATE_OBJECT, "batch \"%s\" already exists with another query or statement".formatted(request.name()));
+    return new MuroException(
+        SqlState.DUPLICATE_OBJECT,
+        "batch \"%s\" already exists with another query or statement".formatted(request.name()));
   }
 
   @Override
@@ -87,41 +111,65 @@ public final class BatchService implements JobType {
     BatchRequest request = BatchRequest.CODEC.decode(context.getJob().payload());
     services.catalogStore().refreshCache();
     Optional<BatchRecord> stored = findMatchingRecord(request);
-    BatchRecord batch = stored.filter(record -> record.chunks() != null).orElseGet(() -> storeChunks(context, request, stored.orElse(null)));
+    BatchRecord batch =
+        stored
+            .filter(record -> record.chunks() != null)
+            .orElseGet(() -> storeChunks(context, request, stored.orElse(null)));
     BatchRecord.Chunks chunks = requireNonNull(batch.chunks());
     Progress progress = new Progress(context, chunks.count());
-    var _ = pass.processSpans(context,
-        new ChunkWorker.Request(batch.getChunkPrefix(), request.statement(), chunks.parameterTypes(), request.settings()),
-        List.of(chunks.anchors()), progress);
+    var _ =
+        pass.processSpans(
+            context,
+            new ChunkWorker.Request(
+                batch.getChunkPrefix(),
+                request.statement(),
+                chunks.parameterTypes(),
+                request.settings()),
+            List.of(chunks.anchors()),
+            progress);
     // Former owners may have added to the abandoned generations.
     store.deleteChunks(new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
     saveRecord(context, batch.toComplete(request.statement()));
   }
 
-  private BatchRecord storeChunks(JobContext context, BatchRequest request, @Nullable BatchRecord abandoned) {
+  private BatchRecord storeChunks(
+      JobContext context, BatchRequest request, @Nullable BatchRecord abandoned) {
     Settings settings = Settings.createDefaults(request.settings());
     CompiledStatement query = BatchStatements.prepareQuery(services, request.query(), settings);
-    var _ = BatchStatements.prepareStatement(services, request.statement(), ChunkWriter.listParameterTypes(query), settings);
-    BatchRecord batch = new BatchRecord(
-        abandoned == null ? context.getJob().id() : abandoned.batchId(),
-        abandoned == null ? 0 : abandoned.generation() + 1,
-        request.query(), request.statement(), null, false);
+    var _ =
+        BatchStatements.prepareStatement(
+            services, request.statement(), ChunkWriter.listParameterTypes(query), settings);
+    BatchRecord batch =
+        new BatchRecord(
+            abandoned == null ? context.getJob().id() : abandoned.batchId(),
+            abandoned == null ? 0 : abandoned.generation() + 1,
+            request.query(),
+            request.statement(),
+            null,
+            false);
     saveRecord(context, batch);
     store.deleteChunks(new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
-    batch = batch.withChunks(new ChunkWriter(services, store, query, batch.getChunkPrefix())
-        .storeChunks(new BackgroundSession(settings, services.clock(), new Object[0])));
+    batch =
+        batch.withChunks(
+            new ChunkWriter(services, store, query, batch.getChunkPrefix())
+                .storeChunks(new BackgroundSession(settings, services.clock(), new Object[0])));
     saveRecord(context, batch);
     return batch;
   }
 
   private static void saveRecord(JobContext context, BatchRecord batch) {
-    context.saveCheckpoint(Bytes.EMPTY, 0, transaction -> batch.writeRecord(transaction, context.getJob().name()));
+    context.saveCheckpoint(
+        Bytes.EMPTY, 0, transaction -> batch.writeRecord(transaction, context.getJob().name()));
   }
 
-  /** Deletes the chunks of a query that has not finished. Those of a finished one stay for the next call. */
+  /**
+   * Deletes the chunks of a query that has not finished. Those of a finished one stay for the next
+   * call.
+   */
   @Override
   public void revertJob(JobContext context) {
-    BatchRecord batch = BatchRecord.findRecord(store.client(), context.getJob().name()).orElse(null);
+    BatchRecord batch =
+        BatchRecord.findRecord(store.client(), context.getJob().name()).orElse(null);
     if (batch != null && batch.chunks() == null) {
       // The commit proves that the record was read before a later job could begin a generation.
       saveRecord(context, batch);
@@ -138,7 +186,8 @@ public final class BatchService implements JobType {
     Progress(JobContext context, long totalCount) {
       this.context = context;
       this.totalCount = totalCount;
-      appliedCount = context.findCheckpoint(CHECKPOINT_CODEC).map(ChunkWorker.Result::chunkCount).orElse(0L);
+      appliedCount =
+          context.findCheckpoint(CHECKPOINT_CODEC).map(ChunkWorker.Result::chunkCount).orElse(0L);
     }
 
     @Override
@@ -148,7 +197,9 @@ public final class BatchService implements JobType {
 
     @Override
     public void saveProgress(List<Span> remainingSpans) {
-      context.saveCheckpoint(CHECKPOINT_CODEC.encode(new ChunkWorker.Result(appliedCount)), (double) appliedCount / Math.max(1, totalCount));
+      context.saveCheckpoint(
+          CHECKPOINT_CODEC.encode(new ChunkWorker.Result(appliedCount)),
+          (double) appliedCount / Math.max(1, totalCount));
     }
   }
 }

@@ -1,20 +1,20 @@
 package dev.muro.engine.batch;
 
-import dev.muro.txn.api.KeyValue;
-import java.util.function.Consumer;
 import dev.muro.common.Futures;
+import dev.muro.common.Span;
+import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
-import java.util.List;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
-import dev.muro.common.Span;
 import dev.muro.txn.api.Transactions;
+import java.util.List;
+import java.util.function.Consumer;
 
 /**
- * The chunks that are not applied yet. A chunk's key ends with its <em>anchor</em>, a key next to its first row, whose
- * leader applies it. All methods block.
+ * The chunks that are not applied yet. A chunk's key ends with its <em>anchor</em>, a key next to
+ * its first row, whose leader applies it. All methods block.
  */
 record ChunkStore(KvClient client) {
   /** Above every key space that a table can get. */
@@ -34,7 +34,8 @@ record ChunkStore(KvClient client) {
   }
 
   void writeChunks(List<KeyValue> chunks) {
-    commitWrites(transaction -> chunks.forEach(chunk -> transaction.put(chunk.key(), chunk.value())));
+    commitWrites(
+        transaction -> chunks.forEach(chunk -> transaction.put(chunk.key(), chunk.value())));
   }
 
   void deleteChunks(Span span) {
@@ -46,9 +47,13 @@ record ChunkStore(KvClient client) {
   }
 
   private void commitWrites(Consumer<KvTransaction> writes) {
-    var _ = Transactions.runWithRetries(client, KvClient.ANY_SCHEMA_VERSION, transaction -> {
-      writes.accept(transaction);
-      return true;
-    });
+    var _ =
+        Transactions.runWithRetries(
+            client,
+            KvClient.ANY_SCHEMA_VERSION,
+            transaction -> {
+              writes.accept(transaction);
+              return true;
+            });
   }
 }

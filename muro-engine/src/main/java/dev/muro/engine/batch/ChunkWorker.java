@@ -1,35 +1,36 @@
 package dev.muro.engine.batch;
 
-import dev.muro.txn.api.KeyValue;
-import java.util.ArrayList;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
-import dev.muro.engine.statement.CompiledStatement;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.muro.engine.EngineServices;
-import java.util.concurrent.Executor;
 import dev.muro.common.Futures;
-import java.util.List;
-import java.util.Map;
 import dev.muro.common.MuroException;
-import dev.muro.txn.api.ReadResult;
-import dev.muro.engine.transaction.ReadWriteTransaction;
-import dev.muro.pgwire.engine.RetryTransactionException;
-import dev.muro.types.RowCodec;
-import dev.muro.pgwire.settings.Settings;
 import dev.muro.common.Span;
-import dev.muro.jobs.SpanPass;
 import dev.muro.common.SqlState;
-import dev.muro.types.SqlType;
+import dev.muro.engine.EngineServices;
+import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.engine.transaction.ReadWriteTransaction;
+import dev.muro.jobs.SpanPass;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.pgwire.settings.Settings;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.types.RowCodec;
+import dev.muro.types.SqlType;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 
 /**
- * Applies the chunks whose anchors this node leads. A chunk's transaction deletes the chunk, so no repeated request,
- * former leader or unknown commit can apply it twice. Thread-safe.
+ * Applies the chunks whose anchors this node leads. A chunk's transaction deletes the chunk, so no
+ * repeated request, former leader or unknown commit can apply it twice. Thread-safe.
  */
-record ChunkWorker(EngineServices services, ChunkStore store, Executor executor) implements SpanPass.Worker<ChunkWorker.Request, ChunkWorker.Result> {
+record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
+    implements SpanPass.Worker<ChunkWorker.Request, ChunkWorker.Result> {
   private static final Duration STEP_DURATION = Duration.ofSeconds(1);
   private static final int MAX_STEP_CHUNKS = 128;
 
@@ -39,33 +40,49 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
   /** Further attempts follow in a later step. */
   private static final int MAX_ATTEMPT_COUNT = 10;
 
-  record Request(Bytes chunkPrefix, String statement, List<SqlType> parameterTypes, Map<String, String> settings) {}
+  record Request(
+      Bytes chunkPrefix,
+      String statement,
+      List<SqlType> parameterTypes,
+      Map<String, String> settings) {}
 
   record Result(long chunkCount) {}
 
   @Override
   public SpanPass.Step<Result> processPrefix(Request request, Span anchors) {
     Bytes prefix = request.chunkPrefix();
-    ReadResult page = store.scanChunks(new Span(prefix.concat(anchors.start()), prefix.concat(anchors.end())), MAX_STEP_CHUNKS);
+    ReadResult page =
+        store.scanChunks(
+            new Span(prefix.concat(anchors.start()), prefix.concat(anchors.end())),
+            MAX_STEP_CHUNKS);
     Bytes nextKey = page.resumeSpan() == null ? null : page.resumeSpan().start();
     int appliedCount = page.rows().isEmpty() ? 0 : applyFirstChunks(request, page.rows());
     if (appliedCount < page.rows().size()) {
       nextKey = page.rows().get(appliedCount).key();
     }
     return new SpanPass.Step<>(
-        nextKey == null ? null : new Span(nextKey.slice(prefix.length(), nextKey.length()), anchors.end()),
+        nextKey == null
+            ? null
+            : new Span(nextKey.slice(prefix.length(), nextKey.length()), anchors.end()),
         new Result(appliedCount));
   }
 
-  /** Returns how many of {@code chunks} it has applied. No chunk is running when it returns or throws. */
+  /**
+   * Returns how many of {@code chunks} it has applied. No chunk is running when it returns or
+   * throws.
+   */
   private int applyFirstChunks(Request request, List<KeyValue> chunks) {
     Settings settings = Settings.createDefaults(request.settings());
-    CompiledStatement statement = BatchStatements.prepareStatement(services, request.statement(), request.parameterTypes(), settings);
+    CompiledStatement statement =
+        BatchStatements.prepareStatement(
+            services, request.statement(), request.parameterTypes(), settings);
     long endNanos = services.clock().getMonotonicNanos() + STEP_DURATION.toNanos();
     List<CompletableFuture<Void>> runs = new ArrayList<>();
     try {
       for (KeyValue chunk : chunks) {
-        runs.add(CompletableFuture.runAsync(() -> applyChunk(statement, settings, chunk.key()), executor));
+        runs.add(
+            CompletableFuture.runAsync(
+                () -> applyChunk(statement, settings, chunk.key()), executor));
         if (runs.size() >= MAX_CONCURRENT_CHUNKS) {
           Futures.await(runs.get(runs.size() - MAX_CONCURRENT_CHUNKS));
         }
@@ -83,7 +100,11 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
   private void applyChunk(CompiledStatement statement, Settings settings, Bytes key) {
     ReadWriteTransaction transaction = null;
     for (int attemptCount = 1; ; attemptCount++) {
-      transaction = new ReadWriteTransaction(services, new TransactionOptions(false, false, true, attemptCount == 1, Duration.ZERO, transaction));
+      transaction =
+          new ReadWriteTransaction(
+              services,
+              new TransactionOptions(
+                  false, false, true, attemptCount == 1, Duration.ZERO, transaction));
       try {
         runAttempt(transaction, statement, settings, key);
         return;
@@ -92,7 +113,8 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
           throw new RetryTransactionException("a chunk waits for a lock");
         }
         // A deferred check may have failed before the statement did.
-        boolean isRetryable = e.getSqlState().getCode().startsWith("40") || transaction.hasDeferredChecks();
+        boolean isRetryable =
+            e.getSqlState().getCode().startsWith("40") || transaction.hasDeferredChecks();
         if (!isRetryable || attemptCount == MAX_ATTEMPT_COUNT) {
           throw e;
         }
@@ -100,11 +122,17 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
     }
   }
 
-  private void runAttempt(ReadWriteTransaction transaction, CompiledStatement statement, Settings settings, Bytes key) {
+  private void runAttempt(
+      ReadWriteTransaction transaction, CompiledStatement statement, Settings settings, Bytes key) {
     try {
-      Bytes chunk = transaction.removeValue(statement, new BackgroundSession(settings, services.clock(), new Object[0]), key);
+      Bytes chunk =
+          transaction.removeValue(
+              statement, new BackgroundSession(settings, services.clock(), new Object[0]), key);
       if (chunk != null) {
-        try (StatementResult result = transaction.execute(statement, new BackgroundSession(settings, services.clock(), RowCodec.decode(chunk)))) {
+        try (StatementResult result =
+            transaction.execute(
+                statement,
+                new BackgroundSession(settings, services.clock(), RowCodec.decode(chunk)))) {
           // A query's functions write as its rows are fetched.
           for (var row = result.fetchRow(); row != null; row = result.fetchRow()) {
             CancellationScope.checkCancellation();

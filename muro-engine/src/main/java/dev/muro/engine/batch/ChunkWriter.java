@@ -1,40 +1,43 @@
 package dev.muro.engine.batch;
 
-import dev.muro.txn.api.KeyValue;
-import java.util.ArrayList;
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
-import dev.muro.catalog.Catalog;
-import java.util.Collections;
-import dev.muro.engine.statement.CompiledStatement;
-import java.time.Duration;
-import dev.muro.engine.EngineServices;
-import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
-import dev.muro.txn.api.KvSnapshot;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.engine.EngineServices;
+import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.engine.transaction.ReadOnlyTransaction;
+import dev.muro.pgwire.engine.EngineTransaction;
+import dev.muro.pgwire.engine.StatementContext;
+import dev.muro.pgwire.engine.StatementResult;
+import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.replica.Layout;
+import dev.muro.table.read.TableReader;
+import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.types.RowCodec;
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
+import dev.muro.types.Values;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import dev.muro.common.MuroException;
 import org.jspecify.annotations.Nullable;
-import dev.muro.engine.transaction.ReadOnlyTransaction;
-import dev.muro.types.RowCodec;
-import dev.muro.common.Span;
-import dev.muro.types.SqlArray;
-import dev.muro.common.SqlState;
-import dev.muro.types.SqlType;
-import dev.muro.pgwire.engine.StatementContext;
-import dev.muro.pgwire.engine.StatementResult;
-import dev.muro.catalog.StorageKeys;
-import dev.muro.table.read.TableReader;
-import dev.muro.pgwire.engine.TransactionOptions;
-import dev.muro.types.Values;
 
 /** Runs a batch's query once, and stores its rows in chunks that each belong to one group. */
 final class ChunkWriter {
-  /** An INSERT of up to 256 rows checks foreign keys at its commit, and so blocks no update of a parent row. */
+  /**
+   * An INSERT of up to 256 rows checks foreign keys at its commit, and so blocks no update of a
+   * parent row.
+   */
   private static final int MAX_CHUNK_ROWS = 250;
 
   private static final int MAX_CHUNK_BYTES = 256 << 10;
@@ -42,7 +45,9 @@ final class ChunkWriter {
   /** The heap size of the rows that are located and committed together. */
   private static final int PAGE_BYTES = 4 << 20;
 
-  /** All chunks are stored in one group. This admits about 100 million rows of a key and an amount. */
+  /**
+   * All chunks are stored in one group. This admits about 100 million rows of a key and an amount.
+   */
   private static final long MAX_BATCH_BYTES = 1L << 30;
 
   private static final int VALUE_OVERHEAD_BYTES = 16;
@@ -81,15 +86,20 @@ final class ChunkWriter {
 
   /** Returns the array type of each result column of {@code query}, or fails with 0A000. */
   static List<SqlType> listParameterTypes(CompiledStatement query) {
-    return query.getResultColumns().orElseThrow().stream().map(column -> column.type().withoutModifiers().getArrayType()).toList();
+    return query.getResultColumns().orElseThrow().stream()
+        .map(column -> column.type().withoutModifiers().getArrayType())
+        .toList();
   }
 
   /** Blocks until all chunks are committed. Call it once. */
   BatchRecord.Chunks storeChunks(StatementContext context) {
     Catalog catalog = query.getSchema().catalog();
-    EngineTransaction transaction = new ReadOnlyTransaction(services, new TransactionOptions(true, true, true, false, Duration.ZERO, null));
+    EngineTransaction transaction =
+        new ReadOnlyTransaction(
+            services, new TransactionOptions(true, true, true, false, Duration.ZERO, null));
     try (StatementResult result = transaction.execute(query, context);
-        KvSnapshot snapshot = Futures.await(store.client().beginFixedSnapshot(catalog.version(), List.of(anchors)))) {
+        KvSnapshot snapshot =
+            Futures.await(store.client().beginFixedSnapshot(catalog.version(), List.of(anchors)))) {
       for (var rows = fetchPage(result); ; rows = fetchPage(result)) {
         addRows(rows, new TableReader(catalog, snapshot, services.hints()));
         if (rows.stream().mapToLong(this::estimateHeapBytes).sum() < PAGE_BYTES) {
@@ -127,7 +137,10 @@ final class ChunkWriter {
 
   private void addRows(List<@Nullable Object[]> rows, TableReader reader) {
     Layout layout = services.directory().getLayout();
-    List<Bytes> keys = locator == null ? Collections.nCopies(rows.size(), anchors.start()) : locator.locateRows(rows, reader, layout);
+    List<Bytes> keys =
+        locator == null
+            ? Collections.nCopies(rows.size(), anchors.start())
+            : locator.locateRows(rows, reader, layout);
     for (int index = 0; index < rows.size(); index++) {
       Bytes key = keys.get(index);
       GroupId group = layout.locateKey(key).getGroupId();
@@ -169,9 +182,18 @@ final class ChunkWriter {
     Bytes value = RowCodec.encode(arrays);
     totalBytes += value.length();
     if (totalBytes > MAX_BATCH_BYTES) {
-      throw new MuroException(SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the rows of a batch's query exceed %d bytes; select only keys, or divide the batch".formatted(MAX_BATCH_BYTES));
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "the rows of a batch's query exceed %d bytes; select only keys, or divide the batch"
+              .formatted(MAX_BATCH_BYTES));
     }
-    unwrittenChunks.add(new KeyValue(new BytesWriter().writeRaw(prefix).writeRaw(chunk.firstKey).writeLong(chunkCount++).toBytes(), value));
+    unwrittenChunks.add(
+        new KeyValue(
+            new BytesWriter()
+                .writeRaw(prefix)
+                .writeRaw(chunk.firstKey)
+                .writeLong(chunkCount++)
+                .toBytes(),
+            value));
   }
 }

@@ -1,26 +1,25 @@
 package dev.muro.engine.batch;
 
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.replica.Layout;
+import dev.muro.sql.plan.ResultColumn;
+import dev.muro.table.read.TableReader;
 import java.util.ArrayList;
 import java.util.BitSet;
-import dev.muro.common.Bytes;
 import java.util.Collections;
-import dev.muro.engine.statement.CompiledStatement;
-import java.util.stream.IntStream;
-import dev.muro.replica.Layout;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Objects;
 import java.util.Optional;
-import dev.muro.common.Span;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import dev.muro.catalog.TableDescriptor;
-import dev.muro.table.read.TableReader;
-
-import dev.muro.sql.plan.ResultColumn;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Guesses where the rows of a query's result are stored, from a primary key among its columns. A wrong guess only
- * makes a chunk span several groups.
+ * Guesses where the rows of a query's result are stored, from a primary key among its columns. A
+ * wrong guess only makes a chunk span several groups.
  */
 final class RowLocator {
   private static final int SAMPLE_INTERVAL = 64;
@@ -41,8 +40,15 @@ final class RowLocator {
     return sources.stream()
         .filter(Objects::nonNull)
         .flatMap(source -> query.getSchema().catalog().findTable(source.relationName()).stream())
-        .map(table -> new RowLocator(table, table.primaryKey().stream()
-            .map(column -> sources.indexOf(new ResultColumn.Source(table.name(), column + 1))).toList()))
+        .map(
+            table ->
+                new RowLocator(
+                    table,
+                    table.primaryKey().stream()
+                        .map(
+                            column ->
+                                sources.indexOf(new ResultColumn.Source(table.name(), column + 1)))
+                        .toList()))
         .filter(locator -> !locator.resultIndexes.contains(-1))
         .findFirst();
   }
@@ -52,36 +58,51 @@ final class RowLocator {
   }
 
   /**
-   * Returns for each of {@code rows} a key of {@link #getSpan} in its probable group. A scan returns long runs from one
-   * group, so the rows between two samples of the same group are not looked up, unless the order seems random.
+   * Returns for each of {@code rows} a key of {@link #getSpan} in its probable group. A scan
+   * returns long runs from one group, so the rows between two samples of the same group are not
+   * looked up, unless the order seems random.
    */
   List<Bytes> locateRows(List<@Nullable Object[]> rows, TableReader reader, Layout layout) {
     List<Bytes> keys = new ArrayList<>(Collections.nCopies(rows.size(), getSpan().start()));
-    lookUpKeys(rows, IntStream.iterate(0, index -> index < rows.size(), index -> index + SAMPLE_INTERVAL), reader, keys);
+    lookUpKeys(
+        rows,
+        IntStream.iterate(0, index -> index < rows.size(), index -> index + SAMPLE_INTERVAL),
+        reader,
+        keys);
     BitSet uncertainRows = new BitSet();
     for (int start = 0; start < rows.size(); start += SAMPLE_INTERVAL) {
       int end = Math.min(rows.size(), start + SAMPLE_INTERVAL);
-      if (end < rows.size() && layout.locateKey(keys.get(start)).getGroupId().equals(layout.locateKey(keys.get(end)).getGroupId())) {
+      if (end < rows.size()
+          && layout
+              .locateKey(keys.get(start))
+              .getGroupId()
+              .equals(layout.locateKey(keys.get(end)).getGroupId())) {
         Collections.fill(keys.subList(start, end), keys.get(start));
       } else {
         uncertainRows.set(start + 1, end);
       }
     }
     boolean seemsRandom = uncertainRows.cardinality() > rows.size() / 4;
-    lookUpKeys(rows, seemsRandom ? IntStream.range(0, rows.size()) : uncertainRows.stream(), reader, keys);
+    lookUpKeys(
+        rows, seemsRandom ? IntStream.range(0, rows.size()) : uncertainRows.stream(), reader, keys);
     return keys;
   }
 
-  private void lookUpKeys(List<@Nullable Object[]> rows, IntStream rowIndexes, TableReader reader, List<Bytes> keys) {
+  private void lookUpKeys(
+      List<@Nullable Object[]> rows, IntStream rowIndexes, TableReader reader, List<Bytes> keys) {
     List<Integer> keyedIndexes = new ArrayList<>();
     List<List<Object>> primaryKeys = new ArrayList<>();
-    rowIndexes.forEach(rowIndex -> {
-      List<Object> values = resultIndexes.stream().flatMap(column -> Stream.ofNullable(rows.get(rowIndex)[column])).toList();
-      if (values.size() == resultIndexes.size()) {
-        keyedIndexes.add(rowIndex);
-        primaryKeys.add(values);
-      }
-    });
+    rowIndexes.forEach(
+        rowIndex -> {
+          List<Object> values =
+              resultIndexes.stream()
+                  .flatMap(column -> Stream.ofNullable(rows.get(rowIndex)[column]))
+                  .toList();
+          if (values.size() == resultIndexes.size()) {
+            keyedIndexes.add(rowIndex);
+            primaryKeys.add(values);
+          }
+        });
     List<@Nullable Bytes> suffixes = reader.findSuffixes(table, table.primaryKey(), primaryKeys);
     for (int index = 0; index < suffixes.size(); index++) {
       Bytes suffix = suffixes.get(index);

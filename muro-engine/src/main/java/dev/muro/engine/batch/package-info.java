@@ -1,4 +1,6 @@
-/** Owns {@code muro.run_batch}: cutting a query's rows into stored chunks, and applying each once. */
+/**
+ * Owns {@code muro.run_batch}: cutting a query's rows into stored chunks, and applying each once.
+ */
 @NullMarked
 package dev.muro.engine.batch;
 

@@ -1,9 +1,5 @@
 package dev.muro.engine.statement;
 
-import java.util.ArrayList;
-import dev.muro.raft.log.Entry;
-
-import dev.muro.sql.plan.ResultColumn.Source;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;
@@ -28,8 +24,10 @@ import dev.muro.sql.binder.TypeLookup;
 import dev.muro.sql.binder.routine.CallBinder;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.ResultColumn.Source;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Objects;

@@ -1,11 +1,9 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.common.Bytes;
-import dev.muro.txn.api.ReadRequest;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.dependency.CatalogReadSet;
+import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -31,6 +29,7 @@ import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
+import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -260,10 +259,14 @@ public final class ReadWriteTransaction extends AbstractTransaction
    *
    * @return its value, or null if it is absent
    */
-  public @Nullable Bytes removeValue(PreparedStatement prepared, StatementContext context, Bytes key) {
+  public @Nullable Bytes removeValue(
+      PreparedStatement prepared, StatementContext context, Bytes key) {
     try {
       KvTransaction current = beginStatement(bindStatement(prepared), context, ReadPolicy.LOCK);
-      Bytes value = Futures.await(current.readForUpdate(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
+      Bytes value =
+          Futures.await(current.readForUpdate(List.of(new ReadRequest.Get(key))))
+              .getFirst()
+              .getValue();
       current.delete(key);
       return value;
     } catch (MuroException e) {

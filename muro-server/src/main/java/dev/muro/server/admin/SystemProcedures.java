@@ -1,7 +1,5 @@
 package dev.muro.server.admin;
 
-import dev.muro.engine.batch.BatchService;
-
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -9,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.engine.ProcedureExecutor;
+import dev.muro.engine.batch.BatchService;
 import dev.muro.jobs.JobService;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;

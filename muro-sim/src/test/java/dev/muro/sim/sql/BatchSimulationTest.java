@@ -1,19 +1,21 @@
 package dev.muro.sim.sql;
 
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.stream.LongStream;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.muro.common.SiteId;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.SiteId;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /** Runs batches from several sites at once, beside transfers, moves, cancellations and faults. */
 class BatchSimulationTest {
   private static final int ROW_COUNT = 8;
 
   /** Lookups run at the gateway. The threads of a distributed scan are not simulated. */
-  private static final String QUERY = "SELECT id FROM counters WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)";
+  private static final String QUERY =
+      "SELECT id FROM counters WHERE id IN (1, 2, 3, 4, 5, 6, 7, 8)";
 
   private SqlCluster cluster;
   private int completedCount;
@@ -26,11 +28,19 @@ class BatchSimulationTest {
   @MethodSource("listSeeds")
   void eachBatchChangesEachRowOnce(long seed) {
     cluster = new SqlCluster(seed);
-    cluster.runStatement(0, "CREATE TABLE counters (id int PRIMARY KEY, batch_count int NOT NULL, other int NOT NULL)");
-    cluster.runStatement(0, "INSERT INTO counters SELECT n, 0, 0 FROM generate_series(1, " + ROW_COUNT + ") n");
+    cluster.runStatement(
+        0,
+        "CREATE TABLE counters (id int PRIMARY KEY, batch_count int NOT NULL, other int NOT NULL)");
+    cluster.runStatement(
+        0, "INSERT INTO counters SELECT n, 0, 0 FROM generate_series(1, " + ROW_COUNT + ") n");
     cluster.startClient(Duration.ofMillis(300), this::callBatch);
     cluster.startClient(Duration.ofMillis(300), this::callBatch);
-    cluster.startClient(Duration.ofMillis(200), () -> submitStatement("UPDATE counters SET other = other + 1 WHERE id = " + cluster.getRandom().nextInt(ROW_COUNT)));
+    cluster.startClient(
+        Duration.ofMillis(200),
+        () ->
+            submitStatement(
+                "UPDATE counters SET other = other + 1 WHERE id = "
+                    + cluster.getRandom().nextInt(ROW_COUNT)));
     cluster.startClient(Duration.ofSeconds(2), () -> submitStatement(formatPlacement()));
     cluster.startClient(Duration.ofSeconds(2), this::cancelJob);
     cluster.getSimulation().runFor(Duration.ofSeconds(8));
@@ -41,29 +51,36 @@ class BatchSimulationTest {
     cluster.await(callBatch());
 
     assertThat(completedCount).isGreaterThan(2);
-    assertThat(cluster.runStatement(0, "SELECT batch_count, count(*) FROM counters GROUP BY 1").rows())
+    assertThat(
+            cluster.runStatement(0, "SELECT batch_count, count(*) FROM counters GROUP BY 1").rows())
         .containsExactly(new Object[] {(long) completedCount, (long) ROW_COUNT});
   }
 
   private CompletableFuture<Void> callBatch() {
     int number = completedCount + 1;
     return submitStatement(
-            "CALL muro.run_batch('%d', '%s', 'UPDATE counters SET batch_count = batch_count + 1 WHERE id = ANY ($1)')".formatted(number, QUERY))
+            "CALL muro.run_batch('%d', '%s', 'UPDATE counters SET batch_count = batch_count + 1 WHERE id = ANY ($1)')"
+                .formatted(number, QUERY))
         .thenRun(() -> completedCount = Math.max(completedCount, number));
   }
 
   private CompletableFuture<?> cancelJob() {
     return submitStatement("SELECT max(job_id) FROM muro.jobs")
-        .thenCompose(result -> submitStatement("CALL muro.cancel_job(" + result.rows().getFirst()[0] + ")"));
+        .thenCompose(
+            result -> submitStatement("CALL muro.cancel_job(" + result.rows().getFirst()[0] + ")"));
   }
 
   private CompletableFuture<SqlSession.Result> submitStatement(String sql) {
-    return cluster.submitTask(cluster.pickSite(), node -> SqlSession.runTransaction(node, false, sql));
+    return cluster.submitTask(
+        cluster.pickSite(), node -> SqlSession.runTransaction(node, false, sql));
   }
 
   private String formatPlacement() {
     int firstId = cluster.getRandom().nextInt(ROW_COUNT);
     return "CALL muro.place_rows('counters', '%d', '%d', '%s')"
-        .formatted(firstId, firstId + 2, cluster.getSimulation().getTopology().getSiteName(new SiteId(cluster.pickSite())));
+        .formatted(
+            firstId,
+            firstId + 2,
+            cluster.getSimulation().getTopology().getSiteName(new SiteId(cluster.pickSite())));
   }
 }
