@@ -5,5 +5,7 @@
   the changed row. Its rows come from one snapshot, but that snapshot contradicts the error.
 - **Cause:** A statement is bound before its engine transaction begins, so a binding error opens no snapshot. A writer validates such errors at
   its commit; a reader must never get 40001.
-- **Still open:** No fix was tried. It needs a snapshot that is opened without a bound statement, and a second binding against that snapshot's catalog.
-- **Test:** `MigrationVisibilityTest.readerKeepsTheSnapshotOfItsFirstError` is the expected failure.
+- **Fix:** If a block has a savepoint but no snapshot, a binding error first opens the snapshot. The step then runs again, against the snapshot's
+  catalog, and only that outcome reaches the client. This also replaces the session's own list of the errors that precede a writer's transaction.
+- **Rejected:** A snapshot at each `SAVEPOINT` would cost every writer that begins with one a round to the leaders.
+- **Test:** `MigrationVisibilityTest.readerKeepsTheSnapshotOfItsFirstError`: missing tables, columns and enum labels, in four kinds of block.

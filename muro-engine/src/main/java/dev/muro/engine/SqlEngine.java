@@ -28,7 +28,6 @@ import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements of sessions and begins their transactions. */
@@ -68,7 +67,7 @@ public final class SqlEngine implements Engine {
     try {
       return new CompiledStatement(services, statement, cached);
     } catch (BindException e) {
-      if (!dependsOnCatalog(e)) {
+      if (!e.dependsOnCatalog()) {
         throw e;
       }
       // Another node may have just created what the statement names.
@@ -91,12 +90,6 @@ public final class SqlEngine implements Engine {
       }
       return new CompiledStatement(services, statement, refreshed);
     }
-  }
-
-  /** Returns whether another catalog may avoid {@code error}, unlike a shortage or cancellation. */
-  private static boolean dependsOnCatalog(BindException error) {
-    return !error.getDependencies().getEntries().isEmpty()
-        && Stream.of("53", "57").noneMatch(error.getSqlState().getCode()::startsWith);
   }
 
   @Override

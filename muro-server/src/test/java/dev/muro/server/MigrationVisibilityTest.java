@@ -3,8 +3,8 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
@@ -43,16 +43,50 @@ class MigrationVisibilityTest extends ClusterTestBase {
         .hasFieldOrPropertyWithValue("SQLState", "40001");
   }
 
-  @Test
-  @ExpectedFailure(bug = "reader-snapshot-follows-first-error", message = "rows of the migration")
-  void readerKeepsTheSnapshotOfItsFirstError() throws SQLException {
-    executeSql("CREATE TABLE applied_steps (id int PRIMARY KEY)", "BEGIN", "SAVEPOINT probe");
-    assertSqlState("42P01", "TABLE later_table");
-    runMigration("INSERT INTO applied_steps VALUES (1); CREATE TABLE later_table (id int)");
-    var rows = executeSql("ROLLBACK TO probe", "TABLE applied_steps");
-    executeSql("COMMIT");
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          TABLE later_table | CREATE TABLE later_table (id int)
+          INSERT INTO later_table VALUES (1) | CREATE TABLE later_table (id int)
+          SELECT note FROM applied_steps | ALTER TABLE applied_steps ADD note text
+          SELECT 'late'::phase | ALTER TYPE phase ADD VALUE 'late'
+          SELECT ?::phase | ALTER TYPE phase ADD VALUE 'late'
+          SELECT 'later_table'::regclass | CREATE TABLE later_table (id int)
+          TABLE ratios | CREATE OR REPLACE VIEW ratios AS SELECT 1 AS ratio
+          """)
+  void readerKeepsTheSnapshotOfItsFirstError(String failing, String migration) throws SQLException {
+    for (String begin :
+        List.of("BEGIN", "BEGIN READ ONLY", "BEGIN; SELECT 1", "BEGIN READ ONLY; SELECT 1")) {
+      executeSql(
+          "CREATE TABLE applied_steps (id int PRIMARY KEY); CREATE TYPE phase AS ENUM ('early'); CREATE VIEW ratios AS SELECT 1 / 0 AS ratio",
+          begin,
+          "SAVEPOINT probe");
+      String sqlState = catchSqlState(failing);
+      runMigration("INSERT INTO applied_steps VALUES (1); " + migration);
+      var rows = executeSql("ROLLBACK TO probe", "SELECT id FROM applied_steps");
+      if (!failing.startsWith("INSERT")) {
+        assertThat(catchSqlState(failing)).as(begin).isEqualTo(sqlState);
+      }
+      executeSql(
+          "ROLLBACK TO probe",
+          "COMMIT",
+          "DROP TABLE IF EXISTS applied_steps, later_table; DROP TYPE phase; DROP VIEW ratios");
 
-    assertThat(rows).as("rows of the migration").isEmpty();
+      assertThat(rows).as("rows of the migration after %s", begin).isEmpty();
+    }
+  }
+
+  /** Returns the SQLSTATE of {@code failing}, whose parameter, if any, is the label "late". */
+  private String catchSqlState(String failing) throws SQLException {
+    try (PreparedStatement query = connection.prepareStatement(failing)) {
+      if (failing.contains("?")) {
+        query.setObject(1, "late", Types.OTHER);
+      }
+      return assertThrows(SQLException.class, query::execute).getSQLState();
+    }
   }
 
   @Test

@@ -3,6 +3,7 @@ package dev.muro.sql;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.MuroException;
+import java.util.stream.Stream;
 
 /** The error of a statement that has not run, with the lookups that have led to it. */
 public final class BindException extends MuroException {
@@ -21,6 +22,12 @@ public final class BindException extends MuroException {
   /** Returns the catalog in which the names were looked up. */
   public Catalog getCatalog() {
     return catalog;
+  }
+
+  /** Returns whether another catalog may avoid this error, unlike a shortage or cancellation. */
+  public boolean dependsOnCatalog() {
+    return !dependencies.getEntries().isEmpty()
+        && Stream.of("53", "57").noneMatch(getSqlState().getCode()::startsWith);
   }
 
   public Dependencies getDependencies() {

@@ -45,11 +45,6 @@ public final class CatalogReadSet {
     wholeVersion = Math.min(wholeVersion, catalog.version());
   }
 
-  public void addAll(CatalogReadSet other) {
-    other.readsByVersion.values().forEach(reads -> addReads(reads.catalog(), reads.dependencies()));
-    wholeVersion = Math.min(wholeVersion, other.wholeVersion);
-  }
-
   public boolean isEmpty() {
     return readsByVersion.isEmpty() && wholeVersion == Long.MAX_VALUE;
   }

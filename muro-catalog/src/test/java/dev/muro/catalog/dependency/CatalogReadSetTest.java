@@ -28,10 +28,8 @@ class CatalogReadSetTest {
         Catalog.EMPTY,
         Dependencies.ofRelations(IntStream.range(0, 10_000).mapToObj(index -> "t" + index))
             .getEntries());
-    CatalogReadSet copy = new CatalogReadSet();
-    copy.addAll(reads);
-    assertThat(copy.isEmpty()).isFalse();
-    assertThat(copy.isUnchangedIn(Catalog.EMPTY)).isTrue();
-    assertThat(copy.isUnchangedIn(WITH_ENUM)).isFalse();
+    assertThat(reads.isEmpty()).isFalse();
+    assertThat(reads.isUnchangedIn(Catalog.EMPTY)).isTrue();
+    assertThat(reads.isUnchangedIn(WITH_ENUM)).isFalse();
   }
 }

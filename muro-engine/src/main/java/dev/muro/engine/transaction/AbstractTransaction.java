@@ -16,6 +16,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.replica.GroupRoute;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.AttemptAccess;
@@ -29,6 +30,11 @@ import org.jspecify.annotations.Nullable;
 /** What all transactions share: a {@link TransactionCatalog}, and the errors that clients get. */
 public abstract sealed class AbstractTransaction implements EngineTransaction, AttemptAccess
     permits ReadOnlyTransaction, ReadWriteTransaction {
+  /** Pins the catalog for a snapshot that no bound statement opens. It has no dependencies. */
+  private static final UnboundStatement EMPTY_QUERY =
+      new UnboundStatement(
+          SqlParser.parseWithText("SELECT").getFirst(), List.of(), SearchPath.DEFAULT);
+
   final EngineServices services;
   final TransactionOptions options;
   final ReplayActions replayActions = new ReplayActions();
@@ -145,6 +151,23 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
     return catalog.prepareStatement(
         new UnboundStatement(statement, declaredParameterTypes, searchPath), isLocking());
   }
+
+  @Override
+  public final void openSnapshot() {
+    CompiledStatement query =
+        new CompiledStatement(
+            services, EMPTY_QUERY, services.catalogStore().getCache().getCurrent());
+    try {
+      while (lacksSnapshot()) {
+        tryOpenSnapshot(bindStatement(query));
+      }
+    } catch (MuroException e) {
+      throw translateError(e);
+    }
+  }
+
+  /** Opens the snapshot, or returns false if {@code statement} must be bound to a newer catalog. */
+  abstract boolean tryOpenSnapshot(CompiledStatement statement);
 
   /** Returns whether the transaction locks what it reads, or reads a snapshot. */
   abstract boolean isLocking();

@@ -82,10 +82,6 @@ final class CatalogReads {
     readSet.addReads(error.getCatalog(), error.getDependencies().getEntries());
   }
 
-  void addEarlierReads(CatalogReadSet earlierReads) {
-    readSet.addAll(earlierReads);
-  }
-
   /**
    * Adds all dependencies of the statements so far, if a definition may have caused {@code error}
    * before any request met its fence.

@@ -1,6 +1,7 @@
 package dev.muro.engine.transaction;
 
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
@@ -18,6 +19,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ProvenAge;
 import dev.muro.txn.api.UnprovenAgeException;
 import java.time.Instant;
+import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
@@ -83,10 +85,7 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
     boolean readsCatalog = hasUnfencedViews || !plan.getCatalogTables().isEmpty();
     if (snapshot == null && (usesSnapshot || fixesDefinitions)) {
       catalog.requestTableLeases(statement);
-      KvSnapshot opened =
-          createSnapshotChooser().openSnapshot(statement, plan.getReadSpans(), readsCatalog);
-      snapshot = opened;
-      if (!catalog.openSnapshot(() -> opened, this::discardSnapshot)) {
+      if (!tryOpenSnapshot(statement, plan.getReadSpans(), readsCatalog)) {
         return openCursor(bindStatement(statement), context);
       }
     } else if (snapshot != null
@@ -131,6 +130,23 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
     StatementPlan finalPlan = plan;
     return catalog.executeWithCurrentRelations(
         statement, () -> executePlan(finalPlan, usesSnapshot, context));
+  }
+
+  @Override
+  public boolean lacksSnapshot() {
+    return snapshot == null;
+  }
+
+  @Override
+  boolean tryOpenSnapshot(CompiledStatement statement) {
+    return tryOpenSnapshot(statement, List.of(), false);
+  }
+
+  private boolean tryOpenSnapshot(
+      CompiledStatement statement, List<Span> readSpans, boolean readsCatalog) {
+    KvSnapshot opened = createSnapshotChooser().openSnapshot(statement, readSpans, readsCatalog);
+    snapshot = opened;
+    return catalog.openSnapshot(() -> opened, this::discardSnapshot);
   }
 
   /** Fails with 57P03 if the transaction would show rows beside a catalog that is older. */

@@ -2,7 +2,6 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
-import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -123,10 +122,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
         return createResult(statement, startedAtNanos, executeWithoutTables(statement, context));
       }
       KvTransaction current = beginStatement(statement, context, policy);
-      if (opensSnapshot
-          && !catalog.openSnapshot(
-              () -> Futures.await(current.shareSnapshot(List.of())),
-              this::discardUnusedTransaction)) {
+      if (opensSnapshot && !tryOpenSnapshot(statement)) {
         return execute(prepared, context);
       }
       boolean hasUnfencedViews = statement.hasUnfencedViews(plan);
@@ -205,6 +201,18 @@ public final class ReadWriteTransaction extends AbstractTransaction
         });
   }
 
+  @Override
+  public boolean lacksSnapshot() {
+    return !isLocking && transaction == null;
+  }
+
+  @Override
+  boolean tryOpenSnapshot(CompiledStatement statement) {
+    KvTransaction current = beginAccess(statement, ReadPolicy.SNAPSHOT);
+    return catalog.openSnapshot(
+        () -> Futures.await(current.shareSnapshot(List.of())), this::discardUnusedTransaction);
+  }
+
   private void discardUnusedTransaction() {
     Optional.ofNullable(transaction).ifPresent(KvTransaction::rollback);
     transaction = null;
@@ -276,6 +284,12 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   private KvTransaction beginStatement(
       CompiledStatement statement, StatementContext context, ReadPolicy policy) {
+    KvTransaction current = beginAccess(statement, policy);
+    current.setLockTimeout(context.getLockTimeout());
+    return current;
+  }
+
+  private KvTransaction beginAccess(CompiledStatement statement, ReadPolicy policy) {
     if (transaction == null) {
       transaction =
           services.client().begin(statement.getSchema().catalog().version(), previousAttempt);
@@ -284,7 +298,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
     transaction.setReadPolicy(policy);
     transaction.setLeasedReads(false);
     catalog.recordAccess(statement, policy == ReadPolicy.LOCK);
-    transaction.setLockTimeout(context.getLockTimeout());
 
     return transaction;
   }
@@ -438,11 +451,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void recordCaughtError(MuroException error) {
     catalog.recordError(error);
-  }
-
-  @Override
-  public void recordEarlierReads(CatalogReadSet reads) {
-    catalog.recordEarlierReads(reads);
   }
 
   @Override

@@ -2,7 +2,6 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ViewDescriptor;
-import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -433,11 +432,6 @@ final class TransactionCatalog {
     } else {
       reads.addExecutionError(error);
     }
-  }
-
-  /** Collects the dependencies of the errors that preceded the first statement. Step 6. */
-  void recordEarlierReads(CatalogReadSet earlierReads) {
-    reads.addEarlierReads(earlierReads);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.muro.pgwire.engine;
 
-import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
@@ -42,10 +41,13 @@ public interface EngineTransaction {
   /** Reports that a statement has failed with {@code error}, perhaps before its execution. */
   default void recordStatementError(MuroException error) {}
 
-  /**
-   * Reports the lookups of the block's statements that failed to bind before this attempt began.
-   */
-  default void recordEarlierReads(CatalogReadSet reads) {}
+  /** Returns whether the transaction neither locks nor has a snapshot yet. */
+  default boolean lacksSnapshot() {
+    return false;
+  }
+
+  /** Opens the snapshot without a statement, if {@link #lacksSnapshot} holds. */
+  default void openSnapshot() {}
 
   /** As {@link #confirmReads}, but waits only briefly, and returns false instead of failing. */
   default boolean tryConfirmReads() {

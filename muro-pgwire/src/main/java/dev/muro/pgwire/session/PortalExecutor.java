@@ -138,7 +138,7 @@ final class PortalExecutor {
     try {
       commandTag = runStatement(portal, syntax, statementTime, maxRowCount, isSimpleQuery);
     } catch (RuntimeException | StackOverflowError failure) {
-      if (usesEngine) {
+      if (usesEngine && !transactions.needsSnapshotFor(failure)) {
         portal.replaceResult(FailedResult.REPORTED);
       }
       throw failure;

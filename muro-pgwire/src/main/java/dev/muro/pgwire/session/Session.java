@@ -14,6 +14,7 @@ import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.protocol.MessageWriter.EmptyMessage;
 import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.sql.BindException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
@@ -224,6 +225,21 @@ public final class Session {
     isEngineStep = false;
     executor.flushIfFull();
     transactions.startStep();
+    int outputBytes = writer.getBufferedBytes();
+    try {
+      executeStep(step);
+    } catch (BindException error) {
+      if (!transactions.needsSnapshotFor(error)) {
+        throw error;
+      }
+      // The error is the block's first result, so it must hold in the catalog of the snapshot.
+      transactions.openSnapshot();
+      writer.truncate(outputBytes);
+      executeStep(step);
+    }
+  }
+
+  private void executeStep(Step step) {
     switch (step) {
       case Step.Message(FrontendMessage message) -> handleMessage(message);
       case Step.QueryStatement(ParsedStatement statement) -> executeSimpleStatement(statement);

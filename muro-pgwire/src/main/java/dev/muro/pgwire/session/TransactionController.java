@@ -1,6 +1,5 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.EngineSavepoint;
@@ -84,9 +83,6 @@ final class TransactionController {
 
   /** Stands for the savepoints that precede the engine's transaction. */
   private @Nullable EngineSavepoint initialSavepoint;
-
-  /** The lookups of the statements that failed to bind before the engine's transaction, if any. */
-  private @Nullable CatalogReadSet earlierReads;
 
   /** Whether the failure of this block has discarded its savepoints. */
   private boolean hasLostSavepoints;
@@ -228,20 +224,12 @@ final class TransactionController {
           SqlState.ACTIVE_SQL_TRANSACTION,
           "muro.max_staleness cannot be lowered after the first query of a transaction");
     }
-    EngineTransaction current = transaction;
-    if (current == null) {
-      attempt = new AttemptOutcome();
-      TransactionOptions predicted =
-          lookahead.predictOptions(statement, prepared, state, needsImmediateChecks, lastAttempt);
-      current = services.engine().begin(predicted);
-      transaction = current;
-      lastAttempt = current;
-      options = predicted;
-      if (earlierReads != null) {
-        current.recordEarlierReads(earlierReads);
-      }
-      initialSavepoint = state.savepoint() == null ? null : current.createSavepoint();
-    }
+    EngineTransaction current =
+        transaction != null
+            ? transaction
+            : beginTransaction(
+                lookahead.predictOptions(
+                    statement, prepared, state, needsImmediateChecks, lastAttempt));
     statement.recordExecution(attempt);
     if (!prepared.isReadOnly()) {
       batch.setHoldsLocks(true);
@@ -253,6 +241,33 @@ final class TransactionController {
       current.beginDeferredWrites();
     }
     return current;
+  }
+
+  private EngineTransaction beginTransaction(TransactionOptions newOptions) {
+    attempt = new AttemptOutcome();
+    EngineTransaction current = services.engine().begin(newOptions);
+    transaction = current;
+    lastAttempt = current;
+    options = newOptions;
+    initialSavepoint = state.savepoint() == null ? null : current.createSavepoint();
+    return current;
+  }
+
+  /** Returns whether the block can outlast {@code error}, which a later snapshot may contradict. */
+  boolean needsSnapshotFor(Throwable error) {
+    return error instanceof BindException failure
+        && failure.dependsOnCatalog()
+        && state.savepoint() != null
+        && (transaction == null || transaction.lacksSnapshot());
+  }
+
+  /** Opens the snapshot of a block whose first statement could not be bound. */
+  void openSnapshot() {
+    if (transaction == null) {
+      hasLeasedReads = !state.settings().confirmsReads();
+      beginTransaction(TransactionLookahead.createOpenOptions(state, lastAttempt));
+    }
+    getEngineTransaction().openSnapshot();
   }
 
   private void checkWritable() {
@@ -427,11 +442,6 @@ final class TransactionController {
     }
     if (transaction != null) {
       transaction.recordStatementError(error);
-    } else if (error instanceof BindException failure) {
-      earlierReads = Objects.requireNonNullElseGet(earlierReads, CatalogReadSet::new);
-      earlierReads.addReads(failure.getCatalog(), failure.getDependencies().getEntries());
-      // Deferred checks could use up the few replays that remain.
-      needsImmediateChecks = true;
     }
     boolean canContinue =
         transaction == null || (state.savepoint() != null && transaction.abandonStatement());
@@ -439,11 +449,10 @@ final class TransactionController {
     MuroException cause = confirmError(error);
     FailureKind kind = FailureKind.of(cause);
     Checkpoint target = checkpoint;
-    // No replay repeats the earlier reads, so none resolves their conflict.
-    int maxReplayCount = earlierReads == null ? MAX_REPLAY_COUNT : IMMEDIATE_REPLAY_COUNT;
+
     // A deferred check may be the first to fail.
     if (target != null
-        && replayCount < maxReplayCount
+        && replayCount < MAX_REPLAY_COUNT
         && (kind == FailureKind.CONFLICT || (kind == FailureKind.DATA && hasDeferredChecks))) {
       abort();
       needsImmediateChecks |=
@@ -575,7 +584,6 @@ final class TransactionController {
     hasConfirmationFailed = false;
     startTime = null;
     lastAttempt = null;
-    earlierReads = null;
     initialSavepoint = null;
     hasLostSavepoints = false;
     abortError = null;

@@ -111,6 +111,14 @@ final class TransactionLookahead {
         previousAttempt);
   }
 
+  /** Returns the options of a block that begins without a statement, and whose end is unknown. */
+  static TransactionOptions createOpenOptions(
+      SessionState state, @Nullable EngineTransaction previousAttempt) {
+    boolean readOnly = state.isAlwaysReadOnly();
+    Duration maxStaleness = readOnly ? state.settings().getMaxStaleness() : Duration.ZERO;
+    return new TransactionOptions(readOnly, true, false, false, maxStaleness, previousAttempt);
+  }
+
   /**
    * Returns the error that replays the transaction as a read-write one. A statement can bind
    * differently than predicted after a schema change, or after {@code set_config} of the path.
