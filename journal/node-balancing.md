@@ -51,3 +51,17 @@ by the load that a failover would give them, keyed by the leader's site: keyed b
 wait while any client waits for a copy.
 
 The hot site keeps its follower duty. At 41 sites it computes to 3% of the site's commits, and one of the copies is a neighbor's nearest.
+
+## One leader until it saturates
+
+Measurements reversed the first decision. On 2 × 2 cores a region in one group met the read target at 25,000 operations/s, and a halved one at 15,000: half
+of its transfers had become two-phase commits, and mirrors already let the second node serve reads. The cap of a tenth of the cores, lowered further by
+measured utilization, had halved every region, and it copied 600 to 800 MB while the nodes were saturated.
+
+| Change | Reason or result |
+|---|---|
+| A leader is charged only for the reads that its mirrors cannot serve, against a cap of 0.8 cores | Payday needs about 0.45. At 7 × 2 nodes the first layout takes 9 moves instead of 27, and at 41 × 2 nodes 45 instead of 136. |
+| The calibration factor is gone | It rose when *all* nodes of a site were busy, which no split can help. Now only a saturated leader beside an idle node counts. |
+| The surge multiplies only the home site's requests | Multiplying all of them split quiet regions during another site's peak (37 moves), since one sample of the hot site then stood for 30 times too much. |
+| A load puts its leader on the site's last node | Moving the followers off afterwards took 61 copies instead of 47. |
+| Utilization is priced only at a site with more than its share of the requests | A load or the compiler also saturates a node, but is no reason to move leaders. |

@@ -2,6 +2,7 @@ package dev.muro.allocator;
 
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.search.SizeSample;
+import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -39,9 +40,11 @@ sealed interface AllocatorMessage {
    *
    * @param roundTripMicros to each site in the order of {@code ClusterTopology.getAllSites}; 0 if
    *     unmeasured
+   * @param profile null if that of an earlier report still holds
    */
   record SiteReport(
       List<OperationSample> samples,
+      @Nullable LoadProfile profile,
       List<StatementCount> statements,
       List<LedGroup> groups,
       Map<NodeId, NodeResources> liveNodes,

@@ -77,11 +77,16 @@ public final class AllocatorNode {
     this.roundTrips = RoundTripTable.createUnmeasured(topology.getAllSites().size());
     int siteBudget = SampleWindow.computeSiteBudget(topology.getSites().size());
     int siteNodeCount = topology.getNodesOf(topology.getSiteOf(environment.nodeId())).size();
-    // A node takes twice its share, since clients need not use all nodes of a site.
-    int nodeBudget = Math.min(siteBudget, Math.ceilDiv(2 * siteBudget, siteNodeCount));
+    // A node takes at least twice its share, since clients need not use all nodes of a site.
+    int nodeBudget =
+        Math.clamp(
+            Math.ceilDiv(2 * siteBudget, siteNodeCount),
+            SampleWindow.MIN_SITE_SAMPLES_PER_REPORT,
+            siteBudget);
     this.sampler = new WorkloadSampler(nodeBudget, environment.random());
     this.statementReporter = new StatementReporter(environment);
-    this.agent = new SiteAgent(topology, new SampleReservoir(siteBudget, environment.random()));
+    this.agent =
+        new SiteAgent(environment, topology, new SampleReservoir(siteBudget, environment.random()));
   }
 
   /** Returns the hook through which this node's gateway reports its operations. */

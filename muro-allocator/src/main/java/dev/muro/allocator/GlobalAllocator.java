@@ -17,6 +17,7 @@ import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.search.SearchMemory;
 import dev.muro.allocator.search.SizeSample;
 import dev.muro.allocator.workload.HintMissFilter;
+import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.catalog.IndexDescriptor;
@@ -151,6 +152,14 @@ final class GlobalAllocator {
         origin,
         hintMisses.filterSamples(origin, report.samples(), listHintedKeySpaces(), nowSeconds),
         nowSeconds);
+    LoadProfile profile = report.profile();
+    if (profile != null) {
+      window.setProfile(
+          origin,
+          new LoadProfile(
+              profile.operationCount(),
+              hintMisses.removeTransientReads(origin, profile.points(), listHintedKeySpaces())));
+    }
     design.addCounts(origin, report.statements());
     resources.putAll(report.liveNodes());
     report.liveNodes().keySet().forEach(node -> lastReportSeconds.put(node, nowSeconds));

@@ -28,7 +28,7 @@ final class LedGroupReporter {
   /** A group that has grown by this factor is estimated, and its keys are sampled, again. */
   private static final double GROWTH_FACTOR = 1.2;
 
-  private static final int SIZE_SAMPLE_COUNT = 32;
+  private static final int SIZE_SAMPLE_COUNT = 64;
 
   /** Spans with under about 1% of the bytes are not sampled. */
   private static final int MIN_SPAN_SAMPLE_COUNT = 3;

@@ -134,7 +134,7 @@ class AllocatorNodeTest {
     Decision decision = new Decision(group.getGroupId(), Decision.Kind.LEADER, action, "late", 1);
     MoveRecord move = new MoveRecord(1, decision, MoveRecord.State.RUNNING, 0, 1, 0, "", null);
 
-    database.await(database.getNodeAt(CLIENT_SITE).moves().insertMove(move));
+    database.await(database.getNodeAt(CLIENT_SITE).moves().insertMove(move, _ -> false));
     database.simulation.runFor(Duration.ofSeconds(15));
 
     assertThat(listMoves()).extracting(MoveRecord::state).containsExactly(MoveRecord.State.DONE);

@@ -4,6 +4,7 @@ import dev.muro.common.SiteId;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.List;
+import java.util.function.Function;
 
 /** The directed links between all sites, and the sites' processors. Immutable. */
 public final class NetworkModel {
@@ -121,6 +122,14 @@ public final class NetworkModel {
                 link.utilization()));
       }
     }
+    return builder.build();
+  }
+
+  /** Returns this model with the processors of {@code processorsOf} at each site. */
+  public NetworkModel withProcessors(Function<SiteId, Processors> processorsOf) {
+    Builder builder = builder(sites).setSiteInboundBytesPerSecond(siteInboundBytesPerSecond);
+    System.arraycopy(links, 0, builder.links, 0, links.length);
+    sites.forEach(site -> builder.setProcessors(site, processorsOf.apply(site)));
     return builder.build();
   }
 }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
 /**
@@ -42,12 +43,16 @@ public final class AllocatorStore {
     this.keyPrefix = keyPrefix;
   }
 
-  /** Stores a new move. Fails if its identifier is taken, as by a previous allocator. */
-  public CompletableFuture<Void> insertMove(MoveRecord move) {
+  /**
+   * Stores a new move, and deletes the oldest retained one unless {@code isRunning}. Fails if its
+   * identifier is taken, as by a previous allocator.
+   */
+  public CompletableFuture<Void> insertMove(MoveRecord move, Predicate<Long> isRunning) {
+    long expiredMoveId = move.moveId() - RETAINED_MOVE_COUNT;
     KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
     transaction.putIfAbsent(toKey(move.moveId()), CODEC.encode(move));
-    if (move.moveId() > RETAINED_MOVE_COUNT) {
-      transaction.delete(toKey(move.moveId() - RETAINED_MOVE_COUNT));
+    if (expiredMoveId > 0 && !isRunning.test(expiredMoveId)) {
+      transaction.delete(toKey(expiredMoveId));
     }
     return transaction.commit().thenAccept(_ -> {});
   }
@@ -55,6 +60,19 @@ public final class AllocatorStore {
   /** Replaces the record of a move. */
   public CompletableFuture<Void> updateMove(MoveRecord move) {
     return writeValue(toKey(move.moveId()), CODEC.encode(move));
+  }
+
+  /**
+   * Stores the outcome of {@code move}, or deletes its record if it has expired before {@code
+   * nextMoveId}.
+   */
+  CompletableFuture<Void> finishMove(MoveRecord move, long nextMoveId) {
+    if (move.moveId() + RETAINED_MOVE_COUNT >= nextMoveId) {
+      return updateMove(move);
+    }
+    KvTransaction transaction = client.begin(KvClient.ANY_SCHEMA_VERSION, null);
+    transaction.delete(toKey(move.moveId()));
+    return transaction.commit().thenAccept(_ -> {});
   }
 
   public CompletableFuture<SearchMemory> readMemory() {

@@ -157,7 +157,7 @@ public final class MoveExecutor {
     MoveRecord move = MoveRecord.start(nextMoveId++, decision, environment.clock().getWallNanos());
     LOG.info("move {} of group {}: {}", move.moveId(), decision.groupId(), decision.reason());
     ownedMoveIds.add(move.moveId());
-    CompletableFuture<Void> insertion = store.insertMove(move);
+    CompletableFuture<Void> insertion = store.insertMove(move, runningMoves::containsKey);
     continueOnLoop(
         insertion,
         _ -> beginSteps(move),
@@ -381,7 +381,7 @@ public final class MoveExecutor {
   private void recordOutcome(MoveRecord move) {
     long delayNanos = move.state() == MoveRecord.State.FAILED ? FAILURE_BACKOFF_NANOS : 0;
     continueOnLoop(
-        store.updateMove(move),
+        store.finishMove(move, nextMoveId),
         _ -> {
           runLater(delayNanos, () -> releaseGroups(move.decision()));
           Assignment previous = previousAssignments.remove(move.moveId());

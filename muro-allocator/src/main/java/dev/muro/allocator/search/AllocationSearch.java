@@ -39,6 +39,7 @@ public final class AllocationSearch {
     RoundContext round = new RoundContext(cluster, workload, histories, times, Margins.DEFAULT);
     histories.beginRound(cluster, times);
     Set<GroupId> damagedGroups = new RepairPlanner(round).planRepairs();
+    new ReliefPlanner(round).planHandovers();
     List<GroupWorkload> groups = new ArrayList<>(round.groups);
     groups.sort(Comparator.comparingDouble(group -> -group.traffic().getRequestsPerSecond()));
     for (GroupWorkload group : groups) {
@@ -75,6 +76,7 @@ public final class AllocationSearch {
         }
       }
     }
+    new DiskBalancer(round).planMoves();
   }
 
   /** Returns what a successor needs in order to keep backing off. */

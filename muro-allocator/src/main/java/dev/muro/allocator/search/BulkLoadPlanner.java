@@ -12,9 +12,12 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.cost.PlacementCosts;
+import dev.muro.replica.GroupDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +25,6 @@ import java.util.Objects;
 import java.util.SequencedMap;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -33,19 +35,28 @@ final class BulkLoadPlanner {
   /** A larger group moves only once requests have paid for that. */
   static final long MAX_MOVED_BYTES = 256L << 20;
 
-  private static final int MIN_SAMPLES_PER_PART = 4;
+  private static final int MIN_SAMPLES_PER_PART = 2;
 
   /** One node keeps up with a load whose recent samples have fewer bytes. */
   private static final long MIN_SCATTERED_BYTES = 4L << 20;
 
   private final RoundContext round;
   private final List<Span> loadedFamilySpans;
-  private final List<Bytes> loadedKeys;
+  private final Map<GroupId, Set<Integer>> loadedKeySpaceIdsByGroup = new HashMap<>();
   private final Map<Family, KeyCuts> scatteredCuts;
   private final Map<GroupId, Map<SiteId, List<Span>>> loadedSpansByGroup = new HashMap<>();
 
+  /** Empty while the system group has not been reported. */
+  private final Set<NodeId> systemLeaders = new HashSet<>();
+
   BulkLoadPlanner(RoundContext round, Workload workload) {
     this.round = round;
+    for (GroupState group : round.cluster.groups()) {
+      NodeId leader = round.cluster.getPlannedAssignment(group).leader();
+      if (group.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
+        systemLeaders.add(leader);
+      }
+    }
     GroupIndex index = new GroupIndex(round.cluster.groups());
     Set<Integer> requestedRootIds = round.histories.requestedRootIds;
     round
@@ -65,7 +76,14 @@ final class BulkLoadPlanner {
             .flatMap(batch -> batch.samples().stream())
             .flatMap(sample -> sample.accesses().stream())
             .toList();
-    loadedKeys = writes.stream().map(KeyAccess::key).toList();
+    for (KeyAccess write : writes) {
+      GroupState owner = index.findOwner(write.key());
+      if (owner != null) {
+        loadedKeySpaceIdsByGroup
+            .computeIfAbsent(owner.id(), _ -> new HashSet<>())
+            .add(StorageKeys.getKeySpaceId(write.key()));
+      }
+    }
 
     loadedFamilySpans =
         SpanSets.normalize(
@@ -161,15 +179,73 @@ final class BulkLoadPlanner {
               + parts.keySet().stream().map(round.topology::getSiteName).toList(),
           0);
     } else if (round.topology.getSiteOf(group.assignment().leader()).equals(loader)) {
-      spreadOverSite(group, history);
-    } else if (loader != null
-        && loadedSpansByGroup.containsKey(group.id())
-        && group.sizeBytes() <= MAX_MOVED_BYTES) {
+      if (!isOneLeaderEnough(group.assignment().leader())) {
+        spreadOverSite(group, history);
+      } else if (isMovableLoad(group)) {
+        moveToLoader(group, group.assignment());
+      }
+    } else if (loader != null && isMovableLoad(group)) {
       round
           .getSearch(group)
           .findNearestPlacement(loader)
-          .ifPresent(target -> round.placeGroup(group, target, "its rows are loaded there", 0));
+          .flatMap(target -> round.nodeChooser.assignNodes(group, target))
+          .ifPresent(nodes -> moveToLoader(group, nodes));
     }
+  }
+
+  /**
+   * Returns whether {@code leader} has a core for its loop, and its mirrors can serve all reads of
+   * its site.
+   */
+  private boolean isOneLeaderEnough(NodeId leader) {
+    return round.cluster.getResources(leader).coreCount() > 1
+        && round.topology.getNodesOf(round.topology.getSiteOf(leader)).size()
+            <= PlacementCosts.READING_NODE_COUNT;
+  }
+
+  private boolean isMovableLoad(GroupState group) {
+    return loadedSpansByGroup.containsKey(group.id()) && group.sizeBytes() <= MAX_MOVED_BYTES;
+  }
+
+  /**
+   * Moves {@code group} to the sites of {@code nodes}. Where one leader is enough, the last node
+   * leads and the others follow.
+   */
+  private void moveToLoader(GroupState group, Assignment nodes) {
+    Assignment target = nodes;
+    for (NodeId voter : nodes.voters()) {
+      SiteId site = round.topology.getSiteOf(voter);
+      List<NodeId> siteNodes = round.topology.getNodesOf(site);
+      List<NodeId> excluded =
+          new ArrayList<>(
+              voter.equals(nodes.leader())
+                  ? siteNodes.subList(0, siteNodes.size() - 1)
+                  : List.of(siteNodes.getLast()));
+      if (isOneLeaderEnough(voter) && excluded.contains(voter)) {
+        excluded.addAll(target.voters());
+        target =
+            target.replaceNode(
+                voter, round.nodeChooser.findLeastLoaded(site, group, excluded).orElse(voter));
+      }
+    }
+    if (!target.equals(group.assignment())) {
+      String reason =
+          "lead on %s, whose site loads the rows"
+              .formatted(round.topology.getNode(target.leader()).name());
+      round.reassignGroup(
+          group, target, Decision.Kind.ofReassignment(group.assignment(), target), reason, 0);
+    }
+  }
+
+  /**
+   * Returns the nodes of {@code site} for loaded rows. A large site spares the system group's
+   * leader.
+   */
+  private List<NodeId> listLoadedNodes(SiteId site) {
+    List<NodeId> nodes = round.cluster.listResponsiveNodes(site);
+    return nodes.size() > PlacementCosts.READING_NODE_COUNT
+        ? nodes.stream().filter(node -> !systemLeaders.contains(node)).toList()
+        : nodes;
   }
 
   /** Gives each node of the loader's site a part, whose followers are on different nodes too. */
@@ -178,15 +254,16 @@ final class BulkLoadPlanner {
       rotateNodes(group, history);
       return;
     }
-    int nodeCount =
-        round
-            .cluster
-            .listResponsiveNodes(round.topology.getSiteOf(group.assignment().leader()))
-            .size();
+    int nodeCount = listLoadedNodes(round.topology.getSiteOf(group.assignment().leader())).size();
     List<List<Span>> parts =
         history.isSplitForLoad() ? List.of() : findEqualParts(group, nodeCount);
     if (!parts.isEmpty()) {
       history.recordLoadSplit();
+      history.setNodeOffset(
+          listLoadedNodes(round.topology.getSiteOf(group.assignment().leader()))
+                  .contains(group.assignment().leader())
+              ? 0
+              : nodeCount);
       for (int i = 0; i < parts.size(); i++) {
         MoveHistory partHistory = round.histories.createPartHistory(parts.get(i));
         partHistory.recordFirstLoader(requireNonNull(history.getLoaderSite()));
@@ -199,11 +276,7 @@ final class BulkLoadPlanner {
 
   /** Cuts by the completed tables: those being loaded have only some of their keys yet. */
   private List<List<Span>> findEqualParts(GroupState group, int partCount) {
-    Set<Integer> loadedIds =
-        loadedKeys.stream()
-            .filter(key -> SpanSets.findContaining(group.spans(), key) != null)
-            .map(StorageKeys::getKeySpaceId)
-            .collect(Collectors.toSet());
+    Set<Integer> loadedIds = loadedKeySpaceIdsByGroup.getOrDefault(group.id(), Set.of());
     List<SizeSample> samples =
         group.listOwnedSamples().stream()
             .filter(sample -> !loadedIds.contains(StorageKeys.getKeySpaceId(sample.key())))
@@ -224,10 +297,10 @@ final class BulkLoadPlanner {
   private void rotateNodes(GroupState group, MoveHistory history) {
     Assignment target = group.assignment();
     for (NodeId voter : group.assignment().voters()) {
-      List<NodeId> nodes = round.cluster.listResponsiveNodes(round.topology.getSiteOf(voter));
+      List<NodeId> nodes = listLoadedNodes(round.topology.getSiteOf(voter));
       NodeId sibling = nodes.get((nodes.indexOf(voter) + history.getNodeOffset()) % nodes.size());
       if (!target.voters().contains(sibling)
-          && round.loads.hasDiskSpace(sibling, group.sizeBytes())) {
+          && round.disks.hasFreeSpace(sibling, group.sizeBytes())) {
         target = target.replaceNode(voter, sibling);
       }
     }

@@ -28,6 +28,7 @@ final class CopyLimits {
 
   private final ClusterTopology topology;
   private final Map<Resource, Integer> copyCounts = new HashMap<>();
+  private final boolean isCopyingToNewLeader;
 
   /** Creates limits that count the pending moves of {@code cluster}. */
   CopyLimits(ClusterState cluster) {
@@ -35,6 +36,25 @@ final class CopyLimits {
     cluster
         .groups()
         .forEach(group -> addCopies(listResources(group, cluster.getPlannedAssignment(group))));
+    this.isCopyingToNewLeader =
+        cluster.groups().stream()
+            .anyMatch(
+                group ->
+                    group.sizeBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
+                        && !group
+                            .assignment()
+                            .voters()
+                            .contains(cluster.getPlannedAssignment(group).leader()));
+  }
+
+  boolean isCopyingToNewLeader() {
+    return isCopyingToNewLeader;
+  }
+
+  /** Returns whether {@code target} needs no copy of {@code group}, or only a tiny one. */
+  static boolean isNegligible(GroupState group, Assignment target) {
+    return group.sizeBytes() <= MAX_UNCOUNTED_BYTES
+        || group.assignment().voters().containsAll(target.voters());
   }
 
   /** Counts the copies that bring {@code group} to {@code target}, unless a limit is reached. */

@@ -1,21 +1,27 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
 
 /** Spreads a group's load over the nodes of its sites, by splitting it and by moving its copies. */
 final class LoadBalancer {
   /** A group that is being placed is split if its leader needs more shares of a node than this. */
-  private static final double MAX_NEW_LEADER_SHARES = 1.1;
+  static final double MAX_NEW_LEADER_SHARES = 1.1;
 
-  /** The same for any other group. The difference exceeds the sampling noise. */
-  private static final double MAX_LEADER_SHARES = 1.6;
+  /** A node whose leaders need more shares than this gives up one of them, or a part of one. */
+  static final double MAX_NODE_SHARES = 1.3;
 
-  /** The same for a part of a group that was split for its load, whose shares are averaged. */
-  static final double MAX_PART_LEADER_SHARES = 1.3;
+  /**
+   * A settled group with only the samples of the window is split above this many shares, which
+   * exceeds their noise.
+   */
+  private static final double MAX_NOISY_LEADER_SHARES = 1.6;
+
+  /** Halving a lighter group would not let it fit on another node either. */
+  private static final double MIN_HALVED_SHARES = 0.4;
 
   /** An uneven cut shows within this time. Later, only noise takes a part over the lower limit. */
   private static final double PART_CORRECTION_SECONDS = 120;
@@ -35,88 +41,106 @@ final class LoadBalancer {
    *
    * @param best the group's best choice of sites
    */
-  boolean balanceGroup(GroupWorkload group, MoveOption best) {
-    GroupState state = group.state();
-    if (!group.traffic().isSignificant() || round.alignment.findAnchor(state).isPresent()) {
+  boolean balanceGroup(GroupState group, MoveOption best) {
+    SiteId site = best.target().leader();
+    if (round.loads.getWorkload(group).traffic().sampleCount() < round.getMinLoadSampleCount(site)
+        || round.alignment.findAnchor(group).isPresent()) {
       return false;
     }
-    MoveHistory history = round.histories.getHistory(state);
-    SiteId site = best.target().leader();
-    boolean staysAtLeader = site.equals(round.topology.getSiteOf(state.assignment().leader()));
+    MoveHistory history = round.histories.getHistory(group);
+    NodeId leader = group.assignment().leader();
+    boolean staysAtLeader = site.equals(round.topology.getSiteOf(leader));
+    Optional<NodeChooser.Rebalancing> rebalancing =
+        staysAtLeader
+            ? round
+                .nodeChooser
+                .findRebalancing(group, history.isSettling())
+                .filter(move -> best.gain() == 0 || move.busyNode().equals(leader))
+            : Optional.empty();
+    boolean movesLeader = rebalancing.filter(move -> move.busyNode().equals(leader)).isPresent();
     double shareCount =
         history.smoothLeaderShares(
-            round.loads.countLeaderShares(state), round.times.elapsedSeconds());
-    // A part of a spread region gives up only its excess.
-    double partCount =
-        history.isSplitForLoad() && shareCount < 2 ? shareCount : Math.ceil(shareCount);
-    double maxShareCount =
-        history.isUnsettled()
-            ? MAX_NEW_LEADER_SHARES
-            : history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS
-                ? MAX_PART_LEADER_SHARES
-                : MAX_LEADER_SHARES;
+            round.loads.countLeaderShares(group), round.times.elapsedSeconds());
     List<List<Span>> parts =
-        !round.cluster.hasSuspectVoter(state.assignment())
-                && shareCount > maxShareCount
-                && site.equals(round.loads.getHomeSite(state))
+        !round.cluster.hasSuspectVoter(group.assignment())
+                && site.equals(round.loads.getHomeSite(group))
                 && (staysAtLeader || !history.hasProvenLeader())
-            ? LoadSplitter.findParts(group, round.cluster.families(), partCount)
+            ? LoadSplitter.findParts(
+                round, group, choosePartCount(group, site, shareCount, movesLeader))
             : List.of();
-    Optional<NodeChooser.Rebalancing> rebalancing =
-        staysAtLeader && best.gain() == 0
-            ? round.nodeChooser.findRebalancing(state, history.isSettling())
-            : Optional.empty();
     history.recordImbalance(
         !parts.isEmpty() || rebalancing.isPresent(), round.times.elapsedSeconds());
-    boolean relievesLeader =
-        !parts.isEmpty()
-            || rebalancing
-                .filter(move -> move.busyNode().equals(state.assignment().leader()))
-                .isPresent();
     if (!history.isImbalanceConfirmed(
-        relievesLeader
-            && round.loads.getPresentLoad(state.assignment().leader()) > NodeLoads.URGENT_LOAD)) {
+        (movesLeader || !parts.isEmpty()) && round.loads.isOverloaded(leader))) {
       return false;
     }
     if (!parts.isEmpty()) {
       history.recordLoadSplit();
       round.histories.recordSplit(history, parts);
-      String reason =
-          String.format(
-              Locale.ROOT,
-              "spread over %d nodes of %s: at a peak its leader would need %.1f nodes",
-              parts.size() + 1,
-              round.topology.getSiteName(site),
-              shareCount);
-      round.splitGroup(state, parts, reason, 0);
+      round.splitGroup(
+          group,
+          parts,
+          "spread the load over %d nodes of %s"
+              .formatted(parts.size() + 1, round.topology.getSiteName(site)),
+          0);
       return true;
     }
     boolean moved =
         rebalancing.isPresent()
             // A copy would take the CPU time that drains the backlog.
             && !round.histories.hasRecentFailover()
-            && (relievesLeader || mayMoveFollower(state))
-            && history.getImbalanceSeconds() >= state.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
-            && moveCopy(state, rebalancing.get());
+            && (movesLeader || mayMoveFollower(group, rebalancing.get().target()))
+            // Of a node's groups, the smallest then goes first.
+            && history.getImbalanceSeconds() >= 2 * group.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
+            && round.reassignGroup(
+                group,
+                rebalancing.get().target(),
+                Decision.Kind.REBALANCE,
+                "take load off " + round.topology.getNode(rebalancing.get().busyNode()).name(),
+                0);
     if (moved) {
       history.recordRebalancing();
     }
     return moved;
   }
 
-  private boolean mayMoveFollower(GroupState group) {
-    return !round.isCopyingToNewLeader()
-        && !round.cluster.families().isRewriting()
-        && !round.cluster.getResources(group.assignment().leader()).isSaturated();
+  /**
+   * Returns into how many parts {@code group} is cut for {@code site}; a fraction makes the last
+   * one lighter.
+   */
+  private double choosePartCount(
+      GroupState group, SiteId site, double smoothedShares, boolean movesLeader) {
+    MoveHistory history = round.histories.getHistory(group);
+    if (history.isUnsettled() && smoothedShares > MAX_NEW_LEADER_SHARES) {
+      // Rounding errors must not add a part.
+      return Math.min(Math.ceil(smoothedShares), round.topology.getNodesOf(site).size());
+    }
+    boolean hasProfile = round.hasProfile(site);
+    double shareCount = hasProfile ? round.loads.countLeaderShares(group) : smoothedShares;
+    boolean isExact =
+        hasProfile
+            || (history.isSplitForLoad() && history.getIdleSeconds() < PART_CORRECTION_SECONDS);
+    if (shareCount > (isExact ? MAX_NODE_SHARES : MAX_NOISY_LEADER_SHARES)) {
+      // A part of a spread region gives up only its excess.
+      return history.isSplitForLoad() && shareCount < 2
+          ? shareCount
+          : Math.min(Math.ceil(shareCount), round.topology.getNodesOf(site).size());
+    }
+    NodeId leader = group.assignment().leader();
+    boolean fitsNowhere =
+        hasProfile
+            && !movesLeader
+            && site.equals(round.topology.getSiteOf(leader))
+            && shareCount > MIN_HALVED_SHARES
+            && round.loads.countLeaderShares(leader) > MAX_NODE_SHARES
+            && round.cluster.listResponsiveNodes(site).stream()
+                .anyMatch(node -> !round.cluster.getResources(node).isSaturated());
+    return fitsNowhere ? 2 : 1;
   }
 
-  private boolean moveCopy(GroupState group, NodeChooser.Rebalancing rebalancing) {
-    String reason =
-        String.format(
-            Locale.ROOT,
-            "relieve %s, whose planned load is %.0f%% of its CPU cap",
-            round.topology.getNode(rebalancing.busyNode()).name(),
-            100 * rebalancing.busyLoad());
-    return round.reassignGroup(group, rebalancing.target(), Decision.Kind.REBALANCE, reason, 0);
+  private boolean mayMoveFollower(GroupState group, Assignment target) {
+    return !round.isCopyingToNewLeader()
+        && !round.cluster.families().isRewriting()
+        && round.mayStartOptionalCopy(group, target);
   }
 }

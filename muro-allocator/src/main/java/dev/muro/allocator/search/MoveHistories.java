@@ -25,7 +25,7 @@ final class MoveHistories {
   /** By spans: the histories of parts whose split is running, and that have no identifier. */
   private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
-  final LoadCalibration calibration = new LoadCalibration();
+  final SitePressure pressure = new SitePressure();
   final SparseSamples sparseSamples = new SparseSamples();
 
   /** The root key spaces of the families that have had significant traffic. */

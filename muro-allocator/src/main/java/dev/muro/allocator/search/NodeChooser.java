@@ -19,21 +19,23 @@ final class NodeChooser {
    */
   private static final double MIN_RELIEF_PER_MOVED_LOAD = 0.5;
 
-  /** The smallest relief worth a copy, as a fraction of the busy node's load. */
-  private static final double MIN_RELATIVE_RELIEF = 0.12;
+  /** The smallest relief worth a copy, in shares or caps of a node. */
+  private static final double MIN_RELIEF = 0.12;
 
   /** A failover leaves no time to copy, so the load that it would bring outweighs any other. */
   private static final double STANDBY_WEIGHT = 4;
 
-  /** The {@code target} that takes load off {@code busyNode}, which has {@code busyLoad}. */
-  record Rebalancing(NodeId busyNode, Assignment target, double busyLoad) {}
+  /** The {@code target} that takes load off {@code busyNode}. */
+  record Rebalancing(NodeId busyNode, Assignment target) {}
 
   private final ClusterState cluster;
   private final ClusterTopology topology;
   private final NodeLoads loads;
+  private final DiskUsage disks;
   private final FamilyAlignment alignment;
 
-  NodeChooser(ClusterState cluster, NodeLoads loads, FamilyAlignment alignment) {
+  NodeChooser(ClusterState cluster, NodeLoads loads, DiskUsage disks, FamilyAlignment alignment) {
+    this.disks = disks;
     this.alignment = alignment;
     this.cluster = cluster;
     this.topology = cluster.topology();
@@ -82,9 +84,11 @@ final class NodeChooser {
     List<NodeId> anchorNodes =
         alignment.findAnchor(group).map(anchor -> anchor.assignment().voters()).orElse(List.of());
     return cluster.listResponsiveNodes(site).stream()
-        .filter(node -> !excluded.contains(node) && loads.hasDiskSpace(node, group.sizeBytes()))
+        .filter(node -> !excluded.contains(node) && disks.hasFreeSpace(node, group.sizeBytes()))
         .min(
             Comparator.comparing((NodeId node) -> !anchorNodes.contains(node))
+                .thenComparingDouble(
+                    node -> Math.max(0, group.sizeBytes() - disks.getUnusedQuotaBytes(node)))
                 .thenComparingDouble(
                     node ->
                         loads.getPlannedLoad(node)
@@ -93,7 +97,7 @@ final class NodeChooser {
   }
 
   /**
-   * Returns a move of one copy of {@code group} from a node above its CPU cap to another node of
+   * Returns a move of one copy of {@code group} from a node with too much load to another node of
    * the same site. The leader goes first, because its copy does not cross the wide area.
    *
    * @param settling whether the group has only just been placed
@@ -108,18 +112,28 @@ final class NodeChooser {
 
   private Optional<Rebalancing> findRelief(GroupState group, NodeId busyNode, boolean settling) {
     Assignment current = group.assignment();
-    ToDoubleFunction<NodeId> loadOf = loads::getPlannedLoad;
-    if (!busyNode.equals(current.leader())) {
-      // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
-      loadOf =
-          settling
-              ? node -> loads.getStandbyLoad(node, topology.getSiteOf(current.leader()))
-              : node -> loads.getPresentLoad(node) / NodeLoads.URGENT_LOAD;
-    }
+    boolean leads = busyNode.equals(current.leader());
+    // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
+    ToDoubleFunction<NodeId> followerLoadOf =
+        settling
+            ? node -> loads.getStandbyLoad(node, topology.getSiteOf(current.leader()))
+            : loads::getPresentLoad;
+    ToDoubleFunction<NodeId> loadOf = leads ? loads::countLeaderShares : followerLoadOf;
     double loadBefore = loadOf.applyAsDouble(busyNode);
+    if (loadBefore <= (leads ? LoadBalancer.MAX_NODE_SHARES : 1)) {
+      return Optional.empty();
+    }
     Optional<NodeId> sibling =
-        findLeastLoaded(topology.getSiteOf(busyNode), group, current.voters());
-    if (loadBefore <= 1 || sibling.isEmpty() || cluster.getResources(sibling.get()).isSaturated()) {
+        cluster.listResponsiveNodes(topology.getSiteOf(busyNode)).stream()
+            .filter(
+                node ->
+                    !current.voters().contains(node) && !cluster.getResources(node).isSaturated())
+            .filter(
+                node ->
+                    disks.hasFreeSpace(node, group.sizeBytes())
+                        && (leads || disks.getUnusedQuotaBytes(node) >= group.sizeBytes()))
+            .min(Comparator.comparingDouble(loadOf));
+    if (sibling.isEmpty()) {
       return Optional.empty();
     }
     Assignment target = current.replaceNode(busyNode, sibling.get());
@@ -127,9 +141,8 @@ final class NodeChooser {
     double movedLoad = loadBefore - loadOf.applyAsDouble(busyNode);
     double relief = Math.min(movedLoad, loadBefore - loadOf.applyAsDouble(sibling.get()));
     loads.moveLoad(group, target, current);
-    return relief
-            > Math.max(MIN_RELIEF_PER_MOVED_LOAD * movedLoad, MIN_RELATIVE_RELIEF * loadBefore)
-        ? Optional.of(new Rebalancing(busyNode, target, loads.getPlannedLoad(busyNode)))
+    return relief > Math.max(MIN_RELIEF_PER_MOVED_LOAD * movedLoad, MIN_RELIEF)
+        ? Optional.of(new Rebalancing(busyNode, target))
         : Optional.empty();
   }
 

@@ -3,57 +3,64 @@ package dev.muro.allocator.search;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.cost.Demand;
 import dev.muro.cost.Placement;
 import dev.muro.cost.PlacementCosts;
+import dev.muro.replica.GroupDescriptor;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * The CPU and disk use of every node under the layout that the pending moves will produce.
+ * The modelled CPU use of every node under the layout that the pending moves will produce.
  *
- * <p>A node's <em>planned</em> load is its load if the site that would burden it most had the
- * policy's surge share of the cluster's requests. So groups are spread before a peak, while copying
- * is cheap, and the peak itself moves nothing. Loads are fractions of the node's CPU cap.
+ * <p>A group's <em>planned</em> load is its load if its home site had the policy's surge share of
+ * the cluster's requests. So groups are spread before a peak, while copying is cheap, and the peak
+ * itself moves nothing. A site's groups stay whole while one node can lead them all, since a cut
+ * turns commits into two-phase commits. Beyond that, further cuts add few, and each node gets an
+ * equal <em>share</em>.
  */
 final class NodeLoads {
-  /** A node with this multiple of its CPU cap delays its clients. */
-  static final double URGENT_LOAD = 3;
-
   /** Bounds the surge of a site that has almost no traffic. */
   private static final double MAX_SURGE_FACTOR = 30;
 
-  /**
-   * The CPU cap: the fraction of a node's cores that its replicas may use. The node is also a
-   * gateway, which costs several times as much, and the tail latency needs idle cores.
-   */
-  private static final double REPLICA_CORE_FRACTION = 0.1;
+  /** The sessions of a node need the other half of its cores. */
+  private static final double REPLICA_CORE_FRACTION = 0.5;
 
-  /** The measured utilization of a node at its CPU cap. */
-  private static final double CAP_UTILIZATION = 0.25;
-
-  /** The replicas share one event loop, so further cores do not raise the cap. */
-  private static final int MAX_USABLE_CORE_COUNT = 4;
+  /** The time that the node loop, which all replicas share, keeps idle for the tail latency. */
+  private static final double IDLE_CORES = 0.2;
 
   /** The load of an idle copy; it spreads groups without traffic. */
-  private static final double IDLE_COPY_CORES = 1e-4;
+  private static final double IDLE_COPY_CORES = 1e-5;
 
-  /** The storage cap: a new copy needs this multiple of its size, for compactions and growth. */
-  private static final double DISK_HEADROOM_FACTOR = 2;
+  /** The same for an idle leader, which is more likely to become busy. */
+  private static final double IDLE_LEADER_CORES = 1e-4;
+
+  /** What the system group's leader, which also runs the search, spends on each node. */
+  private static final double SYSTEM_CORES_PER_NODE = 1e-3;
+
+  /** A site is at a peak with this multiple of the sites' mean request rate. */
+  private static final double PEAK_RATE_FACTOR = 1.3;
 
   /**
    * The cores that one group takes now, and the factor by which a surge at {@code home} raises
    * them.
    */
   private record GroupLoad(
-      SiteId home, double leaderCores, double followerCores, double surgeFactor) {}
+      SiteId home, double leaderCores, double followerCores, double surgeFactor) {
+    double getPlannedLeaderCores() {
+      return leaderCores * surgeFactor;
+    }
+  }
 
   private static final class NodeLoad {
     private double cores;
-    private long incomingBytes;
+    private double plannedLeaderCores;
     private final Map<SiteId, Double> surgeCores = new HashMap<>();
 
     /** By the leaders' site: the cores that the node would need if its copies became leaders. */
@@ -61,60 +68,116 @@ final class NodeLoads {
   }
 
   private final ClusterState cluster;
+  private final SitePressure pressure;
+  private final Map<SiteId, Double> requestsByOrigin = new TreeMap<>();
+  private final Map<GroupId, GroupWorkload> workloads = new HashMap<>();
   private final Map<GroupId, GroupLoad> groupLoads = new HashMap<>();
   private final Map<SiteId, Double> plannedLeaderCoresByHome = new HashMap<>();
-  private final Map<SiteId, Double> calibrationFactors = new HashMap<>();
   private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
 
-  NodeLoads(ClusterState cluster, List<GroupWorkload> groups) {
+  NodeLoads(ClusterState cluster, List<GroupWorkload> groups, SitePressure pressure) {
     this.cluster = cluster;
-    Map<SiteId, Double> requestsByOrigin = new TreeMap<>();
+    this.pressure = pressure;
     groups.stream()
         .flatMap(group -> group.traffic().demands().stream())
         .forEach(
             demand ->
                 requestsByOrigin.merge(
                     demand.origin(), demand.getRequestsPerSecond(), Double::sum));
-    double surgeRequests =
-        cluster.policy().surgeShare()
-            * requestsByOrigin.values().stream().mapToDouble(Double::doubleValue).sum();
-    PlacementCosts costs = new PlacementCosts(cluster.costModel());
+    double surgeRequests = cluster.policy().surgeShare() * sumRequests();
     for (GroupWorkload group : groups) {
       GroupState state = group.state();
       Assignment assignment = cluster.getPlannedAssignment(state);
-      Placement placement = assignment.toPlacement(cluster.topology());
-      Optional<SiteId> home = group.traffic().findHomeSite();
-      double surgeFactor =
-          home.map(requestsByOrigin::get)
-              .map(requests -> Math.clamp(surgeRequests / requests, 1, MAX_SURGE_FACTOR))
-              .orElse(1.0);
-      GroupLoad load =
-          new GroupLoad(
-              home.orElse(placement.leader()),
-              costs.estimateLeaderCores(placement, group.traffic().demands()),
-              costs.estimateFollowerCores(group.traffic().demands()),
-              surgeFactor);
+      SiteId leaderSite = cluster.topology().getSiteOf(assignment.leader());
+      GroupLoad load;
+      if (state.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
+        load =
+            new GroupLoad(
+                leaderSite, SYSTEM_CORES_PER_NODE * cluster.topology().getNodeIds().size(), 0, 1);
+      } else {
+        Optional<SiteId> home = group.traffic().findHomeSite();
+        load =
+            estimateLoad(
+                group,
+                home.orElse(leaderSite),
+                home.map(requestsByOrigin::get)
+                    .map(requests -> Math.clamp(surgeRequests / requests, 1, MAX_SURGE_FACTOR))
+                    .orElse(1.0));
+        home.ifPresent(
+            site ->
+                plannedLeaderCoresByHome.merge(site, load.getPlannedLeaderCores(), Double::sum));
+      }
+      workloads.put(state.id(), group);
       groupLoads.put(state.id(), load);
-      plannedLeaderCoresByHome.merge(load.home(), load.leaderCores() * surgeFactor, Double::sum);
       changeLoad(state, assignment, 1);
     }
   }
 
-  /** Lowers the CPU caps of the sites whose nodes are busier than the model predicts. */
-  void calibrateCaps(LoadCalibration calibration, double elapsedSeconds) {
-    for (SiteId site : cluster.topology().getSites()) {
-      List<NodeId> nodes = cluster.listResponsiveNodes(site);
-      double utilization =
-          nodes.stream()
-              .mapToDouble(node -> cluster.getResources(node).utilization())
-              .max()
-              .orElse(0);
-      double modelledLoad = nodes.stream().mapToDouble(this::getPresentLoad).max().orElse(0);
-      calibrationFactors.put(
-          site,
-          calibration.updateFactor(
-              site, utilization / CAP_UTILIZATION, modelledLoad, elapsedSeconds));
+  /** Only the requests from {@code home} grow by {@code surgeFactor}. */
+  private GroupLoad estimateLoad(GroupWorkload group, SiteId home, double surgeFactor) {
+    List<Demand> demands = group.traffic().demands();
+    if (demands.isEmpty()) {
+      return new GroupLoad(home, 0, 0, 1);
     }
+    double cores = estimateLeaderCores(group.state(), home, demands);
+    double homeCores =
+        estimateLeaderCores(
+            group.state(),
+            home,
+            demands.stream().filter(demand -> demand.origin().equals(home)).toList());
+    return new GroupLoad(
+        home,
+        cores,
+        new PlacementCosts(cluster.costModel()).estimateFollowerCores(demands),
+        homeCores == 0 ? 1 : 1 + (surgeFactor - 1) * homeCores / cores);
+  }
+
+  /** Adds this round's measured and modelled loads to the sites' pressure. */
+  void updatePressure(double elapsedSeconds) {
+    pressure.recordUtilization(cluster, elapsedSeconds);
+    double meanRequests = sumRequests() / cluster.topology().getSites().size();
+    requestsByOrigin.forEach(
+        (site, requests) -> {
+          if (requests > PEAK_RATE_FACTOR * meanRequests) {
+            pressure.recordPeak(site);
+          }
+          cluster.listResponsiveNodes(site).stream()
+              .max(Comparator.comparingDouble(node -> getNodeLoad(node).plannedLeaderCores))
+              .ifPresent(
+                  leader -> {
+                    pressure.recordBusiestLeader(cluster, leader, elapsedSeconds);
+                    if (plannedLeaderCoresByHome.getOrDefault(site, 0.0) > getCapCores(leader)
+                        && getPresentLoad(leader) > 1) {
+                      pressure.requireSpreading(site);
+                    }
+                    pressure.recordPlannedLoad(
+                        site,
+                        plannedLeaderCoresByHome.getOrDefault(site, 0.0) / getCapCores(leader),
+                        elapsedSeconds);
+                  });
+        });
+  }
+
+  /**
+   * Returns the cores that a leader of {@code group} at {@code site} would spend on {@code
+   * demands}.
+   */
+  double estimateLeaderCores(GroupState group, SiteId site, List<Demand> demands) {
+    Placement planned = cluster.getPlannedAssignment(group).toPlacement(cluster.topology());
+    Placement placement =
+        planned.copies().contains(site)
+            ? new Placement(site, planned.copies(), planned.readLeaseSites())
+            : new Placement(
+                site,
+                Stream.concat(Stream.of(site), planned.copies().stream().skip(1)).toList(),
+                List.of());
+    return new PlacementCosts(cluster.costModel())
+        .estimateLeaderCores(placement, demands, cluster.topology().getNodesOf(site).size());
+  }
+
+  /** Returns the accesses from which the load of {@code group} is computed. */
+  GroupWorkload getWorkload(GroupState group) {
+    return Objects.requireNonNull(workloads.get(group.id()));
   }
 
   /** Moves the load of {@code group} from the nodes of {@code from} to those of {@code to}. */
@@ -128,11 +191,19 @@ final class NodeLoads {
     return getGroupLoad(group).home();
   }
 
-  /** Returns the load of {@code node} under the present traffic. */
+  /** Returns the load of {@code node} under the present traffic, as a fraction of its CPU cap. */
   double getPresentLoad(NodeId node) {
     return getNodeLoad(node).cores / getCapCores(node);
   }
 
+  /** Returns whether clients are waiting for {@code node}. */
+  boolean isOverloaded(NodeId node) {
+    return getPresentLoad(node) > 1
+        || (cluster.getResources(node).isSaturated()
+            && pressure.hasBottleneck(cluster.topology().getSiteOf(node)));
+  }
+
+  /** As {@link #getPresentLoad}, under a surge at the site that would burden {@code node} most. */
   double getPlannedLoad(NodeId node) {
     NodeLoad load = getNodeLoad(node);
     double surgeCores =
@@ -148,25 +219,30 @@ final class NodeLoads {
     return getNodeLoad(node).standbyCores.getOrDefault(leaderSite, 0.0) / getCapCores(node);
   }
 
-  /**
-   * Returns how many fair shares of a node the leader of {@code group} needs at its home site. A
-   * share is the CPU cap, or the site's mean if its nodes cannot all stay under the cap.
-   */
+  /** Returns how many shares of a node the leader of {@code group} needs at its home site. */
   double countLeaderShares(GroupState group) {
     GroupLoad load = getGroupLoad(group);
-    List<NodeId> nodes = cluster.listResponsiveNodes(load.home());
-    if (nodes.isEmpty()) {
-      return 0;
-    }
-    double meanCapCores = nodes.stream().mapToDouble(this::getCapCores).sum() / nodes.size();
-    double meanCores = plannedLeaderCoresByHome.getOrDefault(load.home(), 0.0) / nodes.size();
-    return load.leaderCores() * load.surgeFactor() / Math.max(meanCapCores, meanCores);
+    return load.getPlannedLeaderCores() / getShareCores(load.home());
   }
 
-  /** Returns whether the disk of {@code node} has room for a new copy of {@code sizeBytes}. */
-  boolean hasDiskSpace(NodeId node, long sizeBytes) {
-    return cluster.getResources(node).freeDiskBytes()
-        >= getNodeLoad(node).incomingBytes + DISK_HEADROOM_FACTOR * sizeBytes;
+  /** Returns how many shares the leaders on {@code node} need. */
+  double countLeaderShares(NodeId node) {
+    return getNodeLoad(node).plannedLeaderCores / getShareCores(cluster.topology().getSiteOf(node));
+  }
+
+  /**
+   * Returns the planned leader load of the mean node if {@code site} is spread, and otherwise the
+   * cap.
+   */
+  private double getShareCores(SiteId site) {
+    List<NodeId> nodes = cluster.topology().getNodesOf(site);
+    double cores = plannedLeaderCoresByHome.getOrDefault(site, 0.0);
+    if (nodes.isEmpty()) {
+      return Double.POSITIVE_INFINITY;
+    }
+    return pressure.needsSpreading(site) && cores > 0
+        ? cores / nodes.size()
+        : getCapCores(nodes.getFirst());
   }
 
   private void changeLoad(GroupState group, Assignment assignment, int sign) {
@@ -175,24 +251,25 @@ final class NodeLoads {
       NodeLoad node = getNodeLoad(voter);
       boolean leads = voter.equals(assignment.leader());
       double cores = leads ? load.leaderCores() : load.followerCores();
-      node.cores += sign * (IDLE_COPY_CORES + cores);
+      node.cores += sign * ((leads ? IDLE_LEADER_CORES : IDLE_COPY_CORES) + cores);
       node.surgeCores.merge(load.home(), sign * cores * (load.surgeFactor() - 1), Double::sum);
-      if (!leads) {
+      if (leads) {
+        node.plannedLeaderCores += sign * load.getPlannedLeaderCores();
+      } else {
         node.standbyCores.merge(
             cluster.topology().getSiteOf(assignment.leader()),
-            sign * load.leaderCores() * load.surgeFactor(),
+            sign * load.getPlannedLeaderCores(),
             Double::sum);
-      }
-      if (!group.assignment().voters().contains(voter)) {
-        node.incomingBytes += sign * group.sizeBytes();
       }
     }
   }
 
+  private double sumRequests() {
+    return requestsByOrigin.values().stream().mapToDouble(Double::doubleValue).sum();
+  }
+
   private double getCapCores(NodeId node) {
-    return REPLICA_CORE_FRACTION
-        * Math.min(MAX_USABLE_CORE_COUNT, cluster.getResources(node).coreCount())
-        / calibrationFactors.getOrDefault(cluster.topology().getSiteOf(node), 1.0);
+    return Math.min(1, REPLICA_CORE_FRACTION * cluster.getResources(node).coreCount()) - IDLE_CORES;
   }
 
   private GroupLoad getGroupLoad(GroupState group) {

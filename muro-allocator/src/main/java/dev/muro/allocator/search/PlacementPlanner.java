@@ -75,6 +75,7 @@ final class PlacementPlanner {
     }
     if (!options.hasEvidence()) {
       history.clearOpportunity();
+      new LoadBalancer(round).balanceGroup(state, options.evaluateTarget(current));
       return;
     }
     recordEvidence();
@@ -86,7 +87,7 @@ final class PlacementPlanner {
       return;
     }
     MoveOption best = options.findBestForWhole();
-    if (considerSplit(best) || new LoadBalancer(round).balanceGroup(options.getGroup(), best)) {
+    if (considerSplit(best) || new LoadBalancer(round).balanceGroup(state, best)) {
       return;
     }
     Traffic traffic = options.getGroup().traffic();
@@ -197,7 +198,7 @@ final class PlacementPlanner {
     MoveOption option = recentOptions.evaluateTarget(addLeader(busiest));
     if (recent.traffic().findHomeSite().equals(Optional.of(busiest))) {
       history.competingSites.recordBusiestSite(busiest, nowSeconds);
-      if (!new LoadBalancer(round).balanceGroup(options.getGroup(), option)) {
+      if (!new LoadBalancer(round).balanceGroup(state, option)) {
         considerOption(
             recentOptions,
             option,
@@ -317,8 +318,8 @@ final class PlacementPlanner {
   private boolean canSkipSearch() {
     return round.cluster.suspectNodes().isEmpty()
         && isHomeSite(current.leader())
-        && round.loads.getPresentLoad(state.assignment().leader()) < NodeLoads.URGENT_LOAD
-        && round.loads.countLeaderShares(state) <= LoadBalancer.MAX_PART_LEADER_SHARES
+        && round.loads.countLeaderShares(state.assignment().leader())
+            <= LoadBalancer.MAX_NODE_SHARES
         && history.skipSearch(current.leader(), nowSeconds);
   }
 
@@ -396,7 +397,20 @@ final class PlacementPlanner {
                     || !round.cluster.families().isRewriting()
                     || !isHealthy()
                     || current.copies().containsAll(chosen.target().copies()))
+        .filter(chosen -> !isPostponedBySaturation(chosen.target()))
         .ifPresent(chosen -> takeOption(source, chosen));
+  }
+
+  /** Better followers can wait for idle cores. A new leader, a read lease and a repair cannot. */
+  private boolean isPostponedBySaturation(Placement target) {
+    return target.leader().equals(current.leader())
+        && current.readLeaseSites().containsAll(target.readLeaseSites())
+        && !isEarlyRepair(target)
+        && round
+            .nodeChooser
+            .assignNodes(state, target)
+            .filter(nodes -> !round.mayStartOptionalCopy(state, nodes))
+            .isPresent();
   }
 
   private double estimateCopySeconds(MoveOption option) {
@@ -449,7 +463,11 @@ final class PlacementPlanner {
     }
     Cost migration = estimateMigration(option);
     // Replacing an unavailable copy is a repair done early, so only the duration counts.
-    double price = isEarlyRepair(option.target()) ? 0 : search.computePrice(migration);
+    double price =
+        isEarlyRepair(option.target())
+            ? 0
+            : search.computePrice(migration)
+                + search.computeInterferenceScore(current, option.target(), option.movedBytes());
     return Math.max(
         (price - gainShare * history.getForgoneScore()) / option.gain(),
         migration.responseSeconds() - history.getOpportunitySeconds());

@@ -4,6 +4,7 @@ import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.workload.Workload;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.cost.Placement;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 
 /** What the planners of one round share. It counts each decision against the next ones. */
 final class RoundContext {
@@ -31,9 +33,11 @@ final class RoundContext {
   final MoveHistories histories;
   final Times times;
   final NodeLoads loads;
+  final DiskUsage disks;
   final NodeChooser nodeChooser;
   final FamilyAlignment alignment;
   private final Margins margins;
+  private final Set<SiteId> profiledSites;
   private final Map<PlacementConstraint, PlacementSearch> searches = new HashMap<>();
   private final Map<GroupId, Decision> decisionsByGroup = new LinkedHashMap<>();
   private final CopyLimits copyLimits;
@@ -49,13 +53,21 @@ final class RoundContext {
     this.histories = histories;
     this.times = times;
     this.margins = margins;
+    this.profiledSites = workload.profiles().keySet();
     this.groups =
         histories.sparseSamples.addEarlierSamples(
             GroupWorkload.attributeWorkload(cluster, workload), times);
-    this.loads = new NodeLoads(cluster, groups);
-    loads.calibrateCaps(histories.calibration, times.elapsedSeconds());
+    this.loads =
+        new NodeLoads(
+            cluster,
+            workload.profiles().isEmpty()
+                ? groups
+                : GroupWorkload.attributeWorkload(cluster, workload.applyProfiles()),
+            histories.pressure);
+    loads.updatePressure(times.elapsedSeconds());
+    this.disks = new DiskUsage(cluster);
     this.alignment = new FamilyAlignment(cluster);
-    this.nodeChooser = new NodeChooser(cluster, loads, alignment);
+    this.nodeChooser = new NodeChooser(cluster, loads, disks, alignment);
     this.copyLimits = new CopyLimits(cluster);
   }
 
@@ -81,9 +93,22 @@ final class RoundContext {
         .orElse(PlacementConstraint.NONE);
   }
 
+  boolean hasProfile(SiteId site) {
+    return profiledSites.contains(site);
+  }
+
+  /**
+   * Returns the fewest samples that show the load of a group at {@code site}. Quantiles have little
+   * noise.
+   */
+  int getMinLoadSampleCount(SiteId site) {
+    return hasProfile(site) ? Traffic.MIN_SAMPLE_COUNT / 5 : Traffic.MIN_SAMPLE_COUNT;
+  }
+
   PlacementSearch getSearch(GroupState group) {
     return searches.computeIfAbsent(
-        getConstraint(group), constraint -> new PlacementSearch(cluster, constraint, margins));
+        getConstraint(group),
+        constraint -> new PlacementSearch(cluster, constraint, margins, histories.pressure, disks));
   }
 
   GroupOptions createOptions(GroupWorkload group) {
@@ -105,14 +130,19 @@ final class RoundContext {
 
   /** Returns whether clients are waiting for a copy, with which less urgent ones would compete. */
   boolean isCopyingToNewLeader() {
-    return cluster.groups().stream()
-        .anyMatch(
-            group ->
-                group.sizeBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
-                    && !group
-                        .assignment()
-                        .voters()
-                        .contains(cluster.getPlannedAssignment(group).leader()));
+    return copyLimits.isCopyingToNewLeader();
+  }
+
+  /**
+   * Returns whether the copies for {@code target}, which no client waits for, avoid all saturated
+   * nodes.
+   */
+  boolean mayStartOptionalCopy(GroupState group, Assignment target) {
+    return CopyLimits.isNegligible(group, target)
+        || target.voters().stream()
+            .filter(
+                node -> node.equals(target.leader()) || !group.assignment().voters().contains(node))
+            .noneMatch(node -> cluster.getResources(node).isSaturated());
   }
 
   List<Decision> listDecisions() {
@@ -140,6 +170,7 @@ final class RoundContext {
     }
 
     loads.moveLoad(group, group.assignment(), target);
+    disks.recordMove(group, target);
     addDecision(group, new Decision(group.id(), kind, new Action.Reassign(target), reason, gain));
     return true;
   }

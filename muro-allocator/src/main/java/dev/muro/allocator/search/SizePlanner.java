@@ -180,7 +180,7 @@ final class SizePlanner {
         Stream.concat(Stream.of(leaderSite), search.listByDistance(leaderSite).stream())
             .filter(site -> maySpreadAcrossSites || site.equals(leaderSite))
             .flatMap(site -> round.cluster.listResponsiveNodes(site).stream())
-            .filter(node -> round.loads.hasDiskSpace(node, group.sizeBytes()))
+            .filter(node -> round.disks.hasFreeSpace(node, group.sizeBytes()))
             .min(Comparator.comparingInt(this::getLedGroupCount))
             .orElse(leader);
     if (getLedGroupCount(target) + 1 >= getLedGroupCount(leader)) {

@@ -2,11 +2,11 @@ package dev.muro.allocator.workload;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.SiteId;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Removes the reads of unique global indexes from the samples, unless a site has kept making them.
@@ -35,30 +35,45 @@ public final class HintMissFilter {
       Set<Integer> hintedKeySpaceIds,
       double nowSeconds) {
     runs.values().removeIf(run -> nowSeconds - run.lastSeconds() > GAP_SECONDS);
-    List<OperationSample> filtered = new ArrayList<>();
-    for (OperationSample sample : samples) {
-      List<KeyAccess> accesses = new ArrayList<>();
-      for (KeyAccess access : sample.accesses()) {
-        int keySpaceId = StorageKeys.getKeySpaceId(access.key());
-        if (sample.isBulkWrite()
-            || access.kind() == KeyAccess.Kind.WRITE
-            || !hintedKeySpaceIds.contains(keySpaceId)
-            || recordMiss(new Source(origin, keySpaceId), nowSeconds) >= LASTING_SECONDS) {
-          accesses.add(access);
-        }
-      }
-      filtered.add(new OperationSample(sample.weight(), accesses));
-    }
-    return filtered;
+    samples.stream()
+        .flatMap(sample -> sample.accesses().stream())
+        .filter(access -> isMiss(access, hintedKeySpaceIds))
+        .forEach(
+            access ->
+                runs.merge(
+                    toSource(origin, access),
+                    new Run(nowSeconds, nowSeconds),
+                    (previous, _) -> new Run(previous.startSeconds(), nowSeconds)));
+    return removeTransientReads(origin, samples, hintedKeySpaceIds);
   }
 
-  /** Returns for how many seconds {@code source} has been missing. */
-  private double recordMiss(Source source, double nowSeconds) {
-    Run run =
-        runs.merge(
-            source,
-            new Run(nowSeconds, nowSeconds),
-            (previous, _) -> new Run(previous.startSeconds(), nowSeconds));
-    return nowSeconds - run.startSeconds();
+  /**
+   * As {@link #filterSamples}, for older {@code samples}, which are no evidence of present misses.
+   */
+  public List<OperationSample> removeTransientReads(
+      SiteId origin, List<OperationSample> samples, Set<Integer> hintedKeySpaceIds) {
+    Predicate<KeyAccess> isKept =
+        access -> !isMiss(access, hintedKeySpaceIds) || isLasting(toSource(origin, access));
+    return samples.stream()
+        .map(
+            sample ->
+                new OperationSample(
+                    sample.weight(), sample.accesses().stream().filter(isKept).toList()))
+        .toList();
+  }
+
+  private static boolean isMiss(KeyAccess access, Set<Integer> hintedKeySpaceIds) {
+    return (access.kind() == KeyAccess.Kind.SNAPSHOT_READ
+            || access.kind() == KeyAccess.Kind.LOCKING_READ)
+        && hintedKeySpaceIds.contains(StorageKeys.getKeySpaceId(access.key()));
+  }
+
+  private static Source toSource(SiteId origin, KeyAccess access) {
+    return new Source(origin, StorageKeys.getKeySpaceId(access.key()));
+  }
+
+  private boolean isLasting(Source source) {
+    Run run = runs.get(source);
+    return run != null && run.lastSeconds() - run.startSeconds() >= LASTING_SECONDS;
   }
 }

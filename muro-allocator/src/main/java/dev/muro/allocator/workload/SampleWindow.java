@@ -3,7 +3,9 @@ package dev.muro.allocator.workload;
 import dev.muro.common.SiteId;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * The global allocator's sliding window of samples. It is short under heavy traffic, so that a
@@ -18,11 +20,15 @@ public final class SampleWindow {
   private static final int SUFFICIENT_SAMPLE_COUNT = 2_000;
   private static final int MAX_SAMPLE_COUNT = 50_000;
   private static final int CLUSTER_SAMPLES_PER_REPORT = 600;
-  private static final int MIN_SITE_SAMPLES_PER_REPORT = 25;
+
+  /** The smallest budget of a site, and of a node. */
+  public static final int MIN_SITE_SAMPLES_PER_REPORT = 25;
+
   private static final int MAX_BULK_SAMPLES_PER_REPORT = 4;
 
   private final Deque<Workload.Batch> batches = new ArrayDeque<>();
   private final Deque<Workload.Batch> bulkBatches = new ArrayDeque<>();
+  private final Map<SiteId, LoadProfile> profiles = new HashMap<>();
   private int sampleCount;
 
   /**
@@ -54,13 +60,21 @@ public final class SampleWindow {
     evictBatches(nowSeconds);
   }
 
+  /** Replaces the profile of {@code origin}. */
+  public void setProfile(SiteId origin, LoadProfile profile) {
+    profiles.compute(origin, (_, _) -> profile.points().isEmpty() ? null : profile);
+  }
+
   /** Returns an immutable view of the window. */
   public Workload getWorkload(double nowSeconds) {
     evictBatches(nowSeconds);
     double oldestAgeSeconds =
         batches.isEmpty() ? 0 : nowSeconds - batches.getFirst().receivedAtSeconds();
     return new Workload(
-        List.copyOf(batches), oldestAgeSeconds + REPORT_INTERVAL_SECONDS, List.copyOf(bulkBatches));
+        List.copyOf(batches),
+        oldestAgeSeconds + REPORT_INTERVAL_SECONDS,
+        List.copyOf(bulkBatches),
+        Map.copyOf(profiles));
   }
 
   private void evictBatches(double nowSeconds) {

@@ -42,9 +42,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000,
         moves.stream().mapToInt(Move::finishSecond).max().orElseThrow());
     assertRegionalLayout();
-    assertThat(cluster.getGroups())
-        .as("groups after %s", moves)
-        .hasSize(siteCount * nodesPerSite + 2);
+    assertThat(cluster.getGroups()).as("groups after %s", moves).hasSize(siteCount + 2);
     long startNanos = cluster.searchCpuNanos;
     assertThat(cluster.run(100, createPaydayLoad(operationsPerSecond, 3))).isEmpty();
     System.out.printf(
@@ -197,7 +195,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   }
 
   @ParameterizedTest(name = "{0} nodes of {1} cores")
-  @CsvSource({"2, 2", "4, 1"})
+  @CsvSource({"2, 1", "4, 1"})
   void everyNodeOfASiteLeadsAPartOfItsRegionBeforeThePeak(int nodesPerSite, int coreCount) {
     cluster = new SyntheticCluster(6, nodesPerSite, 400_000_000);
     bank = new SyntheticBank(1, 6, true);
@@ -226,9 +224,11 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
 
   @Test
   void growingLoadSplitsASettledRegion() {
+    cluster.setCoreCount(1);
     cluster.run(90, createEvenLoad(2_000));
-    cluster.run(20, createPaydayLoad(34_000, 3));
-    assertThat(listRegionLeaders(3)).hasSize(2);
+    List<Move> moves = cluster.run(20, createPaydayLoad(34_000, 3));
+
+    assertThat(listRegionLeaders(3)).as("leaders after %s", moves).hasSize(2);
   }
 
   @Test

@@ -46,6 +46,7 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   @Test
   void regionThatGrowsAtItsLoaderIsSpreadOverDisjointNodes() {
     createBank(SITE_COUNT, 5_000_000);
+    cluster.setCoreCount(1);
     List<SyntheticCluster.Source> loaders =
         IntStream.range(0, SITE_COUNT).mapToObj(site -> createLoader(site, site)).toList();
     cluster.run(10, loaders);

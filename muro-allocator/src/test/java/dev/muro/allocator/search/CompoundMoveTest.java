@@ -151,6 +151,7 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
 
   @Test
   void announcedPeakSpreadsTheSiteBeforeItsTrafficRises() {
+    cluster.setCoreCount(1);
     cluster.run(60, createEvenLoad(2_000));
     cluster.policy =
         cluster.policy.withPeak(new AllocatorPolicy.Peak(new SiteId(3), 20_000, 1_000, 2_000), 0);

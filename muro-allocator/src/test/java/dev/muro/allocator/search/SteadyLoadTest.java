@@ -56,9 +56,11 @@ class SteadyLoadTest extends SyntheticClusterTestBase {
 
   @Test
   void lightLoadKeepsTheHalvesOfARegionApart() {
-    convergeUnderEvenLoad();
+    cluster.setCoreCount(1);
+    cluster.run(90, createEvenLoad(PEAK_RATE));
+    assertThat(listRegionLeaders(3)).hasSize(2);
     assertThat(cluster.run(400, createEvenLoad(100))).isEmpty();
-    assertThat(cluster.run(30, createEvenLoad(OPERATIONS_PER_SECOND))).isEmpty();
+    assertThat(cluster.run(30, createEvenLoad(PEAK_RATE))).isEmpty();
   }
 
   @Test

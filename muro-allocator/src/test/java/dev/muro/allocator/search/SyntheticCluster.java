@@ -3,6 +3,7 @@ package dev.muro.allocator.search;
 import dev.muro.allocator.TestTopologies;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
+import dev.muro.allocator.workload.LoadProfile;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.SampleWindow;
 import dev.muro.allocator.workload.Workload;
@@ -18,6 +19,7 @@ import dev.muro.common.SpanSets;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
 import dev.muro.cost.Placement;
+import dev.muro.replica.GroupDescriptor;
 import java.lang.management.ManagementFactory;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -41,11 +43,11 @@ import java.util.stream.Stream;
 
 /**
  * Runs {@link AllocationSearch} in virtual time on the benchmark's topology. All data starts in one
- * group led at site 0. A move takes 1 s, plus its copying at 25 MB/s.
+ * group led at site 0. A move takes 1 s, plus its copying.
  */
 final class SyntheticCluster {
-  private static final double COPY_BYTES_PER_SECOND = 25e6;
-  private static final int ROUND_INTERVAL_SECONDS = 2;
+
+  private static final int PROFILE_INTERVAL_SECONDS = 10;
 
   /** A stream of operations from one site. */
   record Source(int site, double operationsPerSecond, Supplier<OperationSample> generator) {}
@@ -78,6 +80,14 @@ final class SyntheticCluster {
   long searchCpuNanos;
   long maxRoundCpuNanos;
   int reportDelaySeconds;
+  int roundIntervalSeconds = 2;
+  double copyBytesPerSecond = 25e6;
+
+  /** If positive, the size of every disk, which the stored groups then fill. */
+  long diskBytes;
+
+  private final Map<Integer, LoadProfile> profiles = new HashMap<>();
+  private final List<Move> runningMoves = new ArrayList<>();
 
   private AllocationSearch search = new AllocationSearch(SearchMemory.EMPTY, 0);
   private SampleWindow window = new SampleWindow();
@@ -121,10 +131,18 @@ final class SyntheticCluster {
     int firstMoveIndex = moves.size();
     for (int second = 0; second < seconds; second++) {
       nowSecond++;
-      moves.stream().filter(move -> move.finishSecond() == nowSecond).forEach(this::applyMove);
-      moves.stream().filter(move -> move.finishSecond() > nowSecond).forEach(this::applyFirstCopy);
-      reportSamples(sourcesBySecond.apply(second));
-      if (nowSecond % ROUND_INTERVAL_SECONDS == 0) {
+      runningMoves.stream()
+          .filter(move -> move.finishSecond() == nowSecond)
+          .forEach(this::applyMove);
+      runningMoves.removeIf(move -> move.finishSecond() == nowSecond);
+      runningMoves.forEach(this::applyFirstCopy);
+      List<Source> sources = sourcesBySecond.apply(second);
+      reportSamples(sources);
+      if (nowSecond % PROFILE_INTERVAL_SECONDS == 0) {
+        reportProfiles(sources);
+      }
+      if (nowSecond % roundIntervalSeconds == 0) {
+        updateFreeSpace();
         long startNanos = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
         search.decide(describeCluster(), getWorkload(), nowSecond).forEach(this::startMove);
         long roundNanos =
@@ -181,19 +199,96 @@ final class SyntheticCluster {
     return getOwner(key).assignment().toPlacement(topology);
   }
 
+  Map<NodeId, Long> sumBytesByNode() {
+    Map<NodeId, Long> bytesByNode = new TreeMap<>();
+    groups
+        .values()
+        .forEach(
+            group ->
+                group
+                    .assignment()
+                    .voters()
+                    .forEach(node -> bytesByNode.merge(node, group.sizeBytes(), Long::sum)));
+    return bytesByNode;
+  }
+
+  void setCoreCount(int coreCount) {
+    topology
+        .getNodeIds()
+        .forEach(node -> resources.put(node, new NodeResources(coreCount, 1L << 40, 0)));
+  }
+
+  void setUtilization(int site, double utilization) {
+    topology
+        .getNodesOf(new SiteId(site))
+        .forEach(node -> resources.put(node, new NodeResources(2, 1L << 40, utilization)));
+  }
+
+  /** Adds the system group, on the nodes of the initial group. */
+  void addSystemGroup() {
+    putGroup(
+        GroupDescriptor.SYSTEM_GROUP,
+        List.of(new Span(Bytes.EMPTY, StorageKeys.createKey(1, Bytes.EMPTY))),
+        getGroups().getFirst().assignment());
+  }
+
+  private void updateFreeSpace() {
+    if (diskBytes > 0) {
+      Map<NodeId, Long> bytesByNode = sumBytesByNode();
+      resources.replaceAll(
+          (node, old) ->
+              new NodeResources(
+                  old.coreCount(),
+                  diskBytes - bytesByNode.getOrDefault(node, 0L),
+                  old.utilization()));
+    }
+  }
+
+  private void reportProfiles(List<Source> sources) {
+    int nodeCount = topology.getNodeIds().size() / siteCount;
+    if (LoadProfile.isNeeded(nodeCount)) {
+      Map<Integer, List<OperationSample>> samplesBySite = new TreeMap<>();
+      sources.forEach(
+          source ->
+              samplesBySite
+                  .computeIfAbsent(source.site(), _ -> new ArrayList<>())
+                  .addAll(
+                      drawSamples(
+                          source,
+                          sources,
+                          nodeCount * SampleWindow.MIN_SITE_SAMPLES_PER_REPORT,
+                          PROFILE_INTERVAL_SECONDS)));
+      samplesBySite.forEach(
+          (site, samples) -> {
+            profiles.put(
+                site,
+                profiles.getOrDefault(site, LoadProfile.EMPTY).addSamples(samples, nodeCount));
+            window.setProfile(new SiteId(site), profiles.get(site));
+          });
+    }
+  }
+
+  /**
+   * Draws {@code seconds} of {@code source}, whose site takes {@code siteBudget} samples a second.
+   */
+  private List<OperationSample> drawSamples(
+      Source source, List<Source> sources, int siteBudget, int seconds) {
+    double siteRate =
+        sources.stream()
+            .filter(other -> other.site() == source.site())
+            .mapToDouble(Source::operationsPerSecond)
+            .sum();
+    double weight = Math.max(1, siteRate / siteBudget);
+    int sampleCount = (int) (seconds * source.operationsPerSecond() / weight + random.nextDouble());
+    return IntStream.range(0, sampleCount)
+        .mapToObj(_ -> new OperationSample(weight, source.generator().get().accesses()))
+        .toList();
+  }
+
   private void reportSamples(List<Source> sources) {
     for (Source source : sources) {
-      double siteRate =
-          sources.stream()
-              .filter(other -> other.site() == source.site())
-              .mapToDouble(Source::operationsPerSecond)
-              .sum();
-      double weight = Math.max(1, siteRate / SampleWindow.computeSiteBudget(siteCount));
-      int sampleCount = (int) (source.operationsPerSecond() / weight + random.nextDouble());
       List<OperationSample> samples =
-          IntStream.range(0, sampleCount)
-              .mapToObj(_ -> new OperationSample(weight, source.generator().get().accesses()))
-              .toList();
+          drawSamples(source, sources, SampleWindow.computeSiteBudget(siteCount), 1);
       reportsInTransit.add(
           new Workload.Batch(new SiteId(source.site()), nowSecond + reportDelaySeconds, samples));
     }
@@ -212,9 +307,10 @@ final class SyntheticCluster {
       copiedBytes =
           group.sizeBytes() * target.voters().stream().filter(n -> !voters.contains(n)).count();
     }
-    int finishSecond = nowSecond + 1 + (int) (copiedBytes / COPY_BYTES_PER_SECOND);
+    int finishSecond = nowSecond + 1 + (int) (copiedBytes / copyBytesPerSecond);
     decision.listGroups().forEach(id -> pendingMoves.put(id, decision.action()));
     moves.add(new Move(decision, nowSecond, finishSecond, copiedBytes));
+    runningMoves.add(moves.getLast());
   }
 
   /** A new leader takes over as soon as it has its own copy. */
@@ -224,7 +320,7 @@ final class SyntheticCluster {
     if (move.decision().action() instanceof Action.Reassign(Assignment target)
         && !current.voters().contains(target.leader())
         && !target.voters().contains(current.leader())
-        && nowSecond - move.startSecond() >= 1 + group.sizeBytes() / COPY_BYTES_PER_SECOND) {
+        && nowSecond - move.startSecond() >= 1 + group.sizeBytes() / copyBytesPerSecond) {
       putGroup(group.id(), group.spans(), current.replaceNode(current.leader(), target.leader()));
     }
   }
@@ -311,10 +407,12 @@ final class SyntheticCluster {
         }
       }
     }
-    samples.add(
-        new SizeSample(
-            SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, 0L),
-            (long) (regionBytes * (1 - archiveShare) / 10)));
+    for (long id = 0; id < 1_000_000; id += 20_000) {
+      samples.add(
+          new SizeSample(
+              SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, id),
+              (long) (regionBytes * (1 - archiveShare) / 10 / 50)));
+    }
     samples.forEach(sample -> storedKeys.put(sample.key(), sample));
   }
 

@@ -18,7 +18,7 @@ import java.util.stream.LongStream;
 abstract class SyntheticClusterTestBase {
   static final Bytes PRODUCT_KEY = createKey(SyntheticBank.PRODUCTS, 0L);
   static final int SITE_COUNT = 7;
-  static final int GROUPS_PER_REGION = 2;
+  static final int GROUPS_PER_REGION = 1;
   static final int OPERATIONS_PER_SECOND = 10_200;
 
   SyntheticCluster cluster = new SyntheticCluster(SITE_COUNT, 2, 200_000_000);

@@ -1,0 +1,109 @@
+package dev.muro.allocator.search;
+
+import dev.muro.catalog.Family;
+import dev.muro.common.SiteId;
+import dev.muro.cost.Placement;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
+
+/**
+ * Takes from a site near saturation the leadership of the groups that its own clients do not need.
+ * It copies nothing.
+ */
+final class ReliefPlanner {
+  private static final double MIN_UTILIZATION = 0.65;
+
+  /** The work of any leader that no sample shows: hint loads, statistics, scans and leases. */
+  private static final double UNSAMPLED_LEADER_CORES = 0.005;
+
+  private final RoundContext round;
+
+  ReliefPlanner(RoundContext round) {
+    this.round = round;
+  }
+
+  void planHandovers() {
+    round.topology.getSites().stream()
+        .filter(site -> round.histories.pressure.getPeakUtilization(site) > MIN_UTILIZATION)
+        .forEach(this::relieveSite);
+  }
+
+  private void relieveSite(SiteId site) {
+    List<GroupWorkload> ledGroups =
+        round.groups.stream()
+            .filter(
+                group -> round.topology.getSiteOf(group.state().assignment().leader()).equals(site))
+            .toList();
+    // The quiet ranges of the site's own families have too few samples to show their clients.
+    Set<Family> ownFamilies = new HashSet<>();
+    round
+        .cluster
+        .families()
+        .groupByFamily(ledGroups.stream().flatMap(group -> group.observations().stream()).toList())
+        .forEach(
+            (family, observations) -> {
+              if (Traffic.of(observations).findHomeSite().equals(Optional.of(site))) {
+                ownFamilies.add(family);
+              }
+            });
+    for (GroupWorkload group : ledGroups) {
+      GroupState state = group.state();
+      Set<Integer> keySpaceIds = round.cluster.families().cutByKeySpace(state.spans()).keySet();
+      boolean isOwn =
+          group.traffic().isSignificant()
+              ? group.traffic().findHomeSite().equals(Optional.of(site))
+              : keySpaceIds.stream()
+                  .map(round.cluster.families()::getFamily)
+                  .anyMatch(ownFamilies::contains);
+      if (!isOwn
+          && !keySpaceIds.isEmpty()
+          && round.isMovable(state)
+          && !round.histories.getHistory(state).hasBeenAtHome()
+          && !round.cluster.hasSuspectVoter(state.assignment())) {
+        handOverGroup(group);
+      }
+    }
+  }
+
+  private void handOverGroup(GroupWorkload group) {
+    GroupState state = group.state();
+    PlacementSearch search = round.getSearch(state);
+    GroupDemand demand = GroupDemand.ofTraffic(group.traffic());
+    ToDoubleFunction<Placement> scorer =
+        placement ->
+            search.computeScore(placement, demand)
+                + search.computeInterferenceScore(placement.leader(), UNSAMPLED_LEADER_CORES);
+    Placement current = state.assignment().toPlacement(round.topology);
+    Placement target =
+        current.copies().stream()
+            .filter(site -> round.histories.pressure.getPeakUtilization(site) <= MIN_UTILIZATION)
+            .map(
+                site ->
+                    new Placement(
+                        site,
+                        current.copies(),
+                        current.readLeaseSites().isEmpty()
+                            ? List.of()
+                            : Stream.concat(
+                                    current.readLeaseSites().stream(), Stream.of(current.leader()))
+                                .toList()))
+            .min(Comparator.comparingDouble(scorer))
+            .orElse(current);
+    double gain = scorer.applyAsDouble(current) - scorer.applyAsDouble(target);
+    if (gain > 0 && round.placeGroup(state, target, "relieve a site near saturation", gain)) {
+      round
+          .histories
+          .getHistory(state)
+          .recordMove(
+              current,
+              target,
+              group.traffic().getRequestsPerSecondFrom(target.leader()),
+              round.times.nowSeconds());
+    }
+  }
+}

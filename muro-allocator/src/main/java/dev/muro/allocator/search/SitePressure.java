@@ -1,0 +1,117 @@
+package dev.muro.allocator.search;
+
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * What the nodes' measured utilization says about each site. It rises within seconds, and is
+ * remembered for minutes.
+ */
+final class SitePressure {
+  /** An audit or a compaction keeps a node busy for a shorter time. */
+  private static final double RISE_SECONDS = 4;
+
+  /** A site that has handed over work is less busy, and must not get it back for that reason. */
+  private static final double DECAY_SECONDS = 900;
+
+  /**
+   * A saturated node is a bottleneck if the idlest node of its site has less than this utilization.
+   */
+  private static final double MAX_IDLE_UTILIZATION = 0.4;
+
+  private static final double BOTTLENECK_CONFIRMATION_SECONDS = 10;
+
+  /** The integral of the planned load above the cap that the noise of one window does not reach. */
+  private static final double MAX_EXCESS_LOAD_SECONDS = 2;
+
+  /** Much longer than the quiet time before a merge, so that bursts do not split and merge. */
+  private static final double SPREAD_MEMORY_SECONDS = 1800;
+
+  private static final class Site {
+    private double recentUtilization;
+    private double peakUtilization;
+    private double bottleneckSeconds;
+    private double excessLoadSeconds;
+    private double remainingSpreadSeconds;
+  }
+
+  private final Map<SiteId, Site> sites = new HashMap<>();
+
+  void recordUtilization(ClusterState cluster, double elapsedSeconds) {
+    for (SiteId id : cluster.topology().getSites()) {
+      Site site = getSite(id);
+      double mean =
+          cluster.listResponsiveNodes(id).stream()
+              .mapToDouble(node -> cluster.getResources(node).utilization())
+              .average()
+              .orElse(0);
+      site.recentUtilization +=
+          (mean - site.recentUtilization) * Math.min(1, elapsedSeconds / RISE_SECONDS);
+      site.peakUtilization *= Math.exp(-elapsedSeconds / DECAY_SECONDS);
+      site.remainingSpreadSeconds -= elapsedSeconds;
+    }
+  }
+
+  /**
+   * Records that the present utilization of {@code id} comes from more than its share of the
+   * requests.
+   */
+  void recordPeak(SiteId id) {
+    Site site = getSite(id);
+    site.peakUtilization = Math.max(site.peakUtilization, site.recentUtilization);
+  }
+
+  /**
+   * Records whether {@code leader}, which leads most of its site's load, is saturated beside an
+   * idle node.
+   */
+  void recordBusiestLeader(ClusterState cluster, NodeId leader, double elapsedSeconds) {
+    SiteId id = cluster.topology().getSiteOf(leader);
+    boolean isBottleneck =
+        cluster.getResources(leader).isSaturated()
+            && cluster.listResponsiveNodes(id).stream()
+                .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
+    Site site = getSite(id);
+    site.bottleneckSeconds = isBottleneck ? site.bottleneckSeconds + elapsedSeconds : 0;
+    if (hasBottleneck(id)) {
+      requireSpreading(id);
+    }
+  }
+
+  /** Records the planned load of all leaders of {@code id}, as a multiple of one node's cap. */
+  void recordPlannedLoad(SiteId id, double load, double elapsedSeconds) {
+    Site site = getSite(id);
+    site.excessLoadSeconds =
+        Math.max(
+            0,
+            Math.min(site.excessLoadSeconds, MAX_EXCESS_LOAD_SECONDS)
+                + (load - 1) * elapsedSeconds);
+    if (site.excessLoadSeconds > MAX_EXCESS_LOAD_SECONDS) {
+      requireSpreading(id);
+    }
+  }
+
+  /** Records that one node cannot lead all groups of {@code id}. */
+  void requireSpreading(SiteId id) {
+    getSite(id).remainingSpreadSeconds = SPREAD_MEMORY_SECONDS;
+  }
+
+  boolean needsSpreading(SiteId id) {
+    return getSite(id).remainingSpreadSeconds > 0;
+  }
+
+  boolean hasBottleneck(SiteId id) {
+    return getSite(id).bottleneckSeconds >= BOTTLENECK_CONFIRMATION_SECONDS;
+  }
+
+  /** Returns the utilization of {@code id} at its recent peak of requests, or 0 without one. */
+  double getPeakUtilization(SiteId id) {
+    return getSite(id).peakUtilization;
+  }
+
+  private Site getSite(SiteId id) {
+    return sites.computeIfAbsent(id, _ -> new Site());
+  }
+}

@@ -1,0 +1,122 @@
+package dev.muro.allocator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.allocator.search.SyntheticCluster.Move;
+import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.allocator.workload.OperationSample;
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.SiteId;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The layout before and during a peak at one site. */
+class HotSiteTest extends SyntheticClusterTestBase {
+  private static final int PEAK_RATE = 34_000;
+
+  @Test
+  void loadThroughTheSitesEndsInTheLayoutForPayday() {
+    loadThroughTheSites();
+
+    List<Move> moves = new ArrayList<>(cluster.run(60, createEvenLoad(PEAK_RATE)));
+    cluster.setUtilization(3, 0.95);
+    moves.addAll(cluster.run(200, createPaydayLoad(PEAK_RATE, 3)));
+
+    List<GroupState> regions =
+        LongStream.range(0, SITE_COUNT)
+            .mapToObj(
+                region ->
+                    cluster.getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, region, 0L)))
+            .toList();
+    for (int region = 0; region < SITE_COUNT; region++) {
+      GroupState group = regions.get(region);
+      assertThat(listRegionLeaders(region)).hasSize(1);
+      assertThat(moves)
+          .noneMatch(
+              move -> move.decision().groupId().equals(group.id()) && move.copiedBytes() > 0);
+      assertThat(regions)
+          .filteredOn(other -> other.assignment().voters().contains(group.assignment().leader()))
+          .containsExactly(group);
+    }
+  }
+
+  @Test
+  void saturatedSiteHandsOverTheGlobalIndexAndKeepsItsRegion() {
+    loadThroughTheSites();
+    int hotSite = listIndexLeaderSites().getLast().value();
+    cluster.run(60, removeIndexReads(createEvenLoad(PEAK_RATE)));
+    List<Source> payday = removeIndexReads(createPaydayLoad(PEAK_RATE, hotSite));
+    assertThat(listIndexLeaderSites()).contains(new SiteId(hotSite));
+
+    cluster.setUtilization(hotSite, 0.9);
+    assertThat(cluster.run(10, payday)).allMatch(move -> move.copiedBytes() == 0);
+
+    assertThat(listIndexLeaderSites()).doesNotContain(new SiteId(hotSite));
+    assertThat(getRegionPlacement(hotSite).leader()).isEqualTo(new SiteId(hotSite));
+    cluster.setUtilization(hotSite, 0.6);
+    assertThat(cluster.run(100, payday)).isEmpty();
+  }
+
+  @Test
+  void copyForQueriesWaitsUntilTheLeaderHasIdleCores() {
+    convergeUnderEvenLoad();
+    SiteId querySite = new SiteId(4);
+    cluster.setUtilization(3, 0.95);
+    cluster.copyGains = new CopyGains(Map.of(querySite, Map.of(SyntheticBank.HISTORY, 5e-5)));
+
+    cluster.run(200, createPaydayLoad(OPERATIONS_PER_SECOND, 3));
+    Bytes historyKey = SyntheticBank.createKey(SyntheticBank.HISTORY, 3L, 0L);
+    assertThat(cluster.getPlacement(historyKey).copies()).doesNotContain(querySite);
+
+    cluster.setUtilization(3, 0.4);
+    cluster.run(60, createPaydayLoad(OPERATIONS_PER_SECOND, 3));
+    assertThat(cluster.getPlacement(historyKey).copies()).contains(querySite);
+  }
+
+  private void loadThroughTheSites() {
+    cluster = new SyntheticCluster(SITE_COUNT, 2, 5_000_000);
+    List<Source> loaders =
+        IntStream.range(0, SITE_COUNT)
+            .mapToObj(site -> new Source(site, 2, () -> bank.drawBulkWrite(site)))
+            .toList();
+    cluster.run(20, loaders);
+    cluster.setRegionBytes(350_000_000);
+    cluster.run(20, loaders);
+  }
+
+  private List<SiteId> listIndexLeaderSites() {
+    return LongStream.range(0, 20)
+        .mapToObj(
+            step ->
+                cluster
+                    .getPlacement(
+                        SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, step * 50_000))
+                    .leader())
+        .distinct()
+        .toList();
+  }
+
+  /** Returns the traffic of nodes that have all hints. */
+  private static List<Source> removeIndexReads(List<Source> sources) {
+    Predicate<KeyAccess> isKept =
+        access -> StorageKeys.getKeySpaceId(access.key()) != SyntheticBank.ACCOUNT_INDEX;
+    return sources.stream()
+        .map(
+            source ->
+                new Source(
+                    source.site(),
+                    source.operationsPerSecond(),
+                    () ->
+                        new OperationSample(
+                            1,
+                            source.generator().get().accesses().stream().filter(isKept).toList())))
+        .toList();
+  }
+}
