@@ -46,4 +46,4 @@ under 7 bytes for the primary key and under 10 for another, so under 510 MB.
 
 One node read every index, one segment per round trip, which for 3 million entries computes to over 30 s. Now each group's leader reads its
 part, four groups load at once, and a fetch carries eight segments. Large tables are loaded before their first miss, because the misses
-of a cold cluster overloaded the indexes' leader. Neither was measured at 30 million entries.
+of a cold cluster overloaded the indexes' leader. Neither was measured at 30 million entries; [stored-hints.md](stored-hints.md) has what failed there.

@@ -49,6 +49,10 @@ public record DataDirectory(Path root) {
     return root.resolve("columns");
   }
 
+  Path getHintDirectory() {
+    return root.resolve("hints");
+  }
+
   Path getSpillDirectory() {
     return root.resolve("spill");
   }
@@ -79,6 +83,7 @@ public record DataDirectory(Path root) {
             getLogDirectory(),
             getCatalogDirectory(),
             getColumnDirectory(),
+            getHintDirectory(),
             getSpillDirectory(),
             getQuarantineDirectory())) {
       if (Files.exists(directory)) {

@@ -340,7 +340,8 @@ public final class MuroNode implements AutoCloseable {
       ClusterTopology topology,
       Transport transport,
       DataServices data,
-      ColumnStore columns) {
+      ColumnStore columns)
+      throws IOException {
     SqlServices services =
         SqlServices.start(
             environment,
@@ -350,6 +351,8 @@ public final class MuroNode implements AutoCloseable {
             data,
             new SqlServices.Resources(
                 ExecutionLimits.createDefault(environment.controls().memory()),
+                columns.getObservedStore(),
+                new FileDisk(directory.getHintDirectory()),
                 Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR,
                 new LocalStorage(
                     columns, directory.getSpillDirectory(), SpillExecutor.createThreaded())));

@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.Disk;
 import dev.muro.common.Environment;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.batch.BatchService;
@@ -25,7 +26,9 @@ import dev.muro.server.admin.SystemProcedures;
 import dev.muro.server.status.SessionService;
 import dev.muro.server.status.StatementView;
 import dev.muro.server.status.SystemViews;
+import dev.muro.storage.mvcc.ObservedStore;
 import dev.muro.table.hint.HintDirectory;
+import dev.muro.table.hint.HintServices;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -42,7 +45,12 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
   static final String CATALOG_TASK = "catalog";
 
   /** What the services may use. */
-  public record Resources(ExecutionLimits limits, long hintBytes, LocalStorage storage) {}
+  public record Resources(
+      ExecutionLimits limits,
+      ObservedStore store,
+      Disk hintDisk,
+      long hintBytes,
+      LocalStorage storage) {}
 
   /**
    * Starts all services, on threads of {@code executor}. The caller must close the query engine.
@@ -79,12 +87,18 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             meter);
     HintDirectory hints =
         new HintDirectory(
-            environment,
-            transport,
-            data.client(),
-            groups::getLayout,
-            executor,
+            new HintServices(
+                environment,
+                topology,
+                transport,
+                data.client(),
+                groups::getLayout,
+                catalog::getCatalog,
+                executor),
+            resources.store(),
+            resources.hintDisk(),
             resources.hintBytes());
+    resources.store().addListener(hints);
     StatementRegistry statements = new StatementRegistry();
     SessionService sessions = new SessionService(environment, topology, transport, executor);
     PlacementStore placements = new PlacementStore(catalogStore, data.moves());
@@ -126,13 +140,8 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);
     refreshTasks.put("sequences", () -> sequences.retainCounters(catalog.getCatalog()));
     refreshTasks.put("statistics", statistics::refreshStatistics);
-    refreshTasks.put(
-        "hints",
-        () -> {
-          hints.retainIndexes(catalog.getCatalog());
-          hints.preloadIndexes(
-              catalog.getCatalog(), table -> statistics.getStatistics(table).rowCount());
-        });
+    refreshTasks.putAll(
+        hints.createRefreshTasks(table -> statistics.getStatistics(table).rowCount()));
     // Batches run statements, and a statement starts them.
     CompletableFuture<BatchService> batches = new CompletableFuture<>();
     EngineServices engine =

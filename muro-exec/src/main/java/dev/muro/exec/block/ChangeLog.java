@@ -47,7 +47,7 @@ final class ChangeLog implements StoreListener {
   }
 
   @Override
-  public void recordWrite(Bytes key) {
+  public void recordWrite(Bytes key, Bytes versions) {
     if (key.length() >= StorageKeys.KEY_SPACE_BYTES
         && Arrays.binarySearch(trackedKeySpaces, StorageKeys.getKeySpaceId(key)) >= 0) {
       pushEntry(key, null, key.length());

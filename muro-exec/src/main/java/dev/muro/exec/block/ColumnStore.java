@@ -48,7 +48,7 @@ public final class ColumnStore {
   final AtomicLong builtRowCount = new AtomicLong();
 
   private final Path directory;
-  private final Store store;
+  private final ObservedStore store;
   private final AtomicLong fileCount = new AtomicLong();
   private final AtomicLong openedBlockCount = new AtomicLong();
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
@@ -74,7 +74,7 @@ public final class ColumnStore {
   }
 
   /** Returns the store through which all writes must go. */
-  public Store getObservedStore() {
+  public ObservedStore getObservedStore() {
     return store;
   }
 

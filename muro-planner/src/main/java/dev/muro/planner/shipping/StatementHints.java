@@ -3,6 +3,7 @@ package dev.muro.planner.shipping;
 import dev.muro.common.Bytes;
 import dev.muro.table.hint.KeyHints;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
@@ -33,6 +34,11 @@ final class StatementHints implements KeyHints {
       }
     }
     return suffix;
+  }
+
+  @Override
+  public void fetchSuffixes(List<Bytes> indexKeys) {
+    nodeHints.fetchSuffixes(indexKeys);
   }
 
   @Override

@@ -24,6 +24,7 @@ import dev.muro.server.DataServices;
 import dev.muro.server.SqlServices;
 import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
+import dev.muro.storage.mvcc.ObservedStore;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
@@ -41,13 +42,13 @@ final class SqlNode {
   private static final int BACKFILL_BATCH_ROWS = 8;
 
   private static final long REFRESH_INTERVAL_NANOS = Duration.ofSeconds(5).toNanos();
-  private static final long HINT_BYTES = 1 << 20;
+  private static final long HINT_BYTES = 16 << 20;
   private static final ExecutionLimits LIMITS = new ExecutionLimits(64 << 20, 1, 1);
 
   private final NodeId id;
   private final EventLoop loop;
   private final LockStepExecutor executor;
-  private final Store store;
+  private final ObservedStore store;
   private final DataServices data;
   private final EngineServices services;
   private final Set<CompletableFuture<?>> runningTasks = new LinkedHashSet<>();
@@ -61,7 +62,7 @@ final class SqlNode {
     id = environment.nodeId();
     loop = environment.loop();
     executor = new LockStepExecutor(loop);
-    store = new MemoryStore(environment.disk());
+    store = new ObservedStore(new MemoryStore(environment.disk()));
     CatalogCache cache = openCache(environment.disk());
     data =
         DataServices.start(
@@ -81,7 +82,8 @@ final class SqlNode {
             transport,
             executor,
             data,
-            new SqlServices.Resources(LIMITS, HINT_BYTES, LocalStorage.TEMPORARY));
+            new SqlServices.Resources(
+                LIMITS, store, environment.disk(), HINT_BYTES, LocalStorage.TEMPORARY));
     services = sql.engine();
     // Stops the platform threads of distributed queries. No statement here is distributed.
     services.queries().close();

@@ -41,6 +41,11 @@ public final class Mvcc {
         resolveValue(reader, key, newest, timestamp), VersionCodec.decodeTimestamp(newest));
   }
 
+  /** Returns the newest value in the stored entry {@code versions}, or null after a deletion. */
+  public static @Nullable Bytes decodeNewestValue(Bytes versions) {
+    return VersionChain.decodeValue(versions, MAX_TIMESTAMP);
+  }
+
   /** Returns the indexes of those {@code keys} whose newest version is none or a deletion. */
   public static BitSet findAbsentIndexes(StoreReader reader, List<Bytes> keys) {
     List<@Nullable Bytes> versions =

@@ -15,6 +15,7 @@ import dev.muro.storage.cache.RowCache;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /** A store that reports the changes of user keys to a listener. */
@@ -22,12 +23,22 @@ public final class ObservedStore implements Store {
   private static final Span NEWEST_VERSIONS = VersionCodec.getNewestRange(Span.ALL);
 
   private final Store store;
-  private final StoreListener listener;
+  private final List<StoreListener> listeners = new CopyOnWriteArrayList<>();
 
   /** Wraps {@code store}, which nobody may change directly from now on. */
   public ObservedStore(Store store, StoreListener listener) {
     this.store = store;
-    this.listener = listener;
+    listeners.add(listener);
+  }
+
+  /** Wraps {@code store} without a listener yet. */
+  public ObservedStore(Store store) {
+    this.store = store;
+  }
+
+  /** Reports all later changes to {@code listener} too. */
+  public void addListener(StoreListener listener) {
+    listeners.add(listener);
   }
 
   @Override
@@ -49,10 +60,13 @@ public final class ObservedStore implements Store {
   public void write(WriteBatch batch) {
     store.write(batch);
     reportReplacements(batch.getDeletedRanges());
-    if (listener.isListening()) {
+    for (StoreListener listener : listeners) {
+      if (!listener.isListening()) {
+        continue;
+      }
       for (Map.Entry<Bytes, @Nullable Bytes> write : batch.getPointWrites().entrySet()) {
         if (write.getValue() != null && write.getKey().get(0) == StoreKeys.NEWEST_VERSION_SECTION) {
-          listener.recordWrite(VersionCodec.decodeNewestKey(write.getKey()));
+          listener.recordWrite(VersionCodec.decodeNewestKey(write.getKey()), write.getValue());
         }
       }
     }
@@ -174,10 +188,11 @@ public final class ObservedStore implements Store {
     for (Span range : storeRanges) {
       Span newest = range.intersect(NEWEST_VERSIONS);
       if (newest != null) {
-        listener.recordReplacement(
+        Span span =
             new Span(
                 VersionCodec.decodeNewestKey(newest.start()),
-                VersionCodec.decodeNewestKey(newest.end())));
+                VersionCodec.decodeNewestKey(newest.end()));
+        listeners.forEach(listener -> listener.recordReplacement(span));
       }
     }
   }

@@ -10,8 +10,10 @@ public interface StoreListener {
 
   /**
    * Called after a newest version of {@code key} was written. Version collection is not reported.
+   *
+   * @param versions the stored entry, for {@link Mvcc#decodeNewestValue}
    */
-  void recordWrite(Bytes key);
+  void recordWrite(Bytes key, Bytes versions);
 
   /** Called after {@code span} was deleted or imported, and also before an import. */
   void recordReplacement(Span span);

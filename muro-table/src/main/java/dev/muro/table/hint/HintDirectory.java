@@ -1,64 +1,45 @@
 package dev.muro.table.hint;
 
-import dev.muro.catalog.Catalog;
-import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.common.Clock;
-import dev.muro.common.Environment;
+import dev.muro.common.Codec;
+import dev.muro.common.Disk;
 import dev.muro.common.Futures;
-import dev.muro.common.MuroException;
-import dev.muro.common.NodeId;
 import dev.muro.common.Span;
-import dev.muro.net.Transport;
-import dev.muro.replica.Layout;
-import dev.muro.txn.api.KvClient;
-import java.util.HashMap;
+import dev.muro.net.Rpc;
+import dev.muro.net.Service;
+import dev.muro.storage.Store;
+import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.storage.mvcc.StoreListener;
+import dev.muro.txn.api.KeyValue;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
- * A node's hints for all unique global indexes. It learns single keys from lookups. Lookups of a
- * large table rarely repeat, so after enough misses it also loads hints for the whole index in the
- * background.
+ * A node's hints for all unique global indexes. They come from its own rows ({@link
+ * RowHintDeriver}), from the segments that it owns ({@link SegmentLoader}) and their changes
+ * ({@link ChangePublisher}), from other nodes of its site ({@link SiteLookup}), and from its reads
+ * of the indexes.
  */
-public final class HintDirectory implements KeyHints {
-  private static final Logger LOG = LoggerFactory.getLogger(HintDirectory.class);
-
-  /** The misses after which an index is first loaded. A few ad hoc lookups cause no scan. */
-  private static final long FIRST_LOAD_MISS_COUNT = 16;
-
-  /**
-   * A miss costs a round trip, in which a link carries about this many entries. Reloading once the
-   * misses have cost as much as the last load at most doubles the cost of the best schedule.
-   */
-  private static final long ENTRIES_PER_MISS = 2_000;
-
+public final class HintDirectory implements KeyHints, StoreListener {
   /** After a scan of a table's rows, the next one waits this many times as long as it took. */
   private static final long ROW_SCAN_PAUSE_FACTOR = 20;
-
-  /** Single learned hints, on the heap, may take the segments' memory divided by this. */
-  private static final int LEARNED_MEMORY_DIVISOR = 4;
-
-  /** The groups of one index that are loaded at once. */
-  private static final int MAX_PARALLEL_LOADS = 4;
 
   /** The misses of a smaller table end within a few round trips. */
   private static final double MIN_PRELOADED_ROW_COUNT = 100_000;
@@ -66,260 +47,301 @@ public final class HintDirectory implements KeyHints {
   /** Twice an entry's usual size, so that half of the memory is left to indexes that are missed. */
   private static final long BYTES_PER_PRELOADED_ENTRY = 20;
 
-  private static final double RELOAD_GROWTH_FACTOR = 1.25;
-  private static final double STABLE_GROWTH_FACTOR = 1.01;
+  /** Longer than the interval between two reports of a running bulk load. */
+  private static final long LOAD_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(7);
 
-  /**
-   * Row counts are refreshed about as often as they are checked, so one equal pair shows nothing.
-   */
-  private static final int MIN_STABLE_CALL_COUNT = 2;
+  private final HintServices services;
+  private final long maxSegmentBytes;
 
-  /** A load takes cached segments of up to twice this age. Older ones may lack many rows. */
-  private static final long MAX_AGE_STEP_NANOS = TimeUnit.SECONDS.toNanos(4);
+  /** The heap for the single hints of one index. Those of all indexes get twice as much. */
+  private final long maxTableBytes;
 
-  /** A load that finds this multiple of the previous one's entries may have missed later rows. */
-  private static final double UNSETTLED_GROWTH_FACTOR = 1.005;
+  private final HintFiles files;
+  private final SegmentFetcher fetcher;
+  private final SegmentLoader loader;
+  private final ChangePublisher publisher;
+  private final RowHintDeriver deriver;
+  private final SiteLookup siteLookup;
+  private volatile HintSchema schema = HintSchema.EMPTY;
 
-  /** {@code absentKeyCount} counts the later misses for which the load had no hint at all. */
-  private record LoadResult(long entryCount, AtomicLong absentKeyCount, boolean hasGrown) {}
+  /** Whether a thread is restoring or loading segments. It owns {@link #loadedIndexes}. */
+  private final AtomicBoolean isLoading = new AtomicBoolean();
 
-  private record Growth(double preloadedRowCount, double lastRowCount, int stableCallCount) {}
+  /** The indexes that may have files. */
+  private final Set<IndexHints> loadedIndexes = new LinkedHashSet<>();
 
-  private final long maxPreloadedEntryCount;
-  private final Map<Integer, LoadResult> lastLoads = new ConcurrentHashMap<>();
-  private Map<Integer, Growth> growths = Map.of();
-  private final Executor executor;
-  private final Supplier<Layout> layouts;
-  private final Clock clock;
-
-  private final HintTable table;
-
-  /**
-   * By key hash, whether a learned hint contradicts a segment. Otherwise a segment's hint spares
-   * the lookup in {@link #table}. A lost update costs one more miss.
-   */
-  private final boolean[] correctedBuckets = new boolean[4096];
-
-  private final HintSegmentCache segments;
-
-  /** By key space: the highest timestamp of the segments of its last load. */
-  private final Map<Integer, Long> loadTimestamps = new ConcurrentHashMap<>();
-
-  /** By key space: the misses left until the next load. Not positive while a load runs. */
-  private final Map<Integer, AtomicLong> missBudgets = new ConcurrentHashMap<>();
+  private final CompletableFuture<Void> restoration;
 
   /** By key space: when its table's rows may be scanned again. Each is also that scan's lock. */
   private final Map<Integer, AtomicLong> nextRowScanNanos = new ConcurrentHashMap<>();
 
   /**
-   * Creates a directory whose segments take at most {@code maxBytes} of direct memory, and whose
-   * loads block threads of {@code executor}.
+   * Creates a directory whose segments are stored on {@code disk}, and take about {@code
+   * maxSegmentBytes} of direct memory at most. It must be a listener of {@code store}.
    */
-  public HintDirectory(
-      Environment environment,
-      Transport transport,
-      KvClient client,
-      Supplier<Layout> layouts,
-      Executor executor,
-      long maxBytes) {
-    this.layouts = layouts;
-    this.clock = environment.clock();
-    this.maxPreloadedEntryCount = maxBytes / BYTES_PER_PRELOADED_ENTRY;
-    this.executor = executor;
-    this.table = new HintTable(maxBytes / LEARNED_MEMORY_DIVISOR);
-    this.segments =
-        new HintSegmentCache(environment, transport, client.withoutSampling(), executor, maxBytes);
+  public HintDirectory(HintServices services, Store store, Disk disk, long maxSegmentBytes) {
+    this.services = services;
+    this.maxSegmentBytes = maxSegmentBytes;
+    this.maxTableBytes = maxSegmentBytes / 8;
+    Rpc<HintRequest, HintRequest.Response> rpc =
+        new Rpc<>(
+            services.environment(),
+            services.transport(),
+            Service.HINTS,
+            Codec.of(HintRequest.class),
+            Codec.of(HintRequest.Response.class));
+    files = new HintFiles(services, disk);
+    fetcher = new SegmentFetcher(services, rpc);
+    loader =
+        new SegmentLoader(
+            services,
+            fetcher,
+            files,
+            () ->
+                maxSegmentBytes
+                    - schema.indexes().values().stream()
+                        .mapToLong(IndexHints::getSegmentBytes)
+                        .sum());
+    publisher = new ChangePublisher(services, rpc);
+    deriver = new RowHintDeriver(services, store, maxTableBytes);
+    siteLookup = new SiteLookup(services, rpc);
+    restoration =
+        CompletableFuture.runAsync(
+            () -> files.restoreSegments(this::restoreSegment), services.executor());
+    rpc.serve((_, request) -> handleRequest(request));
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A node has one instance of each catalog.
+  private HintSchema getSchema() {
+    if (schema.catalog() != services.catalogs().get()) {
+      synchronized (this) {
+        schema = schema.withCatalog(services.catalogs().get(), maxTableBytes);
+      }
+    }
+    return schema;
   }
 
   @Override
   public @Nullable Bytes findSuffix(Bytes indexKey) {
-    Bytes loaded = findLoadedSuffix(indexKey);
-    Bytes learned =
-        loaded == null || correctedBuckets[getBucket(indexKey)] ? table.findSuffix(indexKey) : null;
-    return learned == null ? loaded : learned;
+    IndexHints index = getSchema().findIndex(indexKey);
+    return index == null ? null : index.findSuffix(indexKey);
   }
 
-  private @Nullable Bytes findLoadedSuffix(Bytes indexKey) {
-    HintSegment segment = segments.findSegment(indexKey);
-    return segment == null ? null : segment.findSuffix(indexKey);
-  }
-
-  private void learnSuffix(Bytes indexKey, Bytes suffix) {
-    table.putSuffix(indexKey, suffix);
-    Bytes loaded = findLoadedSuffix(indexKey);
-    if (loaded != null && !loaded.equals(suffix)) {
-      correctedBuckets[getBucket(indexKey)] = true;
+  @Override
+  public void fetchSuffixes(List<Bytes> indexKeys) {
+    HintSchema current = getSchema();
+    IndexHints index = current.findIndex(indexKeys.getFirst());
+    if (index != null) {
+      siteLookup.fetchHints(current.tablesByIndex().get(index.getKeySpaceId()), index, indexKeys);
     }
-  }
-
-  private int getBucket(Bytes indexKey) {
-    return indexKey.hashCode() & (correctedBuckets.length - 1);
-  }
-
-  /** Frees the hints of indexes that {@code catalog} no longer has. */
-  public void retainIndexes(Catalog catalog) {
-    Set<Integer> live =
-        catalog.tables().values().stream()
-            .flatMap(descriptor -> descriptor.indexes().stream())
-            .map(IndexDescriptor::keySpaceId)
-            .collect(Collectors.toSet());
-    segments.retainKeySpaces(live::contains);
-  }
-
-  /**
-   * Loads the indexes of large tables before their first miss: after a start, and once a table has
-   * grown by a quarter and then stopped. A load during that growth is repeated after a few misses.
-   * Call it every few seconds, from one thread.
-   */
-  public void preloadIndexes(Catalog catalog, ToDoubleFunction<TableDescriptor> rowCounts) {
-    Map<Integer, Growth> current = new HashMap<>();
-    double remainingEntryCount = (double) maxPreloadedEntryCount;
-    for (TableDescriptor descriptor : catalog.tables().values()) {
-      double rowCount = rowCounts.applyAsDouble(descriptor);
-      for (IndexDescriptor index : descriptor.indexes()) {
-        if (index.kind() == IndexDescriptor.Kind.GLOBAL
-            && index.unique()
-            && rowCount >= MIN_PRELOADED_ROW_COUNT
-            && rowCount <= remainingEntryCount) {
-          remainingEntryCount -= rowCount;
-          current.put(index.keySpaceId(), preloadIfGrown(index.keySpaceId(), rowCount));
-        }
-      }
-    }
-    growths = current;
-  }
-
-  private Growth preloadIfGrown(int keySpaceId, double rowCount) {
-    Growth growth = growths.getOrDefault(keySpaceId, new Growth(0, 0, 0));
-    int stableCallCount =
-        rowCount > STABLE_GROWTH_FACTOR * growth.lastRowCount() ? 0 : growth.stableCallCount() + 1;
-    LoadResult last =
-        lastLoads.getOrDefault(keySpaceId, new LoadResult(0, new AtomicLong(), false));
-    double loadedCount = Math.max(growth.preloadedRowCount(), (double) last.entryCount());
-    AtomicLong budget = getMissBudget(keySpaceId);
-    boolean isIncomplete = last.hasGrown() && last.absentKeyCount().get() >= FIRST_LOAD_MISS_COUNT;
-    boolean isDue =
-        stableCallCount >= MIN_STABLE_CALL_COUNT
-            && (isIncomplete || rowCount > RELOAD_GROWTH_FACTOR * loadedCount);
-
-    if (isDue && budget.getAndUpdate(missCount -> Math.min(missCount, 0)) > 0) {
-      executor.execute(() -> budget.set(loadIndex(keySpaceId)));
-    }
-    return new Growth(isDue ? rowCount : growth.preloadedRowCount(), rowCount, stableCallCount);
-  }
-
-  private AtomicLong getMissBudget(int keySpaceId) {
-    return missBudgets.computeIfAbsent(keySpaceId, _ -> new AtomicLong(FIRST_LOAD_MISS_COUNT));
   }
 
   @Override
   public void recordSuffix(Bytes indexKey, Bytes suffix) {
-    learnSuffix(indexKey, suffix);
-    int keySpaceId = StorageKeys.getKeySpaceId(indexKey);
-    Bytes loaded = findLoadedSuffix(indexKey);
-    if (suffix.equals(loaded)) {
-      return;
+    KeyValue entry = new KeyValue(indexKey, suffix);
+    if (recordMiss(entry)) {
+      siteLookup.reportMiss(entry);
     }
-    LoadResult last = lastLoads.get(keySpaceId);
-    // A wrong hint is usually a hash collision, which the next load would repeat.
-    if (loaded == null && last != null) {
-      last.absentKeyCount().incrementAndGet();
+  }
+
+  /** Learns {@code entry}, and returns whether it was a miss. */
+  private boolean recordMiss(KeyValue entry) {
+    IndexHints index = getSchema().findIndex(entry.key());
+    boolean isMiss = index != null && index.putSuffix(entry.key(), entry.value());
+    if (index != null && isMiss && index.recordMiss(entry.key())) {
+      services.executor().execute(() -> loadSegments(_ -> 0));
     }
-    AtomicLong budget = getMissBudget(keySpaceId);
-    if (budget.decrementAndGet() == 0) {
-      executor.execute(() -> budget.set(loadIndex(keySpaceId)));
-    }
+    return isMiss;
   }
 
   @Override
   public void loadFromRows(int keySpaceId, Consumer<BiConsumer<Bytes, Bytes>> scanner) {
+    IndexHints index = getSchema().indexes().get(keySpaceId);
     AtomicLong dueNanos =
         nextRowScanNanos.computeIfAbsent(keySpaceId, _ -> new AtomicLong(System.nanoTime()));
     synchronized (dueNanos) {
       long startNanos = System.nanoTime();
-      if (startNanos - dueNanos.get() >= 0) {
-        scanner.accept(this::learnSuffix);
+      if (index != null && startNanos - dueNanos.get() >= 0) {
+        scanner.accept(index::putSuffix);
         long endNanos = System.nanoTime();
         dueNanos.set(endNanos + ROW_SCAN_PAUSE_FACTOR * (endNanos - startNanos));
       }
     }
   }
 
-  /** Returns the number of misses after which to load the index again. */
-  private long loadIndex(int keySpaceId) {
-    IndexLoad load = new IndexLoad(keySpaceId);
-    try {
-      Futures.await(
-          Futures.collectAll(
-              Stream.generate(() -> CompletableFuture.supplyAsync(load::loadRanges, executor))
-                  .limit(MAX_PARALLEL_LOADS)
-                  .toList()));
-    } catch (MuroException e) {
-
-      LOG.info("loading the hints of key space {} failed: {}", keySpaceId, e.getMessage());
-      return FIRST_LOAD_MISS_COUNT;
-    }
-    if (load.isMemoryFull) {
-      LOG.info("key space {} has more than the {} hints that fit", keySpaceId, load.entryCount);
-      return Long.MAX_VALUE;
-    }
-    long entryCount = load.entryCount.get();
-    long missBudget = FIRST_LOAD_MISS_COUNT + entryCount / ENTRIES_PER_MISS;
-    lastLoads.compute(
-        keySpaceId,
-        (_, previous) ->
-            new LoadResult(
-                entryCount,
-                new AtomicLong(),
-                previous == null || entryCount > UNSETTLED_GROWTH_FACTOR * previous.entryCount()));
-    loadTimestamps.put(keySpaceId, load.maxTimestamp.get());
-    LOG.info("loaded {} hints of key space {}", load.entryCount, keySpaceId);
-    return missBudget;
+  @Override
+  public boolean isListening() {
+    return !getSchema().indexes().isEmpty();
   }
 
-  /** One load of an index, which several threads share. */
-  private final class IndexLoad {
-    private final Queue<Layout.Segment> ranges;
-    private final long minimumTimestamp;
-    private final AtomicLong entryCount = new AtomicLong();
-    private final AtomicLong maxTimestamp = new AtomicLong();
-    private volatile boolean isMemoryFull;
-
-    IndexLoad(int keySpaceId) {
-      ranges =
-          new ConcurrentLinkedQueue<>(
-              layouts
-                  .get()
-                  .partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES)));
-      // Rounded, so that the nodes that load at about the same time share their fetches.
-      long recentNanos = (clock.getWallNanos() / MAX_AGE_STEP_NANOS - 1) * MAX_AGE_STEP_NANOS;
-      minimumTimestamp = Math.max(recentNanos, loadTimestamps.getOrDefault(keySpaceId, 0L) + 1);
+  @Override
+  public void recordWrite(Bytes key, Bytes versions) {
+    if (!Span.USER.contains(key)) {
+      return;
     }
-
-    /** Loads ranges until none is left, and returns how many. */
-    int loadRanges() {
-      int rangeCount = 0;
-      for (Layout.Segment range = ranges.poll(); range != null; range = ranges.poll()) {
-        loadRange(range.span(), range.route().leader());
-        rangeCount++;
-      }
-      return rangeCount;
+    int keySpaceId = StorageKeys.getKeySpaceId(key);
+    HintedTable table = schema.tables().get(keySpaceId);
+    Bytes value =
+        table != null || schema.indexes().containsKey(keySpaceId)
+            ? Mvcc.decodeNewestValue(versions)
+            : null;
+    if (value != null && table != null) {
+      deriver.recordRow(table, key, value);
+    } else if (value != null) {
+      publisher.recordEntry(keySpaceId, key, value);
     }
+  }
 
-    private void loadRange(Span span, NodeId leader) {
-      for (Bytes key = span.start(); span.contains(key) && !isMemoryFull; ) {
-        for (HintSegment segment :
-            segments.getSegments(
-                new HintSegmentCache.Fetch(new Span(key, span.end()), minimumTimestamp, leader))) {
-          if (segments.findSegment(key) == null && !segments.hasMemoryFor(segment)) {
-            isMemoryFull = true;
-            return;
-          }
-          maxTimestamp.accumulateAndGet(segment.timestamp(), Math::max);
-          entryCount.addAndGet(segment.entryCount());
-          key = segment.span().end();
+  @Override
+  public void recordReplacement(Span span) {
+    deriver.recordReplacement(span);
+  }
+
+  /**
+   * Returns by subject the blocking tasks that the node must repeat every 5 seconds.
+   *
+   * @param rowCounts estimates a table's rows; a large table gets its segments before its first
+   *     miss
+   */
+  public SequencedMap<String, Runnable> createRefreshTasks(
+      ToDoubleFunction<TableDescriptor> rowCounts) {
+    SequencedMap<String, Runnable> tasks = new LinkedHashMap<>();
+    tasks.put("hint segments", () -> loadSegments(rowCounts));
+    tasks.put(
+        "hint changes",
+        () -> {
+          publisher.publishChanges();
+          fetcher.discardEndedFetches();
+          limitTables();
+        });
+    tasks.put(
+        "row hints",
+        () -> {
+          // A row whose hint is in a segment takes no further memory.
+          Futures.await(restoration);
+          deriver.scanNewSpans(getSchema().tables().values());
+        });
+    return tasks;
+  }
+
+  private void restoreSegment(StoredSegment stored, List<KeyValue> changes) {
+    IndexHints index = getSchema().findIndex(stored.getSegment().span().start());
+    if (index == null) {
+      files.deleteSegment(stored);
+      return;
+    }
+    loadedIndexes.add(index);
+    index.replaceSegments(stored.getSegment().span(), stored).forEach(files::deleteSegment);
+    for (KeyValue change : changes) {
+      index.putSuffix(change.key(), change.value());
+      stored.recordChange();
+    }
+  }
+
+  private void loadSegments(ToDoubleFunction<TableDescriptor> rowCounts) {
+    if (isLoading.getAndSet(true)) {
+      return;
+    }
+    try {
+      Futures.await(restoration);
+      HintSchema current = getSchema();
+      for (IndexHints index : List.copyOf(loadedIndexes)) {
+        if (!index.equals(current.indexes().get(index.getKeySpaceId()))) {
+          index.replaceSegments(Span.USER, null).forEach(files::deleteSegment);
+          loadedIndexes.remove(index);
         }
       }
+      double remainingEntryCount = (double) maxSegmentBytes / BYTES_PER_PRELOADED_ENTRY;
+      for (IndexHints index : current.indexes().values()) {
+        double rowCount =
+            rowCounts.applyAsDouble(current.tablesByIndex().get(index.getKeySpaceId()));
+        boolean isPreloaded =
+            rowCount >= MIN_PRELOADED_ROW_COUNT && rowCount <= remainingEntryCount;
+        remainingEntryCount -= isPreloaded ? rowCount : 0;
+        if (isPreloaded || index.isInDemand()) {
+          loadedIndexes.add(index);
+          loader.refreshSegments(index);
+        }
+      }
+    } finally {
+      isLoading.set(false);
+    }
+  }
+
+  /** Clears tables of single hints until the rest fit: unused ones first, and then the largest. */
+  private void limitTables() {
+    record Usage(IndexHints index, boolean isUsed, long sizeBytes) {}
+    List<Usage> usages =
+        getSchema().indexes().values().stream()
+            .map(index -> new Usage(index, index.pollTableUse(), index.getTableBytes()))
+            .sorted(
+                Comparator.comparing(Usage::isUsed).reversed().thenComparingLong(Usage::sizeBytes))
+            .toList();
+    long retainedBytes = 0;
+    for (Usage usage : usages) {
+      if (retainedBytes + usage.sizeBytes() > 2 * maxTableBytes) {
+        usage.index().clearTable();
+      } else {
+        retainedBytes += usage.sizeBytes();
+      }
+    }
+  }
+
+  private CompletableFuture<HintRequest.Response> handleRequest(HintRequest request) {
+    return switch (request) {
+      case HintRequest.Lookup lookup -> CompletableFuture.completedFuture(answerLookup(lookup));
+      case HintRequest.Miss(KeyValue entry) -> {
+        recordMiss(entry);
+        yield CompletableFuture.completedFuture(new HintRequest.Response(null, List.of()));
+      }
+      case HintRequest.Fetch fetch ->
+          CompletableFuture.supplyAsync(
+              () -> {
+                IndexHints index = getSchema().findIndex(fetch.span().start());
+                return new HintRequest.Response(
+                    index == null ? null : fetcher.getSegment(index, fetch).encode(), List.of());
+              },
+              services.executor());
+      case HintRequest.Update update ->
+          CompletableFuture.supplyAsync(
+              () -> {
+                applyUpdate(update);
+                return new HintRequest.Response(null, List.of());
+              },
+              services.executor());
+    };
+  }
+
+  private HintRequest.Response answerLookup(HintRequest.Lookup lookup) {
+    List<KeyValue> hints = new ArrayList<>();
+    for (Bytes key : lookup.indexKeys()) {
+      Bytes suffix = findSuffix(key);
+      if (suffix != null) {
+        hints.add(new KeyValue(key, suffix));
+      }
+    }
+    return new HintRequest.Response(null, hints);
+  }
+
+  private void applyUpdate(HintRequest.Update update) {
+    IndexHints index = getSchema().indexes().get(update.keySpaceId());
+    if (update.needsRelay()) {
+      publisher.relayUpdate(update);
+    } else if (index != null) {
+      HintRequest.BulkLoad load = update.load();
+      if (load != null) {
+        index.recordLoad(load, services.getMonotonicNanos() + LOAD_TIMEOUT_NANOS);
+      }
+      Map<StoredSegment, List<KeyValue>> changesBySegment = new LinkedHashMap<>();
+      for (KeyValue change : update.changes()) {
+        index.putSuffix(change.key(), change.value());
+        StoredSegment stored = index.findSegment(change.key());
+        if (stored != null && !stored.isOutdated()) {
+          stored.recordChange();
+          changesBySegment.computeIfAbsent(stored, _ -> new ArrayList<>()).add(change);
+        }
+      }
+      changesBySegment.forEach(files::appendChanges);
     }
   }
 }

@@ -6,6 +6,7 @@ import dev.muro.common.Span;
 import dev.muro.txn.api.KeyValue;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +39,14 @@ record HintSegment(Span span, long timestamp, int entryCount, int templateCount,
     return new HintSegmentEncoder(indexEntries).encodeSegment(span, timestamp).decode();
   }
 
-  @Nullable Bytes findSuffix(Bytes indexKey) {
-    long hash = HintTable.hashKey(indexKey);
+  /** Returns the same table for the keys in {@code limit}, which must overlap its span. */
+  HintSegment restrictTo(Span limit) {
+    return new HintSegment(
+        Objects.requireNonNull(span.intersect(limit)), timestamp, entryCount, templateCount, table);
+  }
+
+  /** Returns the hint for {@code indexKey}, whose {@link HintTable#hashKey} is {@code hash}. */
+  @Nullable Bytes findSuffix(Bytes indexKey, long hash) {
     int bucketCount = getBucketCount(entryCount);
     int bucket = getBucket(hash, bucketCount);
     int indexBits = countBits(templateCount - 1);

@@ -4,7 +4,9 @@ import dev.muro.common.Bytes;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import java.util.stream.Stream;
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,15 +15,16 @@ import org.jspecify.annotations.Nullable;
  * Thread-safe.
  */
 final class HintTable {
-  /** Enough shards that none of their arrays is a humongous object for the garbage collector. */
-  private static final int SHARD_COUNT = 1024;
+  /** Growing a shard blocks its readers, so each has only a small part of the entries. */
+  private static final int SHARD_COUNT = 256;
 
   private static final int BYTES_PER_MAP_ENTRY = 20;
   static final int MAX_SUFFIX_BYTES = Byte.MAX_VALUE;
   private static final long FNV_PRIME = 0x100000001b3L;
 
-  private final Shard[] shards =
-      Stream.generate(Shard::new).limit(SHARD_COUNT).toArray(Shard[]::new);
+  /** Each is created by its first entry, since most indexes have few single hints. */
+  private final AtomicReferenceArray<Shard> shards = new AtomicReferenceArray<>(SHARD_COUNT);
+
   private final long maxShardBytes;
 
   HintTable(long maxBytes) {
@@ -30,19 +33,30 @@ final class HintTable {
 
   @Nullable Bytes findSuffix(Bytes key) {
     long hash = hashKey(key);
-    return getShard(hash).findSuffix(hash);
+    Shard shard = shards.get(getShardIndex(hash));
+    return shard == null ? null : shard.findSuffix(hash);
   }
 
   /** Stores an entry. A full shard is emptied first. */
   void putSuffix(Bytes key, Bytes suffix) {
     long hash = hashKey(key);
     if (suffix.length() <= MAX_SUFFIX_BYTES) {
-      getShard(hash).putSuffix(hash, suffix, maxShardBytes);
+      shards
+          .updateAndGet(getShardIndex(hash), shard -> shard == null ? new Shard() : shard)
+          .putSuffix(hash, suffix, maxShardBytes);
     }
   }
 
-  private Shard getShard(long hash) {
-    return shards[Math.floorMod(hash >>> Integer.SIZE, SHARD_COUNT)];
+  long getSizeBytes() {
+    return IntStream.range(0, SHARD_COUNT)
+        .mapToObj(shards::get)
+        .filter(Objects::nonNull)
+        .mapToLong(Shard::getSizeBytes)
+        .sum();
+  }
+
+  private static int getShardIndex(long hash) {
+    return Math.floorMod(hash >>> Integer.SIZE, SHARD_COUNT);
   }
 
   static long hashKey(Bytes key) {
@@ -69,11 +83,15 @@ final class HintTable {
       return Bytes.wrap(suffix);
     }
 
+    synchronized long getSizeBytes() {
+      return (long) offsets.size() * BYTES_PER_MAP_ENTRY + suffixes.size();
+    }
+
     synchronized void putSuffix(long hash, Bytes suffix, long maxBytes) {
       if (suffix.equals(findSuffix(hash))) {
         return;
       }
-      if ((long) offsets.size() * BYTES_PER_MAP_ENTRY + suffixes.size() > maxBytes) {
+      if (getSizeBytes() > maxBytes) {
         offsets.clear();
         suffixes.clear();
       }

@@ -1,6 +1,8 @@
 package dev.muro.table.hint;
 
 import dev.muro.common.Bytes;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +17,23 @@ public interface KeyHints {
 
   /** Returns the probable suffix of the row with {@code indexKey}. */
   @Nullable Bytes findSuffix(Bytes indexKey);
+
+  /** Asks nearby nodes for the missing hints among {@code indexKeys}, of one index. Blocking. */
+  default void fetchSuffixes(List<Bytes> indexKeys) {}
+
+  /**
+   * Returns the hint or null for each of {@code indexKeys}, after fetching missing ones. Blocking.
+   */
+  default List<@Nullable Bytes> resolveSuffixes(List<Bytes> indexKeys) {
+    List<@Nullable Bytes> suffixes = new ArrayList<>(indexKeys.size());
+    indexKeys.forEach(key -> suffixes.add(findSuffix(key)));
+    if (suffixes.contains(null)) {
+      fetchSuffixes(indexKeys);
+      suffixes.clear();
+      indexKeys.forEach(key -> suffixes.add(findSuffix(key)));
+    }
+    return suffixes;
+  }
 
   /** Reports what the authoritative index holds. */
   default void recordSuffix(Bytes indexKey, Bytes suffix) {}

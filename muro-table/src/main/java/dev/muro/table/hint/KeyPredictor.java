@@ -44,7 +44,10 @@ public record KeyPredictor(Catalog catalog, KeyHints hints) {
       return null;
     }
     IndexDescriptor index = table.findUniqueIndex(table.primaryKey()).orElseThrow();
-    Bytes hint = hints.findSuffix(IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row));
+    Bytes hint =
+        hints
+            .resolveSuffixes(List.of(IndexKeys.encodeEntry(table, index, Bytes.EMPTY, row)))
+            .getFirst();
     if (hint == null) {
       return null;
     }

@@ -2,6 +2,7 @@ package dev.muro.table.read;
 
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -83,6 +84,17 @@ public final class TableCursor {
     this.scan = scan;
     this.pending = attachPartReaders(pending);
     this.readyMatches = readyMatches;
+  }
+
+  /** Returns the key of each point range among {@code ranges}. */
+  static List<Bytes> listPointKeys(List<Pending> ranges) {
+    List<Bytes> keys = new ArrayList<>(ranges.size());
+    for (Pending range : ranges) {
+      if (range.isPoint()) {
+        keys.add(range.span().start());
+      }
+    }
+    return keys;
   }
 
   /** Reads about {@code rowCount} rows, possibly none. Returns null at the end. */

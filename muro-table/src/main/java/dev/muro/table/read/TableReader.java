@@ -567,8 +567,10 @@ public final class TableReader {
     List<TableCursor.Pending> unresolved = new ArrayList<>();
     List<TableCursor.Pending> hinted = new ArrayList<>();
     List<KeyValue> entries = new ArrayList<>();
+    Iterator<@Nullable Bytes> suffixes =
+        hints.resolveSuffixes(TableCursor.listPointKeys(ranges)).iterator();
     for (TableCursor.Pending range : ranges) {
-      Bytes suffix = range.isPoint() ? hints.findSuffix(range.span().start()) : null;
+      Bytes suffix = range.isPoint() ? suffixes.next() : null;
       if (suffix == null) {
         unresolved.add(range);
       } else {

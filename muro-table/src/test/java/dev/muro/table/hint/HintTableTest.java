@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class HintTableTest {
@@ -26,12 +27,12 @@ class HintTableTest {
 
     assertThat(
             entries.stream()
-                .filter(entry -> !entry.value().equals(segment.findSuffix(entry.key())))
+                .filter(entry -> !entry.value().equals(findSuffix(segment, entry.key())))
                 .count())
         .isLessThan(KEY_COUNT / 5_000);
     assertThat(
             LongStream.range(KEY_COUNT, 2 * KEY_COUNT)
-                .filter(key -> segment.findSuffix(KeyCodec.encode(key)) != null)
+                .filter(key -> findSuffix(segment, KeyCodec.encode(key)) != null)
                 .count())
         .isLessThan(KEY_COUNT / 2_500);
   }
@@ -86,8 +87,12 @@ class HintTableTest {
     HintSegment segment = HintSegment.build(StorageKeys.createSpan(100), 1, entries);
     // Two keys of a bucket can have the same 16 bits of their hashes.
     assertThat(entries)
-        .filteredOn(entry -> !entry.value().equals(segment.findSuffix(entry.key())))
+        .filteredOn(entry -> !entry.value().equals(findSuffix(segment, entry.key())))
         .hasSizeLessThan(3);
     return (double) segment.getSizeBytes() / entries.size();
+  }
+
+  private static @Nullable Bytes findSuffix(HintSegment segment, Bytes key) {
+    return segment.findSuffix(key, HintTable.hashKey(key));
   }
 }
