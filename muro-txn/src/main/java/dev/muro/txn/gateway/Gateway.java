@@ -53,7 +53,7 @@ public final class Gateway implements KvClient {
             node,
             caller,
             resolver,
-            new ActivityRegistry(node),
+            new ActivityRegistry(node), new ClusterSnapshots(),
             observer,
             spillArea,
             new StatementDeadline()),
@@ -81,7 +81,12 @@ public final class Gateway implements KvClient {
         .collectTimestamps(request);
   }
 
-  /** Runs the periodic work. Confined to the node loop. */
+  /** Serves {@code request} for another gateway. Confined to the node loop. */
+public CompletableFuture<Response.VoteBound> collectVoteBounds(Request.CollectVoteBounds request) {
+  return new VoteBoundCollector(context, request.lateSpans()).collectFromLeaders(request.spans(), VoteBoundCollector.DELEGATE_WAIT_NANOS);
+}
+
+/** Runs the periodic work. Confined to the node loop. */
   public void runTick() {
     context.registry().runTick();
   }
@@ -226,8 +231,7 @@ public final class Gateway implements KvClient {
             context.node(),
             context.caller(),
             context.resolver(),
-            context.registry(),
-            WorkloadObserver.NONE,
+            context.registry(), context.clusterSnapshots(), WorkloadObserver.NONE,
             context.spillArea(),
             new StatementDeadline()),
         sessionDeadlines);

@@ -35,14 +35,14 @@ record GatewayContext(
     NodeServices node,
     GroupCaller caller,
     CommitResolver resolver,
-    ActivityRegistry registry,
+    ActivityRegistry registry, ClusterSnapshots clusterSnapshots,
     WorkloadObserver observer,
     SpillArea spillArea,
     StatementDeadline deadline) {
 
   /** Returns this context for one transaction or snapshot, which has a deadline of its own. */
   GatewayContext withDeadline(StatementDeadline ownDeadline) {
-    return new GatewayContext(node, caller, resolver, registry, observer, spillArea, ownDeadline);
+    return new GatewayContext(node, caller, resolver, registry, clusterSnapshots, observer, spillArea, ownDeadline);
   }
 
   /** Runs {@code operation} on the node loop. Thread-safe. */

@@ -23,7 +23,7 @@ import java.util.function.Consumer;
 /** Lets one node of each site that leads many groups collect their fresh timestamps. */
 final class SiteTimestamps {
   /** For fewer groups, the extra hop saves the gateway's loop less than half a millisecond. */
-  private static final int MIN_DELEGATED_GROUP_COUNT = 12;
+  static final int MIN_DELEGATED_GROUP_COUNT = 12;
 
   /** Leaves the gateway's own calls time to fail within the promised 5 s. */
   private static final long TIMEOUT_NANOS = 300 * Timeouts.MILLISECOND;
@@ -39,7 +39,11 @@ final class SiteTimestamps {
 
   /** Returns the parts of {@code spans} that no site has confirmed. */
   CompletableFuture<List<Span>> confirmSpans(List<Span> spans) {
-    Layout layout = node.getLayout();
+return Futures.collectAll(partitionByLeaderSite(node, spans).entrySet().stream().map(entry -> confirmSite(entry.getKey(), entry.getValue())).toList()).thenApply(SiteTimestamps::flattenSpans);
+}
+
+/** Returns each group's part of {@code spans}, by the site of its leader. */
+static Map<SiteId, List<List<Span>>> partitionByLeaderSite(NodeServices node, List<Span> spans) { Layout layout = node.getLayout();
     Map<SiteId, List<List<Span>>> groupSpansBySite = new TreeMap<>();
     KeyOwnership.partitionSpans(layout, spans)
         .forEach(
@@ -49,11 +53,7 @@ final class SiteTimestamps {
                         node.getSiteOf(requireNonNull(layout.findGroup(group)).leader()),
                         _ -> new ArrayList<>())
                     .add(owned));
-    return Futures.collectAll(
-            groupSpansBySite.entrySet().stream()
-                .map(entry -> confirmSite(entry.getKey(), entry.getValue()))
-                .toList())
-        .thenApply(SiteTimestamps::flattenSpans);
+    return groupSpansBySite;
   }
 
   private CompletableFuture<List<Span>> confirmSite(SiteId site, List<List<Span>> groupSpans) {
@@ -80,7 +80,7 @@ final class SiteTimestamps {
     return unconfirmedSpans;
   }
 
-  private static List<Span> flattenSpans(List<List<Span>> spanLists) {
+  static List<Span> flattenSpans(List<List<Span>> spanLists) {
     return spanLists.stream().flatMap(List::stream).toList();
   }
 }

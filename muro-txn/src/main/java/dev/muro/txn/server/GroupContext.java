@@ -1,5 +1,6 @@
 package dev.muro.txn.server;
 
+import java.util.Objects;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -118,4 +119,12 @@ public record GroupContext(
         && (getGroupId().equals(GroupDescriptor.SYSTEM_GROUP)
             || replica.getLoadCapacity() != LoadCapacity.NONE);
   }
+/** Returns a timestamp at or above the applied commits and votes, and the known outcomes. */
+public long computeHighestVote() {
+  long highest = getLimits().lastCommitTimestamp();
+  for (UnresolvedPrepare prepare : state().getPrepares()) {
+    highest = Math.max(highest, Math.max(prepare.getVoteTimestamp(), Objects.requireNonNullElse(prepare.getOutcomeTimestamp(), 0L)));
+  }
+  return highest;
+}
 }

@@ -86,7 +86,8 @@ public final class LeaderLog {
   /** One for each of {@link #entries}, in the same order. */
   private final ArrayDeque<WrittenKeys.Registration<Entry>> registrations = new ArrayDeque<>();
 
-  private boolean capacityPollScheduled;
+  private final VoteHistory voteHistory;
+private boolean capacityPollScheduled;
   private long unappliedBytes;
   private long lastIndex;
   private long highestVisibleTimestamp;
@@ -95,7 +96,9 @@ public final class LeaderLog {
     this.pendingWrites = pendingWrites;
     this.group = group;
     this.copy = copy;
-  }
+voteHistory = new VoteHistory(group.node().getMonotonicNanos(), group.computeHighestVote()); }
+
+public VoteHistory getVoteHistory() { return voteHistory; }
 
   /**
    * Appends a commit and answers {@code call} when it is applied. Returns false if rejected.
@@ -215,6 +218,10 @@ public final class LeaderLog {
       return false;
     }
     lastIndex = index;
+voteHistory.recordTimestamp(group.node().getMonotonicNanos(), switch (command) {
+ case Command.RaiseVote vote -> vote.timestamp();
+ case Command.Fence fence -> fence.fence().snapshotBound();
+ default -> timestamp; });
     pendingWrites.addEntry(lastIndex, command);
     unappliedBytes += encoded.length();
     List<StagedSpan> stagedSpans =

@@ -63,7 +63,10 @@ public final class UnresolvedPrepare {
     return nanos - appliedNanos >= undecidedNanos;
   }
 
-  /** Returns the lowest timestamp at which it may commit. */
+  /** Returns the monotonic time before which nobody knew the outcome. */
+public long getEarliestDecisionNanos() { return appliedNanos + undecidedNanos; }
+
+/** Returns the lowest timestamp at which it may commit. */
   public long getVoteTimestamp() {
     return Math.max(command.timestamp(), raisedTimestamp);
   }

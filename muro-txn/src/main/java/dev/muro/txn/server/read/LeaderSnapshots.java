@@ -1,5 +1,9 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.replica.GroupRoute;
+import java.util.function.Predicate;
+import dev.muro.common.Span;
+import dev.muro.txn.protocol.Timeouts;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.GroupId;
@@ -164,23 +168,68 @@ public final class LeaderSnapshots {
         (freshTimestamp, _) -> call.sendReply(reply.apply(freshTimestamp)));
   }
 
-  /** Like {@link #replyFreshTimestamp}, but reports stuck prepares instead of waiting for them. */
-  public void replyExceptStuckPrepares(List<KeyRange> ranges, Call call) {
-    if (!gate.admitRead(
-        ranges, KvClient.ANY_SCHEMA_VERSION, call, () -> replyExceptStuckPrepares(ranges, call))) {
-      return;
+  /** Answers {@code request} without waiting for any prepare. */
+public void replyVoteBound(Request.GetVoteBound request, Call call) {
+  List<KeyRange> ranges = request.listRanges();
+  if (!admitVoteQuery(ranges, call, () -> replyVoteBound(request, call))) { return; }
+  long timestamp = tracker.getChains().getHighestVoteTimestamp();
+  if (request.ageNanos() == 0 || tracker.getChains().hasInheritedChains()) {
+    timestamp = Math.max(timestamp, Math.max(advancer.pickReadTimestamp(), group.computeHighestVote()));
+  } else {
+    long nowNanos = group.node().getMonotonicUpperBoundNanos(group.node().getMonotonicNanos() - request.ageNanos());
+    long coveredNanos = nowNanos - Timeouts.subtractDriftMargin(request.ageNanos());
+    timestamp = Math.max(timestamp, Math.max(log.getVoteHistory().findBoundAt(coveredNanos), group.state().getMergeTimestamp()));
+  }
+  List<KeyRange> undecidedRanges = new ArrayList<>(0);
+  if (!request.lateSpans().isEmpty()) {
+    for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
+      // A prepare above the bound had no vote at the covered time, so it was not acknowledged.
+      if (!hasOutcome(prepare) && prepare.getCommand().timestamp() <= timestamp && hasOtherParticipantIn(prepare.getCommand(), request.lateSpans())) {
+        undecidedRanges.addAll(coverWrites(prepare.getCommand()));
+      }
     }
-    if (tracker.getChains().hasInheritedChains() && !gate.coversEarlierReads()) {
-      group
-          .waitList()
-          .waitUntil(call, gate::coversEarlierReads, () -> replyExceptStuckPrepares(ranges, call));
-      return;
+  }
+  call.sendReply(new Response.VoteBound(request.spans(), timestamp, undecidedRanges, group.state().getFences().getHighestVersion()));
+}
+
+private boolean hasOtherParticipantIn(Command.Prepare prepare, List<Span> spans) {
+  for (GroupId participant : prepare.participants()) {
+    GroupRoute route = group.node().getLayout().findGroupOrSuccessor(participant);
+    if (!participant.equals(group.getGroupId()) && (route == null || route.descriptor().overlapsSpans(spans))) {
+      return true;
     }
-    List<UnresolvedPrepare> awaited = new ArrayList<>();
+  }
+  return false;
+}
+
+/** Like {@link LeaderGate#admitRead}. An earlier leader may have raised the votes of a chain. */
+private boolean admitVoteQuery(List<KeyRange> ranges, Call call, Runnable retry) {
+  if (!gate.admitRead(ranges, KvClient.ANY_SCHEMA_VERSION, call, retry)) { return false; }
+  if (tracker.getChains().hasInheritedChains() && !gate.coversEarlierReads()) {
+    group.waitList().waitUntil(call, gate::coversEarlierReads, retry);
+    return false;
+  }
+  return true;
+}
+
+/** Like {@link #replyFreshTimestamp}, but reports stuck and slow prepares instead of waiting for them. */
+public void replyExceptStuckPrepares(List<KeyRange> ranges, Call call) {
+  replyExceptPrepares(ranges, call, prepare -> isAnyStuck(List.of(prepare)));
+  if (!call.isAnswered()) {
+    // A repeated request would find newer prepares, and could wait for ever.
+    group.node().schedule(3 * Timeouts.HOLD_NANOS / 4, () -> {
+      if (!call.isAnswered()) { replyExceptPrepares(ranges, call, prepare -> !hasOutcome(prepare)); }
+    });
+  }
+}
+
+private void replyExceptPrepares(List<KeyRange> ranges, Call call, Predicate<UnresolvedPrepare> isReported) {
+if (!admitVoteQuery(ranges, call, () -> replyExceptPrepares(ranges, call, isReported))) { return; }
+List<UnresolvedPrepare> awaited = new ArrayList<>();
     List<KeyRange> stuckRanges = new ArrayList<>(0);
     Set<GroupId> stuckParticipants = new LinkedHashSet<>();
     for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
-      if (isAnyStuck(List.of(prepare))) {
+      if (isReported.test(prepare)) {
         stuckRanges.addAll(coverWrites(prepare.getCommand()));
         stuckParticipants.addAll(prepare.getCommand().participants());
       } else {
