@@ -1,5 +1,6 @@
 package dev.muro.net.netty;
 
+import java.lang.management.ManagementFactory;
 import dev.muro.common.Clock;
 import dev.muro.common.SuspensionDetector;
 import java.io.IOException;
@@ -59,4 +60,6 @@ public final class SystemClock implements Clock {
     Instant now = Instant.now();
     return now.getEpochSecond() * 1_000_000_000L + now.getNano();
   }
+
+@Override public long getThreadCpuNanos() { return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(); }
 }

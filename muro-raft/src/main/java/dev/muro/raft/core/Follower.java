@@ -103,7 +103,10 @@ final class Follower implements RoleState {
   }
 
   private long drawCampaignDelayNanos() {
-    if (replica.getSelf().equals(successor)) {
+    if (replica.getContext().getHealth().isDegraded()) {
+// After every healthy voter.
+ return Timing.ELECTION_JITTER_NANOS + replica.drawJitterNanos(); }
+if (replica.getSelf().equals(successor)) {
       return 0;
     }
     long leadNanos = successor == null ? 0 : Timing.SUCCESSOR_LEAD_NANOS;
@@ -175,6 +178,7 @@ final class Follower implements RoleState {
             replica.isRecovering(),
             replica.getContext().getDiskSpace(),
             replica.getContext().getLoadCapacity(),
+            replica.getContext().getHealth(),
             solicited));
   }
 }

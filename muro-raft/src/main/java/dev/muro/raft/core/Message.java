@@ -1,5 +1,6 @@
 package dev.muro.raft.core;
 
+import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
@@ -74,6 +75,7 @@ public sealed interface Message {
       boolean recovering,
       DiskSpace diskSpace,
       LoadCapacity loadCapacity,
+      NodeHealth health,
       boolean solicited)
       implements Message {}
 

@@ -1,5 +1,6 @@
 package dev.muro.raft.core;
 
+import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.FollowerStatus;
@@ -71,7 +72,8 @@ final class Replicator {
   /** When {@link #appliedIndex} last advanced. */
   private long applyProgressNanos;
 
-  private long responseNanos;
+  private NodeHealth health = NodeHealth.HEALTHY;
+private long responseNanos;
   private long roundTripNanos = Long.MAX_VALUE;
 
   /** Falls at once and rises slowly, so that a pause of either node extends no lease. */
@@ -131,7 +133,7 @@ final class Replicator {
     appliedIndex = acknowledgement.appliedIndex();
     loadCapacity = acknowledgement.loadCapacity();
     recovering = acknowledgement.recovering();
-    diskSpace = acknowledgement.diskSpace();
+    diskSpace = acknowledgement.diskSpace(); health = acknowledgement.health();
     retainIndex = Math.max(retainIndex, matchIndex);
     if (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= matchIndex) {
       recordLatency(responseNanos - inFlight.getFirst().sendNanos());
@@ -427,7 +429,9 @@ final class Replicator {
     return loadCapacity;
   }
 
-  NodeId getNode() {
+  NodeHealth getHealth() { return health; }
+
+NodeId getNode() {
     return node;
   }
 

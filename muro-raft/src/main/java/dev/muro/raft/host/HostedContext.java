@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -164,4 +165,6 @@ final class HostedContext implements ReplicaContext {
           }
         });
   }
+
+@Override public NodeHealth getHealth() { return host.getHealth(); }
 }

@@ -56,7 +56,9 @@ public final class SharedLog implements AutoCloseable {
 
   private record Waiter(long sequenceNumber, Runnable action) {}
 
-  private record PendingRead(int segmentNumber, long bytes) {}
+  private record CompletedWrite(List<RecordLocation> locations, long durationNanos) {}
+
+private record PendingRead(int segmentNumber, long bytes) {}
 
   private final Environment environment;
   private final EventLoop loop;
@@ -286,6 +288,7 @@ public final class SharedLog implements AutoCloseable {
     writeDue = !queue.isEmpty();
     writeTimer.cancel();
     int firstRequired = firstRequiredSegmentNumber;
+long submissionNanos = clock.getMonotonicNanos();
     boolean seal = sealRequested;
     sealRequested = false;
     offload(
@@ -298,9 +301,8 @@ public final class SharedLog implements AutoCloseable {
           long startNanos = environment.clock().getMonotonicNanos();
           List<RecordLocation> locations = segments.appendAndSync(batch);
           environment.recordDurationSince(Timing.LOG_SYNC, startNanos);
-          return locations;
-        },
-        locations -> completeWrite(batch, locations, firstRequired));
+          return new CompletedWrite(locations, clock.getMonotonicNanos() - submissionNanos); },
+write -> { if (!write.locations().isEmpty()) { diskMonitor.recordSyncDuration(write.durationNanos()); } completeWrite(batch, write.locations(), firstRequired); });
   }
 
   private void completeWrite(

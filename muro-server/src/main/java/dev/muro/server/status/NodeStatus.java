@@ -1,5 +1,6 @@
 package dev.muro.server.status;
 
+import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.net.LinkStatistics;
 import java.util.List;
@@ -27,7 +28,7 @@ public record NodeStatus(
     int reachableGroupCount,
     long replicationLagEntries,
     long applyLagEntries,
-    DiskSpace diskSpace,
+    DiskSpace diskSpace, NodeHealth health,
     long heapUsedBytes,
     long cpuNanos,
     List<LinkStatistics> links) {}
