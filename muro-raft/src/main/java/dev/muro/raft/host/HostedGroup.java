@@ -550,4 +550,6 @@ final class HostedGroup implements RaftGroup {
     Leader leader = replica.getLeaderRole();
     return leader == null ? List.of() : leader.getFollowers();
   }
+
+@Override public boolean holdsTokenOf(NodeId issuer) { return replica.holdsTokenOf(issuer); }
 }

@@ -42,9 +42,7 @@ final class ReturnedAbsentVoterTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "voter-loss-during-promotion",
-      message = "service after an interrupted promotion")
+  
   void movedGroupServesAfterALossDuringThePromotion() {
     cluster.runForSeconds(1);
     cluster.getSimulation().getNetwork().partition(toNodeIds(4));

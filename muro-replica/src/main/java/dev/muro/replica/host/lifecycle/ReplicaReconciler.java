@@ -1,5 +1,7 @@
 package dev.muro.replica.host.lifecycle;
 
+import dev.muro.raft.Configuration;
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
@@ -42,7 +44,7 @@ public final class ReplicaReconciler {
   private final AdminClient admin;
   private final SnapshotReceiver receiver;
   private final Rpc<Request, Response> snapshotRpc;
-  private final LastCopyGuard lastCopies;
+  private final LastCopyGuard lastCopies; private final Predicate<NodeId> isReachable;
   private final Set<GroupId> runningChecks = new LinkedHashSet<>();
 
   /** The missing replicas that no leader has started to send in time. */
@@ -59,7 +61,7 @@ public final class ReplicaReconciler {
       AdminClient admin,
       SnapshotReceiver receiver,
       Rpc<Request, Response> snapshotRpc,
-      LastCopyGuard lastCopies) {
+      LastCopyGuard lastCopies, Predicate<NodeId> isReachable) { this.isReachable = isReachable;
     this.lastCopies = lastCopies;
     this.context = context;
     this.replicas = replicas;
@@ -178,8 +180,7 @@ public final class ReplicaReconciler {
         if (due) {
           overdueGroups.put(groupId, route.descriptor());
 
-          solicitIfCurrent(route.descriptor());
-        }
+          } if (due || !route.descriptor().voters().stream().allMatch(isReachable)) { solicitIfCurrent(route.descriptor(), due); }
       }
     }
     missingSinceNanos = sinceNanos;
@@ -187,39 +188,46 @@ public final class ReplicaReconciler {
     overdueGroups.keySet().retainAll(sinceNanos.keySet());
   }
 
-  public List<GroupDescriptor> getOverdueGroups() {
+  /** Offers replicas to the absent voters of promotions that have lost their leader. */
+public void announceInterruptedPromotions() {
+ for (HostedReplica replica : replicas.getActiveReplicas()) {
+  Configuration configuration = replica.getRaftGroup().getConfiguration();
+  if (replica.getLeaderHint() != null || configuration.absentProcessIds().isEmpty()) { continue; }
+  GroupId groupId = replica.getGroupId();
+  for (NodeId voter : listReachable(configuration.voters())) {
+   if (!replica.getDescriptor().voters().contains(voter)) {
+    context.loop().onComplete(snapshotRpc.call(voter, new SnapshotProtocol.AnnouncePromotion(groupId), TrafficClass.BULK, SOLICIT_TIMEOUT_NANOS),
+      (answer, failure) -> { if (failure == null) { receiver.handlePromotionAnswer(groupId, voter, answer); } });
+   }
+  }
+ }
+}
+
+public List<GroupDescriptor> getOverdueGroups() {
     return List.copyOf(overdueGroups.values());
   }
 
   /**
    * First makes sure that {@code descriptor} is current. Otherwise a replica that missed its own
-   * removal could recreate its former peers, and the group would exist twice.
-   */
-  private void solicitIfCurrent(GroupDescriptor descriptor) {
-    GroupId groupId = descriptor.groupId();
+   * removal could recreate its former peers, and the group would exist twice. A recovery token of this node replaces the answers of the silent voters, since this node has worked only with its holders.
+*/ private void solicitIfCurrent(GroupDescriptor descriptor, boolean isOverdue) { GroupId groupId = descriptor.groupId();
     GroupRoute system = context.directory().findNewestRoute(GroupDescriptor.SYSTEM_GROUP);
     List<NodeId> witnesses = system == null ? List.of() : system.descriptor().voters();
     List<NodeId> voters =
         descriptor.voters().stream().filter(voter -> !context.topology().isRemoved(voter)).toList();
-    context
-        .loop()
-        .detach(
-            context
-                .directory()
-                .fetchFromAll(voters)
-                .thenAcceptBoth(
-                    context.directory().fetchFromAll(witnesses),
-                    (voterCount, witnessCount) -> {
-                      GroupRoute newest = context.directory().findNewestRoute(groupId);
-                      if (voterCount == voters.size()
-                          && witnessCount > witnesses.size() / 2
-                          && newest != null
-                          && newest.descriptor().equals(descriptor)) {
-                        solicitFromNextVoter(descriptor);
-                      } else {
-                        solicitAsAbsentVoter(descriptor);
-                      }
-                    }));
+    context.loop().detach(fetchFromReachable(voters).thenAcceptBoth(fetchFromReachable(witnesses), (voterCount, witnessCount) -> {
+ GroupRoute newest = context.directory().findNewestRoute(groupId);
+ boolean isCurrent = witnessCount > witnesses.size() / 2 && newest != null && newest.descriptor().equals(descriptor);
+ if (isCurrent && voterCount == voters.size()) {
+   if (isOverdue) { solicitFromNextVoter(descriptor); }
+ } else if (isOverdue) { solicitAsAbsentVoter(descriptor);
+ } else if (isCurrent) { solicit(new SnapshotProtocol.Solicit(groupId, 0, 0, /* requiresToken= */ true), listReachable(voters)); }
+}));
+}
+
+private CompletableFuture<Integer> fetchFromReachable(List<NodeId> nodes) { return context.directory().fetchFromAll(listReachable(nodes)); }
+
+private List<NodeId> listReachable(List<NodeId> nodes) { return nodes.stream().filter(isReachable).toList();
   }
 
   /**
@@ -230,7 +238,7 @@ public final class ReplicaReconciler {
     long processId = replicas.findAbsentProcessId(descriptor.groupId());
     if (processId != 0) {
       solicit(
-          new SnapshotProtocol.Solicit(descriptor.groupId(), 0, processId), descriptor.voters());
+          new SnapshotProtocol.Solicit(descriptor.groupId(), 0, processId, /* requiresToken= */ false), descriptor.voters());
     }
   }
 

@@ -170,7 +170,7 @@ public final class ReplicaSet implements ReplicaHost {
   }
 
   /** See {@link MultiRaft#findAbsentProcessId}. */
-  long findAbsentProcessId(GroupId groupId) {
+  public long findAbsentProcessId(GroupId groupId) {
     return raft.findAbsentProcessId(groupId);
   }
 

@@ -66,7 +66,8 @@ public final class SnapshotReceiver {
             : transfer.describePart(part);
       }
       case Solicit solicit -> CompletableFuture.completedFuture(handleSolicit(source, solicit));
-      case SnapshotProtocol.EstimateSendCost(NodeId destination) ->
+      case SnapshotProtocol.AnnouncePromotion(GroupId groupId) -> describeAbsentProcess(groupId);
+case SnapshotProtocol.EstimateSendCost(NodeId destination) ->
           CompletableFuture.completedFuture(
               new SnapshotProtocol.SendCost(delegate.estimateCostNanos(destination)));
       case SnapshotProtocol.Delegate poll ->
@@ -139,12 +140,22 @@ public final class SnapshotReceiver {
     }
   }
 
-  private Response handleSolicit(NodeId source, Solicit solicit) {
+  private CompletableFuture<Response> describeAbsentProcess(GroupId groupId) {
+ long processId = replicas.findAbsentProcessId(groupId);
+ return processId == 0 || replicas.isPresent(groupId) || isReceiving(groupId) ? refuse("this node is not absent from " + groupId) : CompletableFuture.completedFuture(new SnapshotProtocol.AbsentProcess(processId));
+}
+
+/** Sends {@code voter} a replica if its {@code answer} names the process that the group has promoted. */
+public void handlePromotionAnswer(GroupId groupId, NodeId voter, Response answer) {
+ if (answer instanceof SnapshotProtocol.AbsentProcess(long processId)) { handleSolicit(voter, new Solicit(groupId, 0, processId, /* requiresToken= */ false)); }
+}
+
+private Response handleSolicit(NodeId source, Solicit solicit) {
     HostedReplica replica = replicas.findActiveReplica(solicit.groupId());
     boolean postponedMerge = solicit.mergeIndex() > 0;
     if (replica == null
         || replica.getAppliedIndex() < solicit.mergeIndex()
-        || (solicit.absentProcessId() != 0
+        || (solicit.requiresToken() && !replica.getRaftGroup().holdsTokenOf(source)) || (solicit.absentProcessId() != 0
             && !replica
                 .getAppliedConfiguration()
                 .absentProcessIds()
