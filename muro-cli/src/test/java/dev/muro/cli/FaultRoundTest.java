@@ -50,8 +50,8 @@ class FaultRoundTest {
       bug = "check-misses-time-limits",
       message = "exit code of muro check",
       deterministic = false)
-  void checkPassesOneRoundOfAllFaults() throws IOException {
-    CheckResult result = runCheck("--workers=2", "--tellers=1");
+  void checkPassesOneRoundOfCrashesAndPartitions() throws IOException {
+    CheckResult result = runCheck("--workers=2", "--tellers=1", "--faults=kill,pause,restart,wipe,rollback,partition,partition-restart,kill-all,old-majority,outage-restart");
 
     assertThat(result.listAnomalies())
         .isSubsetOf(

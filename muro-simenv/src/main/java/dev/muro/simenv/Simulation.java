@@ -1,5 +1,9 @@
 package dev.muro.simenv;
 
+import dev.muro.common.Bytes;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
+import dev.muro.common.VersionRange;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
@@ -29,7 +33,7 @@ public final class Simulation {
   private final long seed;
   private final ClusterTopology topology;
   private final Scheduler scheduler = new Scheduler();
-  private final RandomGenerator random;
+  private final RandomGenerator random; private final SplittableRandom source;
   private final SimulatedNetwork network;
   private final Map<NodeId, SimulatedNode> nodes = new TreeMap<>();
 
@@ -37,7 +41,7 @@ public final class Simulation {
   public Simulation(long seed, ClusterTopology topology) {
     this.seed = seed;
     this.topology = topology;
-    SplittableRandom source = new SplittableRandom(seed);
+    source = new SplittableRandom(seed);
     random = source.split();
     network = new SimulatedNetwork(scheduler, topology, source.split());
     for (NodeId id : topology.getNodeIds()) {
@@ -45,7 +49,16 @@ public final class Simulation {
     }
   }
 
-  public ClusterTopology getTopology() {
+  /** Makes a stopped node with an empty disk a joining member. An unknown {@code siteName} opens a site. */
+public NodeId addNode(String siteName) {
+ Membership grown = topology.getMembership().withNewMember(siteName + "-joined-" + nodes.size(), siteName, new NodeAddress("127.0.0.1", nodes.size()), Bytes.EMPTY, VersionRange.UNKNOWN);
+ NodeId id = grown.members().getLast().id();
+ nodes.put(id, new SimulatedNode(id, scheduler, network, source.split()));
+ topology.update(grown);
+ return id;
+}
+
+public ClusterTopology getTopology() {
     return topology;
   }
 

@@ -61,7 +61,7 @@ public final class FileDisk implements Disk {
       syncDirectory(directory);
     }
     return new ChannelFile(
-        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE));
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE), new SyncDelay(directory));
   }
 
   @Override
@@ -103,7 +103,7 @@ public final class FileDisk implements Disk {
     return DiskSpace.computeSpareBytes(fileSystem.getUsableSpace(), fileSystem.getTotalSpace());
   }
 
-  private record ChannelFile(FileChannel channel) implements DiskFile {
+  private record ChannelFile(FileChannel channel, SyncDelay syncDelay) implements DiskFile {
     @Override
     public long size() throws IOException {
       return channel.size();
@@ -152,7 +152,7 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      channel.force(false);
+      syncDelay.applyDelay(); channel.force(false);
     }
 
     @Override

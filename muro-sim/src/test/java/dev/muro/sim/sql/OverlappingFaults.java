@@ -59,7 +59,7 @@ final class OverlappingFaults {
     runRounds(Duration.ofSeconds(10), false);
   }
 
-  private void runRounds(Duration duration, boolean mayLoseDisks) {
+  void runRounds(Duration duration, boolean mayLoseDisks) {
     long endNanos = simulation.getNowNanos() + duration.toNanos();
     while (simulation.getNowNanos() < endNanos) {
       boolean losesDisk = mayLoseDisks && random.nextInt(DISK_FAULT_ODDS) == 0;
