@@ -168,7 +168,7 @@ private CompletableFuture<Void> proveFreshness(List<Span> spans) {
 
   /** Returns whether every group confirmed the timestamp as fresh. */
   boolean isComplete() {
-    return unconfirmed.isEmpty();
+    return unconfirmed.isEmpty() && lateGroups == null;
   }
 
   @Override

@@ -83,7 +83,7 @@ public final class Gateway implements KvClient {
 
   /** Serves {@code request} for another gateway. Confined to the node loop. */
 public CompletableFuture<Response.VoteBound> collectVoteBounds(Request.CollectVoteBounds request) {
-  return new VoteBoundCollector(context, request.lateSpans()).collectFromLeaders(request.spans(), VoteBoundCollector.DELEGATE_WAIT_NANOS);
+  return new VoteBoundCollector(context, request.lateSpans()).collectFromLeaders(request.spans());
 }
 
 /** Runs the periodic work. Confined to the node loop. */
