@@ -1,5 +1,10 @@
 package dev.muro.cli;
 
+import dev.muro.cli.cluster.ClusterDirectory;
+import dev.muro.server.membership.DirectoryState;
+import dev.muro.server.membership.MembershipProtocol;
+import dev.muro.net.operator.OperatorSession;
+import dev.muro.cli.cluster.RollingRestart;
 import dev.muro.common.Membership;
 import dev.muro.server.membership.ClusterCreation;
 import java.io.IOException;
@@ -15,7 +20,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "upgrade",
     description =
-        "Give the data of release 0.4.0 or earlier a member record, once all nodes run this release.")
+        "Restart the nodes of --dir on this build in turn, or give the data of 0.4.0 or earlier a member record.")
 final class ClusterUpgradeCommand implements Callable<Integer> {
   @Mixin HelpOption help = new HelpOption();
 
@@ -29,10 +34,19 @@ final class ClusterUpgradeCommand implements Callable<Integer> {
       description = "Nodes or sites that cannot be started. They count as lost disks.")
   List<String> absentTargets = new ArrayList<>();
 
-  @Override
-  public Integer call() throws IOException {
-    Membership membership =
-        new ClusterCreation(cluster.openSession()).upgradeCluster(absentTargets);
+  @Option(names = "--finalize", description = "Restart nothing, and switch to this build's protocol. The previous release cannot return.")
+boolean finalizes;
+
+@Override public Integer call() throws IOException, InterruptedException {
+ OperatorSession session = cluster.openSession();
+ Membership membership;
+ if (finalizes) { membership = MembershipProtocol.finalizeUpgrade(session);
+ } else if (cluster.directory == null || !absentTargets.isEmpty() || MembershipProtocol.describeNodes(session).responses().values().stream().anyMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
+  membership = new ClusterCreation(session).upgradeCluster(absentTargets);
+ } else {
+  membership = MembershipProtocol.fetchMembership(session);
+  new RollingRestart(ClusterDirectory.of(cluster.directory), System.out::println).restartNodes(membership);
+ }
     System.out.printf(
         "Cluster %s uses protocol version %d.%n",
         membership.formatClusterId(), membership.activeVersion());

@@ -109,9 +109,13 @@ public record ClusterDirectory(Path root) {
    * rest.
    */
   void copyClassPath() throws IOException {
-    Path library = getLibraryDirectory();
-    deleteRecursively(library);
-    Files.createDirectories(library);
+    deleteRecursively(getLibraryDirectory());
+copyClassPathTo(Files.createDirectories(getLibraryDirectory())); }
+
+/** Like {@link #copyClassPath}, but keeps the earlier copies, which running processes use. */
+void addClassPath() throws IOException { copyClassPathTo(Files.createTempDirectory(getLibraryDirectory(), "build-")); }
+
+private void copyClassPathTo(Path library) throws IOException {
     List<String> copies = new ArrayList<>();
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       Path source = Path.of(entry);

@@ -134,16 +134,11 @@ public final class LocalCluster {
   public void stop() throws IOException, InterruptedException {
     List<ManagedProcess> nodes = getProcesses(description.listLocalNodes());
     // The emulator ends last, since nodes may talk to each other while they shut down.
-    for (List<ManagedProcess> group : List.of(nodes, directory.listEmulatorProcesses())) {
-      for (ManagedProcess process : group) {
-        process.requestStop();
-      }
-      if (!ManagedProcess.waitForExit(group, STOP_TIMEOUT)) {
-        ManagedProcess.killAll(group);
-      }
-    }
-    requireUnusedData(description.listLocalNodes());
-  }
+    stopProcesses(nodes); stopProcesses(directory.listEmulatorProcesses()); requireUnusedData(description.listLocalNodes()); }
+
+static void stopProcesses(List<ManagedProcess> processes) throws IOException, InterruptedException {
+ for (ManagedProcess process : processes) { process.requestStop(); }
+ if (!ManagedProcess.waitForExit(processes, STOP_TIMEOUT)) { ManagedProcess.killAll(processes); } }
 
   /** Fails if a node runs that has no pid file, as under a supervisor. */
   private void requireUnusedData(List<Node> nodes) throws IOException, InterruptedException {

@@ -1,5 +1,8 @@
 package dev.muro.server.membership;
 
+import dev.muro.common.Member;
+import dev.muro.net.netty.NettyTransport;
+import dev.muro.common.VersionRange;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Codec;
@@ -41,7 +44,9 @@ public final class MembershipProtocol {
   static final Operation<Adoption, NoContent> ADOPT =
       new Operation<>("adopt", Codec.of(Adoption.class), Codec.of(NoContent.class));
 
-  /** An empty request or response. */
+  static final Operation<VersionRange, Membership> FINALIZE = new Operation<>("finalize", Codec.of(VersionRange.class), Codec.of(Membership.class));
+
+/** An empty request or response. */
   public record NoContent() {}
 
   /** The nodes in a node's configuration, and what its directory records. */
@@ -105,7 +110,17 @@ public final class MembershipProtocol {
     throw failure;
   }
 
-  /** Asks all nodes of {@code session} for their descriptions. */
+  /** Makes the cluster use this release's newest protocol version, and returns its record. */
+public static Membership finalizeUpgrade(OperatorSession session) throws IOException {
+ List<String> names = fetchMembership(session).members().stream().filter(member -> !member.state().isRevoked()).map(Member::name).toList();
+ // A node that has just gone back to the previous release has not registered that yet.
+ for (NodeDescription node : session.callAll(names, DESCRIBE, new NoContent(), READ_TIMEOUT).requireAll("all members must run").values()) {
+  if (!node.versions().contains(NettyTransport.VERSIONS.max())) { throw new IOException("node " + node.name() + " runs a release with the protocol versions " + node.versions()); }
+ }
+ return callAnyMember(session, names, FINALIZE, NettyTransport.VERSIONS);
+}
+
+/** Asks all nodes of {@code session} for their descriptions. */
   public static OperatorSession.Replies<NodeDescription> describeNodes(OperatorSession session) {
     return session.callAll(session.listNodeNames(), DESCRIBE, new NoContent(), READ_TIMEOUT);
   }

@@ -63,7 +63,8 @@ public final class NodeIdentity {
         StoredIdentity.verifyOrCreate(config, store, logDisk));
   }
 
-  private static void requireSupportedVersion(Membership membership) throws IOException {
+  /** Fails unless this release can run in the cluster of {@code membership}. */
+public static void requireSupportedVersion(Membership membership) throws IOException {
     if (!NettyTransport.VERSIONS.contains(membership.activeVersion())) {
       throw new IOException(
           "the cluster uses protocol version %d, but this release has the versions %s"
