@@ -43,3 +43,17 @@ In the three that I read, the test had promoted an absent learner beside the rem
 | Redemption does not need the witness | 4 | 1 |
 
 The second survived at first, because the restored node probed the holder before that had counted it as reached. The test now delays the probe.
+
+## A witness with only three sites
+
+With C down, no third site runs. A token from the first second lets B restart, but binds it for 135 s if A is then lost as C returns. The threshold of 20 s had both waits, one on each side.
+No rule on disks and clocks avoids both: after a restart, B can't tell "I crashed at once" from "I worked with C, and was rolled back".
+
+| Option, compared by reasoning | Verdict |
+|---|---|
+| A lifetime of 15 s | A partition that moves stalls the group for 17 s instead of 1 s, and no reboot is that fast. |
+| A witness in B's own site | Sites can have one node. |
+| B's machine, in tmpfs | Chosen. Revocation is local, and a disk image can't restore the registration. |
+
+That covers a killed process but no reboot, so the token without a witness still follows, now after 60 s. **The price:** a reboot 20 to 60 s into the outage now waits for C.
+In exchange, a crash of the process waits at no time after the detection, and neither does the loss of A in the first 60 s.

@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.raft.LocalWitness;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -303,7 +304,8 @@ public final class MuroNode implements AutoCloseable {
                 store.createVerifier())
             .registerWith(data.jobs()));
     long hostId = new HostFingerprint(config).computeHostId();
-    loop.execute(() -> data.replicas().setHostId(hostId));
+    LocalWitness witness = SharedMemoryWitness.open(hostId, environment.clock().getBootId());
+loop.execute(() -> { data.replicas().setHostId(hostId); data.replicas().setLocalWitness(witness); });
     PeerSilence silence = new PeerSilence(environment, transport);
     sockets.setAdmissionListener(silence::recordContact);
     base.membership()

@@ -1,5 +1,6 @@
 package dev.muro.raft.core;
 
+import dev.muro.raft.LocalWitness;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.core.Message.TokenOffer;
@@ -46,7 +47,10 @@ final class TokenIssuer {
   /** The latest receipt of the token's witness. */
   private @Nullable WitnessReceipt witnessReceipt;
 
-  private boolean revoking;
+  /** The registration on this machine that a token at the holders may name. */
+private @Nullable Witness localWitness;
+
+private boolean revoking;
   private boolean stopped;
   private long nextIssueNanos = Long.MIN_VALUE;
   private long nextSendNanos;
@@ -133,15 +137,19 @@ final class TokenIssuer {
         || (witness != null && context.getOutageNanos(witness.node()) > 0)) {
       startRevocation();
     }
-    long bindingNanos = context.getTokenTiming().getBindingNanos();
+    if (isLocal(witness) && revoking && tryRevokeLocally()) {
+ sendRequests(current); discardToken(); return; }
+long bindingNanos = context.getTokenTiming().getBindingNanos();
     // A node holds the token only after the echo of its receipt.
     boolean lacksReceipt =
-        renewals.size() < holders.size() || (witness != null && witnessReceipt == null);
+        renewals.size() < holders.size() || (witness != null && !isLocal(witness) && witnessReceipt == null);
     if ((revoking && lacksReceipt)
         || renewals.values().stream()
             .anyMatch(renewal -> nowNanos - renewal.receivedNanos() >= bindingNanos)) {
       discardToken();
-    } else if (!revoking && nowNanos >= replacementNanos) {
+    } else if (!revoking && isLocal(witness) && isLongOutage(current.voters(), context.getTokenTiming().getLocalWitnessNanos())) {
+ token = Objects.requireNonNullElse(createToken(null), current); nextSendNanos = nowNanos;
+} else if (!revoking && nowNanos >= replacementNanos) {
       replacementNanos = Long.MAX_VALUE;
       token = Objects.requireNonNullElse(createToken(witness), current);
       nextSendNanos = nowNanos;
@@ -165,21 +173,31 @@ final class TokenIssuer {
     // Without a witness, the loss of a holder would keep a returning voter out for the token's
     // lifetime.
     Witness witness = chooseWitness();
-    token = witness != null || isLongOutage(voters) ? createToken(witness) : null;
+    if (witness == null) { witness = tryRegisterLocally(); }
+token = witness != null || isLongOutage(voters, context.getTokenTiming().outageNanos()) ? createToken(witness) : null;
     if (token != null) {
-      holders.addAll(reachable);
-      sendRequests(token);
-    }
-  }
+      holders.addAll(reachable); sendRequests(token); } else { tryRevokeLocally(); } }
+
+private boolean isLocal(@Nullable Witness witness) { return witness != null && witness.node().equals(replica.getSelf()); }
+
+private @Nullable Witness tryRegisterLocally() {
+ if (!context.getLocalWitness().equals(LocalWitness.NONE)) {
+  Witness witness = new Witness(replica.getSelf(), context.nextRandomLong());
+  localWitness = context.getLocalWitness().tryRegister(witness.registrationId()) ? witness : null; }
+ return localWitness; }
+
+private boolean tryRevokeLocally() {
+ Witness registered = localWitness; localWitness = null;
+ return registered != null && context.getLocalWitness().tryRevoke(registered.registrationId()); }
 
   /** A process that has just started learns from a peer's token that the outage is long. */
-  private boolean isLongOutage(List<NodeId> voters) {
+  private boolean isLongOutage(List<NodeId> voters, long minOutageNanos) {
     return listReachablePeers().stream()
             .map(peerTokens::findValidToken)
             .anyMatch(held -> held != null && !held.stopped() && held.witness() == null)
         || voters.stream()
             .mapToLong(context::getOutageNanos)
-            .allMatch(nanos -> nanos == 0 || nanos >= context.getTokenTiming().outageNanos());
+            .allMatch(nanos -> nanos == 0 || nanos >= minOutageNanos);
   }
 
   private @Nullable Witness chooseWitness() {
@@ -231,7 +249,7 @@ final class TokenIssuer {
       renewals.clear();
       witnessReceipt = null;
       Witness witness =
-          token == null || token.witness() == null ? chooseWitness() : token.witness();
+          token == null || token.witness() == null || isLocal(token.witness()) ? chooseWitness() : token.witness();
       // Holders that were chosen among other voters need not form a bare majority with this
       // replica.
       token = token == null || isValid(token) ? createToken(witness) : null;
@@ -294,9 +312,7 @@ final class TokenIssuer {
    */
   private void sendWitnessRequest(RecoveryToken current) {
     Witness witness = current.witness();
-    if (witness == null) {
-      return;
-    }
+    if (witness == null || isLocal(witness)) { return; }
 
     long remainingNanos =
         renewals.values().stream().mapToLong(this::computeRemainingNanos).min().orElse(0);

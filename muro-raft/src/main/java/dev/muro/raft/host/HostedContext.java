@@ -1,5 +1,6 @@
 package dev.muro.raft.host;
 
+import dev.muro.raft.LocalWitness;
 import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
@@ -167,4 +168,6 @@ final class HostedContext implements ReplicaContext {
   }
 
 @Override public NodeHealth getHealth() { return host.getHealth(); }
+
+@Override public LocalWitness getLocalWitness() { return host.getLocalWitness(); }
 }

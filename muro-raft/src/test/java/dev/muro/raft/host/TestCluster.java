@@ -1,5 +1,7 @@
 package dev.muro.raft.host;
 
+import java.util.HashMap;
+import dev.muro.raft.LocalWitness;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
@@ -41,6 +43,11 @@ final class TestCluster {
   private final Map<NodeId, TestProcess> processes = new TreeMap<>();
   private final Map<GroupId, History> histories = new TreeMap<>();
   private final Map<NodeId, Long> hostIds = new TreeMap<>();
+private final Map<Boot, LocalWitness> localWitnesses = new HashMap<>();
+private boolean hasLocalWitnesses;
+
+private record Boot(NodeId node, long hostId, long bootId) {}
+
 
   /** Each node has its own view of the members, which a replaced disk resets. */
   private final Map<NodeId, ClusterTopology> topologies = new TreeMap<>();
@@ -100,7 +107,11 @@ final class TestCluster {
     hostIds.merge(node, 1L, Long::sum);
   }
 
-  long getHostId(NodeId node) {
+  void enableLocalWitnesses() { hasLocalWitnesses = true; processes.values().forEach(TestProcess::attachLocalWitness); }
+
+LocalWitness getLocalWitness(NodeId node, long bootId) { return hasLocalWitnesses ? localWitnesses.computeIfAbsent(new Boot(node, getHostId(node), bootId), _ -> new MemoryWitness()) : LocalWitness.NONE; }
+
+long getHostId(NodeId node) {
     return hostIds.getOrDefault(node, 0L);
   }
 

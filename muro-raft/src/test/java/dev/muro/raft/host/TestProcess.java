@@ -46,11 +46,13 @@ final class TestProcess {
     this.raft = new MultiRaft(environment, topology, transport, options);
     this.store = store;
     raft.setHostId(cluster.getHostId(environment.nodeId()));
-    store.forEach(this::openGroup);
+    attachLocalWitness(); store.forEach(this::openGroup);
     raft.getUnopenedGroupIds().forEach(raft::removeGroup);
   }
 
-  private void openGroup(GroupId groupId, ChainState state) {
+  void attachLocalWitness() { raft.setLocalWitness(cluster.getLocalWitness(environment.nodeId(), environment.clock().getBootId())); }
+
+private void openGroup(GroupId groupId, ChainState state) {
     ChainMachine machine = createMachine(groupId, state);
     machine.setGroup(raft.openGroup(groupId, state.metadata(), machine));
   }
