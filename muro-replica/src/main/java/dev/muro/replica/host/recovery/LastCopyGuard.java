@@ -1,5 +1,7 @@
 package dev.muro.replica.host.recovery;
 
+import dev.muro.common.NodeId;
+import java.util.function.Predicate;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -21,11 +23,11 @@ public final class LastCopyGuard {
   private static final long VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final NodeContext context;
-  private final AdminClient admin;
+  private final AdminClient admin; private final Predicate<NodeId> isReachable;
   private final Set<GroupId> runningChecks = new LinkedHashSet<>();
   private final Set<GroupId> checkedGroups = new LinkedHashSet<>();
 
-  public LastCopyGuard(NodeContext context, AdminClient admin) {
+  public LastCopyGuard(NodeContext context, AdminClient admin, Predicate<NodeId> isReachable) { this.isReachable = isReachable;
     this.context = context;
     this.admin = admin;
   }
@@ -54,7 +56,7 @@ public final class LastCopyGuard {
     context
         .loop()
         .onComplete(
-            admin.fetchReplicas(groupId, group.voters()),
+            admin.fetchReplicas(groupId, group.voters().stream().filter(isReachable).toList()),
             (replicasByNode, _) -> {
               runningChecks.remove(groupId);
               if (2 * replicasByNode.size() <= group.voters().size()
