@@ -1,12 +1,12 @@
 package dev.muro.cli;
 
 import dev.muro.cli.cluster.ClusterDirectory;
-import dev.muro.server.membership.DirectoryState;
-import dev.muro.server.membership.MembershipProtocol;
-import dev.muro.net.operator.OperatorSession;
 import dev.muro.cli.cluster.RollingRestart;
 import dev.muro.common.Membership;
+import dev.muro.net.operator.OperatorSession;
 import dev.muro.server.membership.ClusterCreation;
+import dev.muro.server.membership.DirectoryState;
+import dev.muro.server.membership.MembershipProtocol;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -34,19 +34,28 @@ final class ClusterUpgradeCommand implements Callable<Integer> {
       description = "Nodes or sites that cannot be started. They count as lost disks.")
   List<String> absentTargets = new ArrayList<>();
 
-  @Option(names = "--finalize", description = "Restart nothing, and switch to this build's protocol. The previous release cannot return.")
-boolean finalizes;
+  @Option(
+      names = "--finalize",
+      description =
+          "Restart nothing, and switch to this build's protocol. The previous release cannot return.")
+  boolean finalizes;
 
-@Override public Integer call() throws IOException, InterruptedException {
- OperatorSession session = cluster.openSession();
- Membership membership;
- if (finalizes) { membership = MembershipProtocol.finalizeUpgrade(session);
- } else if (cluster.directory == null || !absentTargets.isEmpty() || MembershipProtocol.describeNodes(session).responses().values().stream().anyMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
-  membership = new ClusterCreation(session).upgradeCluster(absentTargets);
- } else {
-  membership = MembershipProtocol.fetchMembership(session);
-  new RollingRestart(ClusterDirectory.of(cluster.directory), System.out::println).restartNodes(membership);
- }
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    OperatorSession session = cluster.openSession();
+    Membership membership;
+    if (finalizes) {
+      membership = MembershipProtocol.finalizeUpgrade(session);
+    } else if (cluster.directory == null
+        || !absentTargets.isEmpty()
+        || MembershipProtocol.describeNodes(session).responses().values().stream()
+            .anyMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
+      membership = new ClusterCreation(session).upgradeCluster(absentTargets);
+    } else {
+      membership = MembershipProtocol.fetchMembership(session);
+      new RollingRestart(ClusterDirectory.of(cluster.directory), System.out::println)
+          .restartNodes(membership);
+    }
     System.out.printf(
         "Cluster %s uses protocol version %d.%n",
         membership.formatClusterId(), membership.activeVersion());

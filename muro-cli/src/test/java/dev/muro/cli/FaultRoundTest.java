@@ -51,7 +51,11 @@ class FaultRoundTest {
       message = "exit code of muro check",
       deterministic = false)
   void checkPassesOneRoundOfCrashesAndPartitions() throws IOException {
-    CheckResult result = runCheck("--workers=2", "--tellers=1", "--faults=kill,pause,restart,wipe,rollback,partition,partition-restart,kill-all,old-majority,outage-restart");
+    CheckResult result =
+        runCheck(
+            "--workers=2",
+            "--tellers=1",
+            "--faults=kill,pause,restart,wipe,rollback,partition,partition-restart,kill-all,old-majority,outage-restart");
 
     assertThat(result.listAnomalies())
         .isSubsetOf(

@@ -28,6 +28,8 @@ public interface Clock {
   /** Nanoseconds since the epoch. It can jump in either direction. */
   long getWallNanos();
 
-/** The CPU time of the calling thread. A simulated task takes none. */
-default long getThreadCpuNanos() { return 0; }
+  /** The CPU time of the calling thread. A simulated task takes none. */
+  default long getThreadCpuNanos() {
+    return 0;
+  }
 }

@@ -117,15 +117,23 @@ public record Membership(
     return merge(withEntries(epoch + 1, List.of(member.withEpoch(epoch + 1))));
   }
 
-  /** Raises the active version to {@code version}, which every admitted member must have registered. */
-public Membership withActiveVersion(int version) {
- for (Member member : members) {
-  if (!member.state().isRevoked() && !member.versions().contains(version)) {
-   throw new IllegalArgumentException("node %s has the protocol versions %s, not %d; restart it on the new release".formatted(member.name(), member.versions(), version)); } }
- return version <= activeVersion ? this : new Membership(clusterId, predecessorIds, epoch + 1, version, founderCount, members);
-}
+  /**
+   * Raises the active version to {@code version}, which every admitted member must have registered.
+   */
+  public Membership withActiveVersion(int version) {
+    for (Member member : members) {
+      if (!member.state().isRevoked() && !member.versions().contains(version)) {
+        throw new IllegalArgumentException(
+            "node %s has the protocol versions %s, not %d; restart it on the new release"
+                .formatted(member.name(), member.versions(), version));
+      }
+    }
+    return version <= activeVersion
+        ? this
+        : new Membership(clusterId, predecessorIds, epoch + 1, version, founderCount, members);
+  }
 
-/** Changes the state of {@code id}. A revocation keeps the epoch, so any node may publish it. */
+  /** Changes the state of {@code id}. A revocation keeps the epoch, so any node may publish it. */
   public Membership withState(NodeId id, MemberState state) {
     Member changed = getMember(id).withState(state);
     return state.isRevoked() ? merge(withEntries(epoch, List.of(changed))) : withMember(changed);

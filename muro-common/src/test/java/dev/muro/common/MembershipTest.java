@@ -25,17 +25,19 @@ class MembershipTest {
   }
 
   @Test
-void versionIsActivatedOnlyOnceAllAdmittedMembersHaveIt() {
- Membership upgraded = INITIAL;
- for (Member member : INITIAL.members().subList(1, INITIAL.members().size())) { upgraded = upgraded.withMember(member.withVersions(new VersionRange(0, 1))); }
- Membership mixed = upgraded;
- assertThatThrownBy(() -> mixed.withActiveVersion(1)).hasMessageContaining("hq-1");
+  void versionIsActivatedOnlyOnceAllAdmittedMembersHaveIt() {
+    Membership upgraded = INITIAL;
+    for (Member member : INITIAL.members().subList(1, INITIAL.members().size())) {
+      upgraded = upgraded.withMember(member.withVersions(new VersionRange(0, 1)));
+    }
+    Membership mixed = upgraded;
+    assertThatThrownBy(() -> mixed.withActiveVersion(1)).hasMessageContaining("hq-1");
 
- Membership finalized = mixed.withState(FIRST, MemberState.REMOVED).withActiveVersion(1);
- assertThat(mixed.merge(finalized).withActiveVersion(0).activeVersion()).isEqualTo(1);
-}
+    Membership finalized = mixed.withState(FIRST, MemberState.REMOVED).withActiveVersion(1);
+    assertThat(mixed.merge(finalized).withActiveVersion(0).activeVersion()).isEqualTo(1);
+  }
 
-@Test
+  @Test
   void currentMembersKeepDistinctReusableIndexes() {
     Membership membership =
         Membership.createInitial(

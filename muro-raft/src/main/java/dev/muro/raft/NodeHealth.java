@@ -10,5 +10,7 @@ public enum NodeHealth {
   /** The same for a node loop that mostly did not run. */
   STARVED;
 
-  public boolean isDegraded() { return this == SLOW_DISK || this == STARVED; }
+  public boolean isDegraded() {
+    return this == SLOW_DISK || this == STARVED;
+  }
 }

@@ -196,6 +196,9 @@ public interface RaftGroup {
   /** Returns the voters whose disks were lost, if the group may have lost updates with them. */
   List<NodeId> getLostVoters();
 
-/** Returns whether this replica holds a valid recovery token that {@code issuer} has not asked for. */
-boolean holdsTokenOf(NodeId issuer);
+  /**
+   * Returns whether this replica holds a valid recovery token that {@code issuer} has not asked
+   * for.
+   */
+  boolean holdsTokenOf(NodeId issuer);
 }

@@ -1,6 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.raft.LocalWitness;
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -30,6 +29,7 @@ import dev.muro.net.netty.SystemClock;
 import dev.muro.net.operator.OperatorService;
 import dev.muro.pgwire.PgServer;
 import dev.muro.planner.QueryEngine;
+import dev.muro.raft.LocalWitness;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.rewrite.RewriteService;
@@ -305,7 +305,11 @@ public final class MuroNode implements AutoCloseable {
             .registerWith(data.jobs()));
     long hostId = new HostFingerprint(config).computeHostId();
     LocalWitness witness = SharedMemoryWitness.open(hostId, environment.clock().getBootId());
-loop.execute(() -> { data.replicas().setHostId(hostId); data.replicas().setLocalWitness(witness); });
+    loop.execute(
+        () -> {
+          data.replicas().setHostId(hostId);
+          data.replicas().setLocalWitness(witness);
+        });
     PeerSilence silence = new PeerSilence(environment, transport);
     sockets.setAdmissionListener(silence::recordContact);
     base.membership()

@@ -89,14 +89,15 @@ class BankSimulationTest {
   }
 
   @ParameterizedTest
-@MethodSource("listSeeds")
-void survivesSlowNodesBesideOtherFaults(long seed) {
- BankFixture fixture = new BankFixture(seed);
- SlowNodes.scheduleFaults(fixture.cluster.getSimulation(), RUN_TIME);
- runBank(fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitSettling(fixture));
-}
+  @MethodSource("listSeeds")
+  void survivesSlowNodesBesideOtherFaults(long seed) {
+    BankFixture fixture = new BankFixture(seed);
+    SlowNodes.scheduleFaults(fixture.cluster.getSimulation(), RUN_TIME);
+    runBank(
+        fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitSettling(fixture));
+  }
 
-/** At the full rate, nothing but the clients' queue may outlast the settling time. */
+  /** At the full rate, nothing but the clients' queue may outlast the settling time. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void stagedTransfersSettleLikeOthersOnceTheirClientsDisconnect(long seed) {

@@ -1,21 +1,22 @@
 package dev.muro.sim;
 
-import dev.muro.sim.bank.BankKeys;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import dev.muro.txn.api.KvSnapshot;
-import java.util.List;
-import dev.muro.common.NodeId;
-import dev.muro.txn.api.ReadRequest;
-import dev.muro.common.Span;
-import dev.muro.common.SqlState;
-import org.junit.jupiter.api.Test;
-import dev.muro.sim.bank.Transfer;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_LEADER;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.sim.bank.BankKeys;
+import dev.muro.sim.bank.Transfer;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ReadRequest;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 
 /** Snapshots of all keys while one group does not answer. All durations are virtual time. */
 class LateGroupTest {
@@ -28,10 +29,12 @@ class LateGroupTest {
     cluster.crashNode(KvCluster.getNode(4, 1));
     cluster.startNode(FAR_LEADER);
 
-    assertThat(cluster.measureDuration(openSnapshot()).toMillis()).isLessThan(500); CompletableFuture<KvSnapshot> second = openSnapshot();
+    assertThat(cluster.measureDuration(openSnapshot()).toMillis()).isLessThan(500);
+    CompletableFuture<KvSnapshot> second = openSnapshot();
     assertThat(cluster.measureDuration(second).toMillis()).isLessThan(130);
     assertThat(cluster.await(readBalance(second.join(), HOME_ACCOUNT))).isEqualTo(1000);
-    assertThat(cluster.awaitSqlState(readBalance(second.join(), FAR_ACCOUNT))).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    assertThat(cluster.awaitSqlState(readBalance(second.join(), FAR_ACCOUNT)))
+        .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
   }
 
   @Test
@@ -52,18 +55,29 @@ class LateGroupTest {
   void gatewayWhoseClockLagsNeverMissesAnAcknowledgedCommit() {
     NodeId gateway = KvCluster.getNode(3, 1);
     cluster.getNetwork().partition(List.of(gateway));
-    cluster.getNodeIds().stream().filter(node -> !node.equals(gateway)).forEach(node -> cluster.getSimulation().getNode(node).getClock().jumpWallClock(Duration.ofHours(1)));
+    cluster.getNodeIds().stream()
+        .filter(node -> !node.equals(gateway))
+        .forEach(
+            node ->
+                cluster
+                    .getSimulation()
+                    .getNode(node)
+                    .getClock()
+                    .jumpWallClock(Duration.ofHours(1)));
     cluster.runFor(Duration.ofSeconds(30));
     transferFromHome(FAR_LEADER);
 
-    KvSnapshot snapshot = cluster.await(cluster.getClient(gateway).beginFixedSnapshot(1, List.of(Span.ALL)));
+    KvSnapshot snapshot =
+        cluster.await(cluster.getClient(gateway).beginFixedSnapshot(1, List.of(Span.ALL)));
     cluster.getNetwork().heal();
     cluster.runFor(Duration.ofSeconds(1));
-    assertThat(cluster.awaitSqlState(readBalance(snapshot, FAR_ACCOUNT))).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    assertThat(cluster.awaitSqlState(readBalance(snapshot, FAR_ACCOUNT)))
+        .isEqualTo(SqlState.CANNOT_CONNECT_NOW);
   }
 
   private void transferFromHome(NodeId gateway) {
-    cluster.await(fixture.bank.runTransfer(gateway, HOME_ACCOUNT, FAR_ACCOUNT, 7, Transfer.Method.DELTA));
+    cluster.await(
+        fixture.bank.runTransfer(gateway, HOME_ACCOUNT, FAR_ACCOUNT, 7, Transfer.Method.DELTA));
   }
 
   private CompletableFuture<KvSnapshot> openSnapshot() {
@@ -71,7 +85,8 @@ class LateGroupTest {
   }
 
   private static CompletableFuture<Long> readBalance(KvSnapshot snapshot, int account) {
-    return snapshot.read(List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(account))))
+    return snapshot
+        .read(List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(account))))
         .thenApply(results -> BankKeys.Account.decode(results.getFirst().getValue()).balance());
   }
 }

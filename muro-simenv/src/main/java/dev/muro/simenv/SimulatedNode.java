@@ -26,7 +26,7 @@ public final class SimulatedNode {
   private boolean rebooted = true;
   private LongSupplier preemptionNanos = () -> 0;
   private long minOffloadNanos;
-private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
+  private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
 
   SimulatedNode(NodeId id, Scheduler scheduler, SimulatedNetwork network, SplittableRandom random) {
     this.id = id;
@@ -72,7 +72,11 @@ private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
     rebooted = true;
     loop =
         new SimulatedLoop(
-            scheduler, clock, () -> random.nextLong(Math.max(minOffloadNanos, maxOffloadNanos / 20), maxOffloadNanos + 1));
+            scheduler,
+            clock,
+            () ->
+                random.nextLong(
+                    Math.max(minOffloadNanos, maxOffloadNanos / 20), maxOffloadNanos + 1));
     loop.setPreemption(() -> preemptionNanos.getAsLong());
     controls = ResourceControls.createUnlimited(clock::getMonotonicNanos);
     return boot.apply(
@@ -131,19 +135,27 @@ private long maxOffloadNanos = Duration.ofMillis(2).toNanos();
   }
 
   /** Sets the longest time that offloaded work, such as an fsync, takes. The default is 2 ms. */
-  public void setMaxOffloadTime(Duration duration) { minOffloadNanos = 0; maxOffloadNanos = duration.toNanos(); }
-
-/** Makes all offloaded work take {@code duration}, as on a disk that is always slow. */
-public void setOffloadTime(Duration duration) { minOffloadNanos = duration.toNanos(); maxOffloadNanos = minOffloadNanos; }
-
-/** Lets the process run for only 50 ms after each {@code pauseDuration}, {@code pauseCount} times. */
-public void starveProcess(Duration pauseDuration, int pauseCount) {
-  long periodNanos = pauseDuration.plusMillis(50).toNanos();
-  for (int index = 0; index < pauseCount; index++) {
-    scheduler.schedule(index * periodNanos, this::pause);
-    scheduler.schedule(index * periodNanos + pauseDuration.toNanos(), this::resume);
+  public void setMaxOffloadTime(Duration duration) {
+    minOffloadNanos = 0;
+    maxOffloadNanos = duration.toNanos();
   }
-}
+
+  /** Makes all offloaded work take {@code duration}, as on a disk that is always slow. */
+  public void setOffloadTime(Duration duration) {
+    minOffloadNanos = duration.toNanos();
+    maxOffloadNanos = minOffloadNanos;
+  }
+
+  /**
+   * Lets the process run for only 50 ms after each {@code pauseDuration}, {@code pauseCount} times.
+   */
+  public void starveProcess(Duration pauseDuration, int pauseCount) {
+    long periodNanos = pauseDuration.plusMillis(50).toNanos();
+    for (int index = 0; index < pauseCount; index++) {
+      scheduler.schedule(index * periodNanos, this::pause);
+      scheduler.schedule(index * periodNanos + pauseDuration.toNanos(), this::resume);
+    }
+  }
 
   /**
    * Sets how long a thread beside the loop is preempted before each of its steps. The default is 0.

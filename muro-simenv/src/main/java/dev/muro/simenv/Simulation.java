@@ -1,12 +1,12 @@
 package dev.muro.simenv;
 
 import dev.muro.common.Bytes;
-import dev.muro.common.Membership;
-import dev.muro.common.NodeAddress;
-import dev.muro.common.VersionRange;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
+import dev.muro.common.Membership;
+import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
+import dev.muro.common.VersionRange;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -33,7 +33,8 @@ public final class Simulation {
   private final long seed;
   private final ClusterTopology topology;
   private final Scheduler scheduler = new Scheduler();
-  private final RandomGenerator random; private final SplittableRandom source;
+  private final RandomGenerator random;
+  private final SplittableRandom source;
   private final SimulatedNetwork network;
   private final Map<NodeId, SimulatedNode> nodes = new TreeMap<>();
 
@@ -49,16 +50,27 @@ public final class Simulation {
     }
   }
 
-  /** Makes a stopped node with an empty disk a joining member. An unknown {@code siteName} opens a site. */
-public NodeId addNode(String siteName) {
- Membership grown = topology.getMembership().withNewMember(siteName + "-joined-" + nodes.size(), siteName, new NodeAddress("127.0.0.1", nodes.size()), Bytes.EMPTY, VersionRange.UNKNOWN);
- NodeId id = grown.members().getLast().id();
- nodes.put(id, new SimulatedNode(id, scheduler, network, source.split()));
- topology.update(grown);
- return id;
-}
+  /**
+   * Makes a stopped node with an empty disk a joining member. An unknown {@code siteName} opens a
+   * site.
+   */
+  public NodeId addNode(String siteName) {
+    Membership grown =
+        topology
+            .getMembership()
+            .withNewMember(
+                siteName + "-joined-" + nodes.size(),
+                siteName,
+                new NodeAddress("127.0.0.1", nodes.size()),
+                Bytes.EMPTY,
+                VersionRange.UNKNOWN);
+    NodeId id = grown.members().getLast().id();
+    nodes.put(id, new SimulatedNode(id, scheduler, network, source.split()));
+    topology.update(grown);
+    return id;
+  }
 
-public ClusterTopology getTopology() {
+  public ClusterTopology getTopology() {
     return topology;
   }
 

@@ -32,15 +32,15 @@ public interface FaultInjector {
   /** Returns the nodes that have no process. */
   List<String> listExitedNodes();
 
-/** Starts or ends a delay of the nodes' syncs. */
-void setSlowDisks(List<String> nodes, boolean slow) throws IOException;
+  /** Starts or ends a delay of the nodes' syncs. */
+  void setSlowDisks(List<String> nodes, boolean slow) throws IOException;
 
-/** Adds a member to {@code site}, and returns its name once it serves. */
-String addNode(String site) throws IOException, InterruptedException;
+  /** Adds a member to {@code site}, and returns its name once it serves. */
+  String addNode(String site) throws IOException, InterruptedException;
 
-/** Drains, stops and removes a member. */
-void decommissionNode(String node) throws IOException, InterruptedException;
+  /** Drains, stops and removes a member. */
+  void decommissionNode(String node) throws IOException, InterruptedException;
 
-/** Kills a member, and removes it for good. */
-void killAndRemoveNode(String node) throws IOException, InterruptedException;
+  /** Kills a member, and removes it for good. */
+  void killAndRemoveNode(String node) throws IOException, InterruptedException;
 }

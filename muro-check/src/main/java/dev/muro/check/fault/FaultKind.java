@@ -26,14 +26,14 @@ public enum FaultKind {
   OLD_MAJORITY(3),
   /** One site has been down for 30 s when another restarts, half of the time with old disks. */
   OUTAGE_RESTART(3),
-/** One node, or one whole site, needs 600 ms for each sync of its log. */
-SLOW_DISK(1),
-/** One node, or one whole site, runs for a tenth of each half second. */
-SLOW_NODE(3),
-/** A node joins, takes replicas and is decommissioned. */
-JOIN_DRAIN(3),
-/** A node joins, takes replicas, is killed and is removed. */
-JOIN_REMOVE(3);
+  /** One node, or one whole site, needs 600 ms for each sync of its log. */
+  SLOW_DISK(1),
+  /** One node, or one whole site, runs for a tenth of each half second. */
+  SLOW_NODE(3),
+  /** A node joins, takes replicas and is decommissioned. */
+  JOIN_DRAIN(3),
+  /** A node joins, takes replicas, is killed and is removed. */
+  JOIN_REMOVE(3);
 
   private final int minSiteCount;
 

@@ -28,11 +28,11 @@ public final class FaultRunner {
   private static final Duration OUTAGE_DURATION = Duration.ofSeconds(30);
 
   /** Outlasts the 5 s in which a slow leader hands over. */
-private static final Duration SLOWNESS_DURATION = Duration.ofSeconds(9);
+  private static final Duration SLOWNESS_DURATION = Duration.ofSeconds(9);
 
-private static final Duration STALL_DURATION = Duration.ofMillis(450);
+  private static final Duration STALL_DURATION = Duration.ofMillis(450);
 
-private interface NodeAction {
+  private interface NodeAction {
     void apply(List<String> nodes) throws IOException, InterruptedException;
   }
 
@@ -65,7 +65,17 @@ private interface NodeAction {
       throws IOException, InterruptedException {
     List<String> sites =
         switch (kind) {
-          case KILL, PAUSE, RESTART, WIPE, ROLLBACK, PARTITION, PARTITION_RESTART, SLOW_DISK, SLOW_NODE, JOIN_DRAIN, JOIN_REMOVE ->
+          case KILL,
+              PAUSE,
+              RESTART,
+              WIPE,
+              ROLLBACK,
+              PARTITION,
+              PARTITION_RESTART,
+              SLOW_DISK,
+              SLOW_NODE,
+              JOIN_DRAIN,
+              JOIN_REMOVE ->
               candidates.subList(0, 1);
           case PARTITION_PAIR, OUTAGE_RESTART -> candidates.subList(0, 2);
           case OLD_MAJORITY -> candidates.subList(0, 3);
@@ -97,10 +107,10 @@ private interface NodeAction {
       case PARTITION_PAIR -> partition(sites, List.of());
       case OLD_MAJORITY -> runOldMajority(sites);
       case OUTAGE_RESTART -> restartDuringOutage(sites);
-case SLOW_DISK -> slowDisks(nodes);
-case SLOW_NODE -> starveNodes(nodes);
-case JOIN_DRAIN -> injector.decommissionNode(addNodeWithReplicas(sites.getFirst()));
-case JOIN_REMOVE -> injector.killAndRemoveNode(addNodeWithReplicas(sites.getFirst()));
+      case SLOW_DISK -> slowDisks(nodes);
+      case SLOW_NODE -> starveNodes(nodes);
+      case JOIN_DRAIN -> injector.decommissionNode(addNodeWithReplicas(sites.getFirst()));
+      case JOIN_REMOVE -> injector.killAndRemoveNode(addNodeWithReplicas(sites.getFirst()));
     }
     return new FaultEvent(
         kind.toString(),
@@ -112,21 +122,29 @@ case JOIN_REMOVE -> injector.killAndRemoveNode(addNodeWithReplicas(sites.getFirs
   }
 
   private void slowDisks(List<String> nodes) throws IOException, InterruptedException {
- injector.setSlowDisks(nodes, true);
- try { Thread.sleep(SLOWNESS_DURATION); } finally { injector.setSlowDisks(nodes, false); } }
+    injector.setSlowDisks(nodes, true);
+    try {
+      Thread.sleep(SLOWNESS_DURATION);
+    } finally {
+      injector.setSlowDisks(nodes, false);
+    }
+  }
 
-private void starveNodes(List<String> nodes) throws IOException, InterruptedException {
- for (long count = SLOWNESS_DURATION.dividedBy(STALL_DURATION); count > 0; count--) {
-  runWhilePaused(nodes, _ -> Thread.sleep(STALL_DURATION));
-  Thread.sleep(STALL_DURATION.dividedBy(9)); } }
+  private void starveNodes(List<String> nodes) throws IOException, InterruptedException {
+    for (long count = SLOWNESS_DURATION.dividedBy(STALL_DURATION); count > 0; count--) {
+      runWhilePaused(nodes, _ -> Thread.sleep(STALL_DURATION));
+      Thread.sleep(STALL_DURATION.dividedBy(9));
+    }
+  }
 
-private String addNodeWithReplicas(String site) throws IOException, InterruptedException {
- String node = injector.addNode(site);
- new ReplicaMover(cluster).moveLeadersTo(node, site);
- Thread.sleep(STEP_DURATION);
- return node; }
+  private String addNodeWithReplicas(String site) throws IOException, InterruptedException {
+    String node = injector.addNode(site);
+    new ReplicaMover(cluster).moveLeadersTo(node, site);
+    Thread.sleep(STEP_DURATION);
+    return node;
+  }
 
-private void restartAfter(List<String> nodes, Duration downtime)
+  private void restartAfter(List<String> nodes, Duration downtime)
       throws IOException, InterruptedException {
     killNodes(nodes);
     Thread.sleep(downtime);

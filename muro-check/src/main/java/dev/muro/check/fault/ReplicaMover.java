@@ -1,14 +1,15 @@
 package dev.muro.check.fault;
 
 import dev.muro.bench.cluster.ClusterFile;
-import java.util.stream.Collectors;
-import java.sql.Connection;
-import java.time.Duration;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.Statement;
+import java.time.Duration;
+import java.util.stream.Collectors;
+
 /** Gives a new node work, for which the allocator may see no need within a fault's duration. */
 final class ReplicaMover {
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
@@ -17,17 +18,27 @@ final class ReplicaMover {
 
   private final ClusterFile cluster;
 
-  ReplicaMover(ClusterFile cluster) { this.cluster = cluster; }
+  ReplicaMover(ClusterFile cluster) {
+    this.cluster = cluster;
+  }
 
   /** Makes {@code node} of {@code site} the leader of some groups. Fails if no move succeeds. */
   void moveLeadersTo(String node, String site) throws IOException {
-    String copies = cluster.sites().stream().map(ClusterFile.Site::name).filter(other -> !other.equals(site)).limit(2).collect(Collectors.joining(",", node + ",", ""));
+    String copies =
+        cluster.sites().stream()
+            .map(ClusterFile.Site::name)
+            .filter(other -> !other.equals(site))
+            .limit(2)
+            .collect(Collectors.joining(",", node + ",", ""));
     SQLException lastFailure = null;
     int movedCount = 0;
-    for (int attempt = 0; attempt < MAX_ATTEMPT_COUNT && movedCount < MOVED_GROUP_COUNT; attempt++) {
+    for (int attempt = 0;
+        attempt < MAX_ATTEMPT_COUNT && movedCount < MOVED_GROUP_COUNT;
+        attempt++) {
       try (Connection connection = cluster.connect(cluster.listNodes().getFirst(), TIMEOUT);
           Statement query = connection.createStatement();
-          ResultSet group = query.executeQuery("SELECT group_id FROM muro.fragments ORDER BY random() LIMIT 1");
+          ResultSet group =
+              query.executeQuery("SELECT group_id FROM muro.fragments ORDER BY random() LIMIT 1");
           PreparedStatement move = connection.prepareStatement("CALL muro.move_group(?, ?, ?)")) {
         group.next();
         move.setLong(1, group.getLong(1));
@@ -40,6 +51,8 @@ final class ReplicaMover {
         lastFailure = e;
       }
     }
-    if (movedCount == 0) { throw new IOException("no group could be moved to " + node + ": " + lastFailure, lastFailure); }
+    if (movedCount == 0) {
+      throw new IOException("no group could be moved to " + node + ": " + lastFailure, lastFailure);
+    }
   }
 }

@@ -110,12 +110,15 @@ public record ClusterDirectory(Path root) {
    */
   void copyClassPath() throws IOException {
     deleteRecursively(getLibraryDirectory());
-copyClassPathTo(Files.createDirectories(getLibraryDirectory())); }
+    copyClassPathTo(Files.createDirectories(getLibraryDirectory()));
+  }
 
-/** Like {@link #copyClassPath}, but keeps the earlier copies, which running processes use. */
-void addClassPath() throws IOException { copyClassPathTo(Files.createTempDirectory(getLibraryDirectory(), "build-")); }
+  /** Like {@link #copyClassPath}, but keeps the earlier copies, which running processes use. */
+  void addClassPath() throws IOException {
+    copyClassPathTo(Files.createTempDirectory(getLibraryDirectory(), "build-"));
+  }
 
-private void copyClassPathTo(Path library) throws IOException {
+  private void copyClassPathTo(Path library) throws IOException {
     List<String> copies = new ArrayList<>();
     for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       Path source = Path.of(entry);

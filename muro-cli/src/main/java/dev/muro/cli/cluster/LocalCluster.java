@@ -134,11 +134,20 @@ public final class LocalCluster {
   public void stop() throws IOException, InterruptedException {
     List<ManagedProcess> nodes = getProcesses(description.listLocalNodes());
     // The emulator ends last, since nodes may talk to each other while they shut down.
-    stopProcesses(nodes); stopProcesses(directory.listEmulatorProcesses()); requireUnusedData(description.listLocalNodes()); }
+    stopProcesses(nodes);
+    stopProcesses(directory.listEmulatorProcesses());
+    requireUnusedData(description.listLocalNodes());
+  }
 
-static void stopProcesses(List<ManagedProcess> processes) throws IOException, InterruptedException {
- for (ManagedProcess process : processes) { process.requestStop(); }
- if (!ManagedProcess.waitForExit(processes, STOP_TIMEOUT)) { ManagedProcess.killAll(processes); } }
+  static void stopProcesses(List<ManagedProcess> processes)
+      throws IOException, InterruptedException {
+    for (ManagedProcess process : processes) {
+      process.requestStop();
+    }
+    if (!ManagedProcess.waitForExit(processes, STOP_TIMEOUT)) {
+      ManagedProcess.killAll(processes);
+    }
+  }
 
   /** Fails if a node runs that has no pid file, as under a supervisor. */
   private void requireUnusedData(List<Node> nodes) throws IOException, InterruptedException {

@@ -1,10 +1,10 @@
 package dev.muro.cli.cluster;
 
-import dev.muro.server.membership.MemberDeparture;
-import dev.muro.net.netty.SyncDelay;
 import dev.muro.check.fault.FaultInjector;
 import dev.muro.cli.cluster.ClusterDescription.Node;
+import dev.muro.net.netty.SyncDelay;
 import dev.muro.server.DataDirectory;
+import dev.muro.server.membership.MemberDeparture;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -19,9 +19,9 @@ public final class LocalFaultInjector implements FaultInjector, AutoCloseable {
   private static final Duration START_TIMEOUT = Duration.ofSeconds(30);
 
   /** A removal is refused while a member takes the node for reachable. */
-private static final Duration DETECTION_TIME = Duration.ofSeconds(10);
+  private static final Duration DETECTION_TIME = Duration.ofSeconds(10);
 
-private final ClusterDirectory directory;
+  private final ClusterDirectory directory;
   private final LocalCluster cluster;
 
   /** Opens the cluster in {@code directory}. */
@@ -97,21 +97,36 @@ private final ClusterDirectory directory;
         .toList();
   }
 
-  @Override public void setSlowDisks(List<String> nodes, boolean slow) throws IOException {
- for (String node : nodes) { SyncDelay.setEnabled(cluster.readDataDirectory(node), slow); } }
+  @Override
+  public void setSlowDisks(List<String> nodes, boolean slow) throws IOException {
+    for (String node : nodes) {
+      SyncDelay.setEnabled(cluster.readDataDirectory(node), slow);
+    }
+  }
 
-@Override public String addNode(String site) throws IOException, InterruptedException { return new LocalMembers(directory).addNode(site).name(); }
+  @Override
+  public String addNode(String site) throws IOException, InterruptedException {
+    return new LocalMembers(directory).addNode(site).name();
+  }
 
-@Override public void decommissionNode(String node) throws IOException, InterruptedException { new LocalMembers(directory).forgetRemovedNodes(createDeparture(node).decommissionMembers()); }
+  @Override
+  public void decommissionNode(String node) throws IOException, InterruptedException {
+    new LocalMembers(directory).forgetRemovedNodes(createDeparture(node).decommissionMembers());
+  }
 
-@Override public void killAndRemoveNode(String node) throws IOException, InterruptedException {
- cluster.killNodes(directory.readDescription().resolveTarget(node));
- Thread.sleep(DETECTION_TIME);
- new LocalMembers(directory).forgetRemovedNodes(createDeparture(node).removeMembers(MemberDeparture.REMOVAL_SILENCE)); }
+  @Override
+  public void killAndRemoveNode(String node) throws IOException, InterruptedException {
+    cluster.killNodes(directory.readDescription().resolveTarget(node));
+    Thread.sleep(DETECTION_TIME);
+    new LocalMembers(directory)
+        .forgetRemovedNodes(createDeparture(node).removeMembers(MemberDeparture.REMOVAL_SILENCE));
+  }
 
-private MemberDeparture createDeparture(String node) throws IOException { return new MemberDeparture(directory.readDescription().openSession(), node, _ -> {}); }
+  private MemberDeparture createDeparture(String node) throws IOException {
+    return new MemberDeparture(directory.readDescription().openSession(), node, _ -> {});
+  }
 
-/** Deletes the saved copies of the data directories. */
+  /** Deletes the saved copies of the data directories. */
   @Override
   public void close() throws IOException {
     for (Node node : cluster.getDescription().listLocalNodes()) {

@@ -61,7 +61,8 @@ public final class FileDisk implements Disk {
       syncDirectory(directory);
     }
     return new ChannelFile(
-        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE), new SyncDelay(directory));
+        FileChannel.open(path, StandardOpenOption.READ, StandardOpenOption.WRITE),
+        new SyncDelay(directory));
   }
 
   @Override
@@ -152,7 +153,8 @@ public final class FileDisk implements Disk {
 
     @Override
     public void sync() throws IOException {
-      syncDelay.applyDelay(); channel.force(false);
+      syncDelay.applyDelay();
+      channel.force(false);
     }
 
     @Override

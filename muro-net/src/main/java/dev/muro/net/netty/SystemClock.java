@@ -1,9 +1,9 @@
 package dev.muro.net.netty;
 
-import java.lang.management.ManagementFactory;
 import dev.muro.common.Clock;
 import dev.muro.common.SuspensionDetector;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,5 +61,8 @@ public final class SystemClock implements Clock {
     return now.getEpochSecond() * 1_000_000_000L + now.getNano();
   }
 
-@Override public long getThreadCpuNanos() { return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime(); }
+  @Override
+  public long getThreadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
 }

@@ -104,9 +104,10 @@ final class Follower implements RoleState {
 
   private long drawCampaignDelayNanos() {
     if (replica.getContext().getHealth().isDegraded()) {
-// After every healthy voter.
- return Timing.ELECTION_JITTER_NANOS + replica.drawJitterNanos(); }
-if (replica.getSelf().equals(successor)) {
+      // After every healthy voter.
+      return Timing.ELECTION_JITTER_NANOS + replica.drawJitterNanos();
+    }
+    if (replica.getSelf().equals(successor)) {
       return 0;
     }
     long leadNanos = successor == null ? 0 : Timing.SUCCESSOR_LEAD_NANOS;

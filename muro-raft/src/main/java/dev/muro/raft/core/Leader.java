@@ -1,12 +1,12 @@
 package dev.muro.raft.core;
 
-import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.common.StandbyRule;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.FollowerStatus;
 import dev.muro.raft.LoadCapacity;
+import dev.muro.raft.NodeHealth;
 import dev.muro.raft.Urgency;
 import dev.muro.raft.core.Message.Acknowledgement;
 import dev.muro.raft.core.Message.AppendRejected;
@@ -60,8 +60,8 @@ public final class Leader implements RoleState {
   private volatile @Nullable NodeId transferTarget;
   private long transferDeadlineNanos;
 
-/** Leaves time for proposals between two transfers of a degraded leader. */
-private long nextHandoverNanos = Long.MIN_VALUE;
+  /** Leaves time for proposals between two transfers of a degraded leader. */
+  private long nextHandoverNanos = Long.MIN_VALUE;
 
   /** The commit index two and one heartbeats ago; a follower at the older one is caught up. */
   private long olderCommitIndex;
@@ -210,12 +210,16 @@ private long nextHandoverNanos = Long.MIN_VALUE;
         : replicator.getCountableDiskSpace(nowNanos);
   }
 
-  /** Starts a transfer, unless {@code target} is not a caught-up voter with enough disk space, or is degraded unlike this node. */
+  /**
+   * Starts a transfer, unless {@code target} is not a caught-up voter with enough disk space, or is
+   * degraded unlike this node.
+   */
   public boolean startTransfer(NodeId target) {
     Replicator replicator = replicators.get(target);
     if (replicator == null
         || !log.getConfiguration().voters().contains(target)
-        || !replicator.getStatus(olderCommitIndex).caughtUp() || (replicator.getHealth().isDegraded() && !isDegraded())
+        || !replicator.getStatus(olderCommitIndex).caughtUp()
+        || (replicator.getHealth().isDegraded() && !isDegraded())
         || !getDiskSpace(target, replica.getNowNanos()).isAtLeast(getQuorumDiskSpace())) {
       return false;
     }
@@ -398,7 +402,9 @@ private long nextHandoverNanos = Long.MIN_VALUE;
     Map<NodeId, Long> roundTripNanos = new LinkedHashMap<>();
     for (NodeId voter : log.getConfiguration().voters()) {
       Replicator candidate = replicators.get(voter);
-      if (candidate != null && candidate.getStatus(0).caughtUp() && !candidate.getHealth().isDegraded()) {
+      if (candidate != null
+          && candidate.getStatus(0).caughtUp()
+          && !candidate.getHealth().isDegraded()) {
         roundTripNanos.put(voter, candidate.getRoundTripNanos());
       }
     }
@@ -442,31 +448,37 @@ private long nextHandoverNanos = Long.MIN_VALUE;
           .ifPresent(this::setTransferTarget);
     }
     handOverIfDegraded(nowNanos);
-replicators.values().removeIf(replicator -> replicator.closeIfRemoved(nowNanos));
+    replicators.values().removeIf(replicator -> replicator.closeIfRemoved(nowNanos));
     for (Replicator replicator : replicators.values()) {
       replicator.handleTick(nowNanos);
     }
   }
 
-  private boolean isDegraded() { return replica.getContext().getHealth().isDegraded(); }
+  private boolean isDegraded() {
+    return replica.getContext().getHealth().isDegraded();
+  }
 
-/** A transfer gains nothing unless the other voters form a healthy quorum. */
-private void handOverIfDegraded(long nowNanos) {
-  if (transferTarget == null && isDegraded() && nowNanos >= nextHandoverNanos
-      && Quorums.hasQuorum(log.getConfiguration(), node -> isHealthyFollower(node, nowNanos))) {
-    NodeId successor = findSuccessor();
-    if (successor != null && startTransfer(successor)) {
-      nextHandoverNanos = transferDeadlineNanos + Timing.TRANSFER_TIMEOUT_NANOS;
+  /** A transfer gains nothing unless the other voters form a healthy quorum. */
+  private void handOverIfDegraded(long nowNanos) {
+    if (transferTarget == null
+        && isDegraded()
+        && nowNanos >= nextHandoverNanos
+        && Quorums.hasQuorum(log.getConfiguration(), node -> isHealthyFollower(node, nowNanos))) {
+      NodeId successor = findSuccessor();
+      if (successor != null && startTransfer(successor)) {
+        nextHandoverNanos = transferDeadlineNanos + Timing.TRANSFER_TIMEOUT_NANOS;
+      }
     }
   }
-}
 
-private boolean isHealthyFollower(NodeId node, long nowNanos) {
-  Replicator replicator = replicators.get(node);
-  return replicator != null && replicator.isResponsive(nowNanos) && replicator.getHealth() == NodeHealth.HEALTHY;
-}
+  private boolean isHealthyFollower(NodeId node, long nowNanos) {
+    Replicator replicator = replicators.get(node);
+    return replicator != null
+        && replicator.isResponsive(nowNanos)
+        && replicator.getHealth() == NodeHealth.HEALTHY;
+  }
 
-/** A wall clock that runs fast keeps ending the lease, although a quorum answers in time. */
+  /** A wall clock that runs fast keeps ending the lease, although a quorum answers in time. */
   private void countLeaseLapses(long nowNanos) {
     if (!isLeaseValid() && replica.getNowNanos() < lease.endNanos()) {
       leaseLapseTickCount++;
@@ -550,7 +562,9 @@ private boolean isHealthyFollower(NodeId node, long nowNanos) {
     NodeId target = transferTarget;
     if (target != null
         && !replica.getPromises().isLeaseReserved()
-        && (replica.getAppliedIndex() == log.getLastIndex() || replica.getContext().isLogBlocked() || isDegraded())
+        && (replica.getAppliedIndex() == log.getLastIndex()
+            || replica.getContext().isLogBlocked()
+            || isDegraded())
         && getMatchIndex(target) == log.getLastIndex()) {
       replica.becomeFollower(log.getTerm(), target);
       replica.send(target, new TimeoutNow(log.getTerm()));

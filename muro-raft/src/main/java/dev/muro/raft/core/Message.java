@@ -1,10 +1,10 @@
 package dev.muro.raft.core;
 
-import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
 import dev.muro.raft.LoadCapacity;
+import dev.muro.raft.NodeHealth;
 import dev.muro.raft.log.Entry;
 import dev.muro.raft.log.LogPosition;
 import java.util.List;

@@ -176,9 +176,14 @@ final class Recovery {
       replyNanos.put(sender, replica.getNowNanos());
       RecoveryToken.Witness witness =
           reply.grant() == null ? null : reply.grant().token().witness();
-      if (witness != null && !witness.node().equals(replica.getSelf())) { replica.send(witness.node(), new Message.WitnessProbe(recoveryId));
-} else if (witness != null && replica.getContext().getLocalWitness().isRegistered(witness.registrationId())) {
- witnessReplies.put(witness.node(), new WitnessReply(recoveryId, witness.registrationId(), /* mayHaveExpired= */ true)); }
+      if (witness != null && !witness.node().equals(replica.getSelf())) {
+        replica.send(witness.node(), new Message.WitnessProbe(recoveryId));
+      } else if (witness != null
+          && replica.getContext().getLocalWitness().isRegistered(witness.registrationId())) {
+        witnessReplies.put(
+            witness.node(),
+            new WitnessReply(recoveryId, witness.registrationId(), /* mayHaveExpired= */ true));
+      }
       updateFloor();
     }
   }

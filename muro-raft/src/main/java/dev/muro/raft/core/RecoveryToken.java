@@ -35,7 +35,8 @@ public record RecoveryToken(
     @Nullable Witness witness) {
 
   /**
-   * A {@link TokenWitness} in a third site, or the issuer's own {@link dev.muro.raft.LocalWitness}. A token that replaces another keeps its witness.
+   * A {@link TokenWitness} in a third site, or the issuer's own {@link dev.muro.raft.LocalWitness}.
+   * A token that replaces another keeps its witness.
    *
    * <p>The token of a running issuer is redeemable only while {@code node} holds {@code
    * registrationId}.

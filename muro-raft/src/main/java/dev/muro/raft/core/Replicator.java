@@ -1,10 +1,10 @@
 package dev.muro.raft.core;
 
-import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.FollowerStatus;
 import dev.muro.raft.LoadCapacity;
+import dev.muro.raft.NodeHealth;
 import dev.muro.raft.core.Message.Acknowledgement;
 import dev.muro.raft.core.Message.Append;
 import dev.muro.raft.core.Message.AppendRejected;
@@ -73,7 +73,7 @@ final class Replicator {
   private long applyProgressNanos;
 
   private NodeHealth health = NodeHealth.HEALTHY;
-private long responseNanos;
+  private long responseNanos;
   private long roundTripNanos = Long.MAX_VALUE;
 
   /** Falls at once and rises slowly, so that a pause of either node extends no lease. */
@@ -133,7 +133,8 @@ private long responseNanos;
     appliedIndex = acknowledgement.appliedIndex();
     loadCapacity = acknowledgement.loadCapacity();
     recovering = acknowledgement.recovering();
-    diskSpace = acknowledgement.diskSpace(); health = acknowledgement.health();
+    diskSpace = acknowledgement.diskSpace();
+    health = acknowledgement.health();
     retainIndex = Math.max(retainIndex, matchIndex);
     if (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= matchIndex) {
       recordLatency(responseNanos - inFlight.getFirst().sendNanos());
@@ -429,9 +430,11 @@ private long responseNanos;
     return loadCapacity;
   }
 
-  NodeHealth getHealth() { return health; }
+  NodeHealth getHealth() {
+    return health;
+  }
 
-NodeId getNode() {
+  NodeId getNode() {
     return node;
   }
 

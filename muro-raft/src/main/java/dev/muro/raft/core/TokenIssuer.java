@@ -1,8 +1,8 @@
 package dev.muro.raft.core;
 
-import dev.muro.raft.LocalWitness;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
+import dev.muro.raft.LocalWitness;
 import dev.muro.raft.core.Message.TokenOffer;
 import dev.muro.raft.core.Message.TokenReceipt;
 import dev.muro.raft.core.Message.TokenRevocation;
@@ -48,9 +48,9 @@ final class TokenIssuer {
   private @Nullable WitnessReceipt witnessReceipt;
 
   /** The registration on this machine that a token at the holders may name. */
-private @Nullable Witness localWitness;
+  private @Nullable Witness localWitness;
 
-private boolean revoking;
+  private boolean revoking;
   private boolean stopped;
   private long nextIssueNanos = Long.MIN_VALUE;
   private long nextSendNanos;
@@ -138,18 +138,25 @@ private boolean revoking;
       startRevocation();
     }
     if (isLocal(witness) && revoking && tryRevokeLocally()) {
- sendRequests(current); discardToken(); return; }
-long bindingNanos = context.getTokenTiming().getBindingNanos();
+      sendRequests(current);
+      discardToken();
+      return;
+    }
+    long bindingNanos = context.getTokenTiming().getBindingNanos();
     // A node holds the token only after the echo of its receipt.
     boolean lacksReceipt =
-        renewals.size() < holders.size() || (witness != null && !isLocal(witness) && witnessReceipt == null);
+        renewals.size() < holders.size()
+            || (witness != null && !isLocal(witness) && witnessReceipt == null);
     if ((revoking && lacksReceipt)
         || renewals.values().stream()
             .anyMatch(renewal -> nowNanos - renewal.receivedNanos() >= bindingNanos)) {
       discardToken();
-    } else if (!revoking && isLocal(witness) && isLongOutage(current.voters(), context.getTokenTiming().getLocalWitnessNanos())) {
- token = Objects.requireNonNullElse(createToken(null), current); nextSendNanos = nowNanos;
-} else if (!revoking && nowNanos >= replacementNanos) {
+    } else if (!revoking
+        && isLocal(witness)
+        && isLongOutage(current.voters(), context.getTokenTiming().getLocalWitnessNanos())) {
+      token = Objects.requireNonNullElse(createToken(null), current);
+      nextSendNanos = nowNanos;
+    } else if (!revoking && nowNanos >= replacementNanos) {
       replacementNanos = Long.MAX_VALUE;
       token = Objects.requireNonNullElse(createToken(witness), current);
       nextSendNanos = nowNanos;
@@ -173,22 +180,39 @@ long bindingNanos = context.getTokenTiming().getBindingNanos();
     // Without a witness, the loss of a holder would keep a returning voter out for the token's
     // lifetime.
     Witness witness = chooseWitness();
-    if (witness == null) { witness = tryRegisterLocally(); }
-token = witness != null || isLongOutage(voters, context.getTokenTiming().outageNanos()) ? createToken(witness) : null;
+    if (witness == null) {
+      witness = tryRegisterLocally();
+    }
+    token =
+        witness != null || isLongOutage(voters, context.getTokenTiming().outageNanos())
+            ? createToken(witness)
+            : null;
     if (token != null) {
-      holders.addAll(reachable); sendRequests(token); } else { tryRevokeLocally(); } }
+      holders.addAll(reachable);
+      sendRequests(token);
+    } else {
+      tryRevokeLocally();
+    }
+  }
 
-private boolean isLocal(@Nullable Witness witness) { return witness != null && witness.node().equals(replica.getSelf()); }
+  private boolean isLocal(@Nullable Witness witness) {
+    return witness != null && witness.node().equals(replica.getSelf());
+  }
 
-private @Nullable Witness tryRegisterLocally() {
- if (!context.getLocalWitness().equals(LocalWitness.NONE)) {
-  Witness witness = new Witness(replica.getSelf(), context.nextRandomLong());
-  localWitness = context.getLocalWitness().tryRegister(witness.registrationId()) ? witness : null; }
- return localWitness; }
+  private @Nullable Witness tryRegisterLocally() {
+    if (!context.getLocalWitness().equals(LocalWitness.NONE)) {
+      Witness witness = new Witness(replica.getSelf(), context.nextRandomLong());
+      localWitness =
+          context.getLocalWitness().tryRegister(witness.registrationId()) ? witness : null;
+    }
+    return localWitness;
+  }
 
-private boolean tryRevokeLocally() {
- Witness registered = localWitness; localWitness = null;
- return registered != null && context.getLocalWitness().tryRevoke(registered.registrationId()); }
+  private boolean tryRevokeLocally() {
+    Witness registered = localWitness;
+    localWitness = null;
+    return registered != null && context.getLocalWitness().tryRevoke(registered.registrationId());
+  }
 
   /** A process that has just started learns from a peer's token that the outage is long. */
   private boolean isLongOutage(List<NodeId> voters, long minOutageNanos) {
@@ -249,7 +273,9 @@ private boolean tryRevokeLocally() {
       renewals.clear();
       witnessReceipt = null;
       Witness witness =
-          token == null || token.witness() == null || isLocal(token.witness()) ? chooseWitness() : token.witness();
+          token == null || token.witness() == null || isLocal(token.witness())
+              ? chooseWitness()
+              : token.witness();
       // Holders that were chosen among other voters need not form a bare majority with this
       // replica.
       token = token == null || isValid(token) ? createToken(witness) : null;
@@ -312,7 +338,9 @@ private boolean tryRevokeLocally() {
    */
   private void sendWitnessRequest(RecoveryToken current) {
     Witness witness = current.witness();
-    if (witness == null || isLocal(witness)) { return; }
+    if (witness == null || isLocal(witness)) {
+      return;
+    }
 
     long remainingNanos =
         renewals.values().stream().mapToLong(this::computeRemainingNanos).min().orElse(0);

@@ -16,10 +16,15 @@ public record TokenTiming(long outageNanos, long lifetimeNanos) {
   public static final TokenTiming DEFAULT =
       new TokenTiming(SECONDS.toNanos(20), SECONDS.toNanos(120));
 
-  /** Returns when a token with a local witness gives way to one without any, which outlasts a reboot. */
-long getLocalWitnessNanos() { return 3 * outageNanos; }
+  /**
+   * Returns when a token with a local witness gives way to one without any, which outlasts a
+   * reboot.
+   */
+  long getLocalWitnessNanos() {
+    return 3 * outageNanos;
+  }
 
-/** Exceeds the lifetime even if the issuer's clock is 5% fast and the holder's 5% slow. */
+  /** Exceeds the lifetime even if the issuer's clock is 5% fast and the holder's 5% slow. */
   public long getBindingNanos() {
     return lifetimeNanos + lifetimeNanos / 8;
   }

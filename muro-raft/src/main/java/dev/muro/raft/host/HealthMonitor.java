@@ -1,17 +1,25 @@
 package dev.muro.raft.host;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import dev.muro.common.NodeId;
+import dev.muro.raft.NodeHealth;
 import dev.muro.raft.log.DiskMonitor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-import dev.muro.raft.NodeHealth;
-import dev.muro.common.NodeId;
-import static java.util.concurrent.TimeUnit.SECONDS;
-/** Derives this node's {@link NodeHealth} from its log writes and its ticks. Confined to the node loop. */
+
+/**
+ * Derives this node's {@link NodeHealth} from its log writes and its ticks. Confined to the node
+ * loop.
+ */
 final class HealthMonitor {
   private static final Logger LOG = LoggerFactory.getLogger(HealthMonitor.class);
 
-  /** How long a symptom must last. A lower value would move leaders for a compaction or a collection. */
+  /**
+   * How long a symptom must last. A lower value would move leaders for a compaction or a
+   * collection.
+   */
   private static final long DETECTION_NANOS = MILLISECONDS.toNanos(2500);
 
   /** One long stall or write is left to the election timeout, or to the check for a hung disk. */
@@ -31,32 +39,42 @@ final class HealthMonitor {
   private long stalledNanos;
   private int stallCount;
 
-  /** How long the node stays degraded after its last symptom. It doubles with each prompt relapse. */
+  /**
+   * How long the node stays degraded after its last symptom. It doubles with each prompt relapse.
+   */
   private long holdNanos;
 
   private long lastSymptomNanos;
 
-  HealthMonitor(NodeId self) { this.self = self; }
+  HealthMonitor(NodeId self) {
+    this.self = self;
+  }
 
-  NodeHealth getHealth() { return health; }
+  NodeHealth getHealth() {
+    return health;
+  }
 
   /**
    * Updates the health.
    *
-   * @param stallNanos the lateness of this tick less the loop's CPU time, so 0 for a merely busy loop
+   * @param stallNanos the lateness of this tick less the loop's CPU time, so 0 for a merely busy
+   *     loop
    */
   void handleTick(long nowNanos, long stallNanos, DiskMonitor.SlowWrites slowWrites) {
     recordStall(nowNanos, stallNanos);
     NodeHealth symptom = findSymptom(slowWrites);
     if (symptom.isDegraded()) {
       if (!health.isDegraded()) {
-        boolean isRelapse = holdNanos > 0 && nowNanos - lastSymptomNanos < holdNanos + MAX_HOLD_NANOS;
+        boolean isRelapse =
+            holdNanos > 0 && nowNanos - lastSymptomNanos < holdNanos + MAX_HOLD_NANOS;
         holdNanos = isRelapse ? Math.min(MAX_HOLD_NANOS, 2 * holdNanos) : MIN_HOLD_NANOS;
         LOG.warn("the health of {} is {}; it hands its groups to healthy voters", self, symptom);
       }
       lastSymptomNanos = nowNanos;
     } else if (health.isDegraded()) {
-      if (nowNanos - lastSymptomNanos < holdNanos) { return; }
+      if (nowNanos - lastSymptomNanos < holdNanos) {
+        return;
+      }
       LOG.info("{} is no longer degraded", self);
     }
     health = symptom;
@@ -80,7 +98,8 @@ final class HealthMonitor {
   }
 
   private NodeHealth findSymptom(DiskMonitor.SlowWrites slowWrites) {
-    if (stallCount >= MIN_SYMPTOM_COUNT && lastStallEndNanos - firstStallStartNanos >= DETECTION_NANOS) {
+    if (stallCount >= MIN_SYMPTOM_COUNT
+        && lastStallEndNanos - firstStallStartNanos >= DETECTION_NANOS) {
       return NodeHealth.STARVED;
     }
     if (slowWrites.count() >= MIN_SYMPTOM_COUNT && slowWrites.durationNanos() >= DETECTION_NANOS) {

@@ -1,12 +1,12 @@
 package dev.muro.raft.host;
 
-import dev.muro.raft.LocalWitness;
-import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.resource.Event;
 import dev.muro.raft.LoadCapacity;
+import dev.muro.raft.LocalWitness;
+import dev.muro.raft.NodeHealth;
 import dev.muro.raft.core.AppendPacer;
 import dev.muro.raft.core.IsolationTimer;
 import dev.muro.raft.core.Message;
@@ -167,7 +167,13 @@ final class HostedContext implements ReplicaContext {
         });
   }
 
-@Override public NodeHealth getHealth() { return host.getHealth(); }
+  @Override
+  public NodeHealth getHealth() {
+    return host.getHealth();
+  }
 
-@Override public LocalWitness getLocalWitness() { return host.getLocalWitness(); }
+  @Override
+  public LocalWitness getLocalWitness() {
+    return host.getLocalWitness();
+  }
 }

@@ -551,5 +551,8 @@ final class HostedGroup implements RaftGroup {
     return leader == null ? List.of() : leader.getFollowers();
   }
 
-@Override public boolean holdsTokenOf(NodeId issuer) { return replica.holdsTokenOf(issuer); }
+  @Override
+  public boolean holdsTokenOf(NodeId issuer) {
+    return replica.holdsTokenOf(issuer);
+  }
 }

@@ -20,18 +20,20 @@ public final class DiskMonitor {
   private static final long HANG_TIMEOUT_NANOS = MILLISECONDS.toNanos(1000);
 
   private record Measurement(DiskSpace space, long spareBytes) {}
+
   /** Above a wide-area round trip, which is what a leader in another site costs each commit. */
-private static final long SLOW_WRITE_NANOS = MILLISECONDS.toNanos(150);
+  private static final long SLOW_WRITE_NANOS = MILLISECONDS.toNanos(150);
 
-/** A node without replicas writes nothing that could end a series of slow writes. */
-private static final long MAX_WRITE_GAP_NANOS = MILLISECONDS.toNanos(3000);
+  /** A node without replicas writes nothing that could end a series of slow writes. */
+  private static final long MAX_WRITE_GAP_NANOS = MILLISECONDS.toNanos(3000);
 
-/** The latest consecutive slow writes, and the time from the start of the first to the end of the last. */
-public record SlowWrites(int count, long durationNanos) {
-  public static final SlowWrites NONE = new SlowWrites(0, 0);
-}
-
-
+  /**
+   * The latest consecutive slow writes, and the time from the start of the first to the end of the
+   * last.
+   */
+  public record SlowWrites(int count, long durationNanos) {
+    public static final SlowWrites NONE = new SlowWrites(0, 0);
+  }
 
   private final Environment environment;
   private final DiskBudget budget = new DiskBudget();
@@ -44,8 +46,8 @@ public record SlowWrites(int count, long durationNanos) {
   private boolean writeRefused;
 
   private SlowWrites slowWrites = SlowWrites.NONE;
-private long lastWriteEndNanos;
-private boolean writeRunning;
+  private long lastWriteEndNanos;
+  private boolean writeRunning;
   private long writeDurationNanos;
 
   /** Takes the first measurement, blocking meanwhile. */
@@ -86,16 +88,22 @@ private boolean writeRunning;
     writeRunning = true;
   }
 
-  public SlowWrites getSlowWrites() { return slowWrites; }
+  public SlowWrites getSlowWrites() {
+    return slowWrites;
+  }
 
-/** {@code syncNanos} ends on the writing thread, so that it excludes a busy node loop. */
-void recordSyncDuration(long syncNanos) {
-long nowNanos = environment.clock().getMonotonicNanos();
-long addedNanos = slowWrites.count() == 0 ? syncNanos : nowNanos - lastWriteEndNanos;
-slowWrites = syncNanos < SLOW_WRITE_NANOS ? SlowWrites.NONE : new SlowWrites(slowWrites.count() + 1, slowWrites.durationNanos() + addedNanos);
-lastWriteEndNanos = nowNanos; }
+  /** {@code syncNanos} ends on the writing thread, so that it excludes a busy node loop. */
+  void recordSyncDuration(long syncNanos) {
+    long nowNanos = environment.clock().getMonotonicNanos();
+    long addedNanos = slowWrites.count() == 0 ? syncNanos : nowNanos - lastWriteEndNanos;
+    slowWrites =
+        syncNanos < SLOW_WRITE_NANOS
+            ? SlowWrites.NONE
+            : new SlowWrites(slowWrites.count() + 1, slowWrites.durationNanos() + addedNanos);
+    lastWriteEndNanos = nowNanos;
+  }
 
-void recordWriteEnd(boolean diskFull) {
+  void recordWriteEnd(boolean diskFull) {
     if (diskFull && !writeRefused) {
       LOG.warn("{} cannot write its log: the disk is full", environment.nodeId());
     }
@@ -115,8 +123,11 @@ void recordWriteEnd(boolean diskFull) {
             writeDurationNanos / 1_000_000);
       }
     }
-    if (!writeRunning && environment.clock().getMonotonicNanos() - lastWriteEndNanos > MAX_WRITE_GAP_NANOS) { slowWrites = SlowWrites.NONE; }
-nanosSinceMeasurement += elapsedNanos;
+    if (!writeRunning
+        && environment.clock().getMonotonicNanos() - lastWriteEndNanos > MAX_WRITE_GAP_NANOS) {
+      slowWrites = SlowWrites.NONE;
+    }
+    nanosSinceMeasurement += elapsedNanos;
     if (!measuring && nanosSinceMeasurement >= MEASUREMENT_INTERVAL_NANOS) {
       measuring = true;
       nanosSinceMeasurement = 0;

@@ -58,7 +58,7 @@ public final class SharedLog implements AutoCloseable {
 
   private record CompletedWrite(List<RecordLocation> locations, long durationNanos) {}
 
-private record PendingRead(int segmentNumber, long bytes) {}
+  private record PendingRead(int segmentNumber, long bytes) {}
 
   private final Environment environment;
   private final EventLoop loop;
@@ -288,7 +288,7 @@ private record PendingRead(int segmentNumber, long bytes) {}
     writeDue = !queue.isEmpty();
     writeTimer.cancel();
     int firstRequired = firstRequiredSegmentNumber;
-long submissionNanos = clock.getMonotonicNanos();
+    long submissionNanos = clock.getMonotonicNanos();
     boolean seal = sealRequested;
     sealRequested = false;
     offload(
@@ -301,8 +301,14 @@ long submissionNanos = clock.getMonotonicNanos();
           long startNanos = environment.clock().getMonotonicNanos();
           List<RecordLocation> locations = segments.appendAndSync(batch);
           environment.recordDurationSince(Timing.LOG_SYNC, startNanos);
-          return new CompletedWrite(locations, clock.getMonotonicNanos() - submissionNanos); },
-write -> { if (!write.locations().isEmpty()) { diskMonitor.recordSyncDuration(write.durationNanos()); } completeWrite(batch, write.locations(), firstRequired); });
+          return new CompletedWrite(locations, clock.getMonotonicNanos() - submissionNanos);
+        },
+        write -> {
+          if (!write.locations().isEmpty()) {
+            diskMonitor.recordSyncDuration(write.durationNanos());
+          }
+          completeWrite(batch, write.locations(), firstRequired);
+        });
   }
 
   private void completeWrite(

@@ -84,7 +84,9 @@ final class FaultRun {
     this.faultInjector = faultInjector;
     tokenTiming = options.tokenTiming();
     cluster = new TestCluster(seed, NODE_COUNT, seed % 3 == 0 ? 5 : 3, options);
-if (seed % 5 != 0) { cluster.enableLocalWitnesses(); }
+    if (seed % 5 != 0) {
+      cluster.enableLocalWitnesses();
+    }
     random = cluster.getSimulation().getRandom();
     drawRoundTrips(80);
   }

@@ -1,16 +1,17 @@
 package dev.muro.raft.host;
 
-import org.junit.jupiter.api.BeforeEach;
-import dev.muro.common.NodeId;
-import org.junit.jupiter.params.ParameterizedTest;
-import dev.muro.raft.RaftGroup;
-import dev.muro.simenv.SimulatedNode;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
 import static dev.muro.raft.host.TestCluster.ROOT;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.NodeId;
+import dev.muro.raft.RaftGroup;
+import dev.muro.simenv.SimulatedNode;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Nodes that are slow but run. All durations are virtual time. */
 final class GrayFailureTest {
@@ -87,7 +88,11 @@ final class GrayFailureTest {
     }
   }
 
-  private RaftGroup getGroup(NodeId node) { return cluster.findGroup(node, ROOT); }
+  private RaftGroup getGroup(NodeId node) {
+    return cluster.findGroup(node, ROOT);
+  }
 
-  private SimulatedNode getNode(NodeId node) { return cluster.getSimulation().getNode(node); }
+  private SimulatedNode getNode(NodeId node) {
+    return cluster.getSimulation().getNode(node);
+  }
 }

@@ -1,13 +1,12 @@
 package dev.muro.raft.host;
 
-import java.util.HashMap;
-import dev.muro.raft.LocalWitness;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.raft.Configuration;
+import dev.muro.raft.LocalWitness;
 import dev.muro.raft.Proposal;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
@@ -16,6 +15,7 @@ import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.SimulatedNetwork;
 import dev.muro.simenv.Simulation;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -43,11 +43,10 @@ final class TestCluster {
   private final Map<NodeId, TestProcess> processes = new TreeMap<>();
   private final Map<GroupId, History> histories = new TreeMap<>();
   private final Map<NodeId, Long> hostIds = new TreeMap<>();
-private final Map<Boot, LocalWitness> localWitnesses = new HashMap<>();
-private boolean hasLocalWitnesses;
+  private final Map<Boot, LocalWitness> localWitnesses = new HashMap<>();
+  private boolean hasLocalWitnesses;
 
-private record Boot(NodeId node, long hostId, long bootId) {}
-
+  private record Boot(NodeId node, long hostId, long bootId) {}
 
   /** Each node has its own view of the members, which a replaced disk resets. */
   private final Map<NodeId, ClusterTopology> topologies = new TreeMap<>();
@@ -107,11 +106,19 @@ private record Boot(NodeId node, long hostId, long bootId) {}
     hostIds.merge(node, 1L, Long::sum);
   }
 
-  void enableLocalWitnesses() { hasLocalWitnesses = true; processes.values().forEach(TestProcess::attachLocalWitness); }
+  void enableLocalWitnesses() {
+    hasLocalWitnesses = true;
+    processes.values().forEach(TestProcess::attachLocalWitness);
+  }
 
-LocalWitness getLocalWitness(NodeId node, long bootId) { return hasLocalWitnesses ? localWitnesses.computeIfAbsent(new Boot(node, getHostId(node), bootId), _ -> new MemoryWitness()) : LocalWitness.NONE; }
+  LocalWitness getLocalWitness(NodeId node, long bootId) {
+    return hasLocalWitnesses
+        ? localWitnesses.computeIfAbsent(
+            new Boot(node, getHostId(node), bootId), _ -> new MemoryWitness())
+        : LocalWitness.NONE;
+  }
 
-long getHostId(NodeId node) {
+  long getHostId(NodeId node) {
     return hostIds.getOrDefault(node, 0L);
   }
 

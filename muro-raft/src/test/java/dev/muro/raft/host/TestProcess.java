@@ -46,13 +46,17 @@ final class TestProcess {
     this.raft = new MultiRaft(environment, topology, transport, options);
     this.store = store;
     raft.setHostId(cluster.getHostId(environment.nodeId()));
-    attachLocalWitness(); store.forEach(this::openGroup);
+    attachLocalWitness();
+    store.forEach(this::openGroup);
     raft.getUnopenedGroupIds().forEach(raft::removeGroup);
   }
 
-  void attachLocalWitness() { raft.setLocalWitness(cluster.getLocalWitness(environment.nodeId(), environment.clock().getBootId())); }
+  void attachLocalWitness() {
+    raft.setLocalWitness(
+        cluster.getLocalWitness(environment.nodeId(), environment.clock().getBootId()));
+  }
 
-private void openGroup(GroupId groupId, ChainState state) {
+  private void openGroup(GroupId groupId, ChainState state) {
     ChainMachine machine = createMachine(groupId, state);
     machine.setGroup(raft.openGroup(groupId, state.metadata(), machine));
   }

@@ -11,7 +11,6 @@ import dev.muro.common.NodeId;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.Replica;
 import dev.muro.replica.host.lifecycle.HostedReplica;
-import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -42,7 +41,6 @@ final class ReturnedAbsentVoterTest {
   }
 
   @Test
-  
   void movedGroupServesAfterALossDuringThePromotion() {
     cluster.runForSeconds(1);
     cluster.getSimulation().getNetwork().partition(toNodeIds(4));

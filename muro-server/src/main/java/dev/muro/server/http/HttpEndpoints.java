@@ -1,7 +1,5 @@
 package dev.muro.server.http;
 
-import java.util.List;
-import dev.muro.raft.NodeHealth;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
@@ -11,6 +9,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.resource.DescriptorShare;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.TrafficClass;
+import dev.muro.raft.NodeHealth;
 import dev.muro.server.status.NodeStatus;
 import dev.muro.server.status.StatusService;
 import io.micrometer.core.instrument.FunctionCounter;
@@ -21,6 +20,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -59,7 +59,9 @@ public final class HttpEndpoints implements AutoCloseable {
     this.sessionCount = sessionCount;
     server = createServer(address, executor);
     server.createContext(
-        "/health", exchange -> sendResponse(exchange, fetchStatus().map(status -> describeHealth(status.health()))));
+        "/health",
+        exchange ->
+            sendResponse(exchange, fetchStatus().map(status -> describeHealth(status.health()))));
     server.createContext("/ready", this::sendReadiness);
     // The histograms matter most when the node loop is too slow to report its status.
     server.createContext(
@@ -117,10 +119,12 @@ public final class HttpEndpoints implements AutoCloseable {
           exchange,
           HttpURLConnection.HTTP_UNAVAILABLE,
           "this node started without data, and has not caught up yet\n");
-    } else if (status.isPresent() && status.get().health().isDegraded() && status.get().leaderCount() == 0) {
-// A degraded node that still leads has no healthy peers, which could take its clients.
-sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, describeHealth(status.get().health()));
-} else if (statusService.isDraining()) {
+    } else if (status.isPresent()
+        && status.get().health().isDegraded()
+        && status.get().leaderCount() == 0) {
+      // A degraded node that still leads has no healthy peers, which could take its clients.
+      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, describeHealth(status.get().health()));
+    } else if (statusService.isDraining()) {
       sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "this node is being decommissioned\n");
     } else {
       sendResponse(exchange, status.map(_ -> "ready\n"));
@@ -128,12 +132,14 @@ sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, describeHealth(status.get
   }
 
   private static String describeHealth(NodeHealth health) {
- return switch (health) {
-  case HEALTHY, SUSPECT -> "ok\n";
-  case SLOW_DISK -> "degraded: the syncs of the log are slow\n";
-  case STARVED -> "degraded: the node loop is stalled for most of the time\n"; }; }
+    return switch (health) {
+      case HEALTHY, SUSPECT -> "ok\n";
+      case SLOW_DISK -> "degraded: the syncs of the log are slow\n";
+      case STARVED -> "degraded: the node loop is stalled for most of the time\n";
+    };
+  }
 
-private String formatGauges(NodeStatus status) {
+  private String formatGauges(NodeStatus status) {
     PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
 
     Gauge.builder("muro.sessions", sessionCount::getAsInt).register(registry);
@@ -153,8 +159,11 @@ private String formatGauges(NodeStatus status) {
             () -> status.links().stream().filter(LinkStatistics::reachable).count())
         .register(registry);
     for (NodeHealth cause : List.of(NodeHealth.SLOW_DISK, NodeHealth.STARVED)) {
- Gauge.builder("muro.degraded", () -> status.health() == cause ? 1 : 0).tag("cause", cause.name().toLowerCase(Locale.ROOT)).register(registry); }
-for (TrafficClass type : TrafficClass.values()) {
+      Gauge.builder("muro.degraded", () -> status.health() == cause ? 1 : 0)
+          .tag("cause", cause.name().toLowerCase(Locale.ROOT))
+          .register(registry);
+    }
+    for (TrafficClass type : TrafficClass.values()) {
       FunctionCounter.builder("muro.sent.bytes", status, _ -> sumSentBytes(status, type))
           .tag("class", type.name().toLowerCase(Locale.ROOT))
           .register(registry);

@@ -1,13 +1,13 @@
 package dev.muro.server.membership;
 
-import dev.muro.common.Member;
-import dev.muro.net.netty.NettyTransport;
-import dev.muro.common.VersionRange;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Codec;
+import dev.muro.common.Member;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeInfo;
+import dev.muro.common.VersionRange;
+import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.operator.Operation;
 import dev.muro.net.operator.OperatorSession;
 import java.io.IOException;
@@ -44,9 +44,10 @@ public final class MembershipProtocol {
   static final Operation<Adoption, NoContent> ADOPT =
       new Operation<>("adopt", Codec.of(Adoption.class), Codec.of(NoContent.class));
 
-  static final Operation<VersionRange, Membership> FINALIZE = new Operation<>("finalize", Codec.of(VersionRange.class), Codec.of(Membership.class));
+  static final Operation<VersionRange, Membership> FINALIZE =
+      new Operation<>("finalize", Codec.of(VersionRange.class), Codec.of(Membership.class));
 
-/** An empty request or response. */
+  /** An empty request or response. */
   public record NoContent() {}
 
   /** The nodes in a node's configuration, and what its directory records. */
@@ -111,16 +112,30 @@ public final class MembershipProtocol {
   }
 
   /** Makes the cluster use this release's newest protocol version, and returns its record. */
-public static Membership finalizeUpgrade(OperatorSession session) throws IOException {
- List<String> names = fetchMembership(session).members().stream().filter(member -> !member.state().isRevoked()).map(Member::name).toList();
- // A node that has just gone back to the previous release has not registered that yet.
- for (NodeDescription node : session.callAll(names, DESCRIBE, new NoContent(), READ_TIMEOUT).requireAll("all members must run").values()) {
-  if (!node.versions().contains(NettyTransport.VERSIONS.max())) { throw new IOException("node " + node.name() + " runs a release with the protocol versions " + node.versions()); }
- }
- return callAnyMember(session, names, FINALIZE, NettyTransport.VERSIONS);
-}
+  public static Membership finalizeUpgrade(OperatorSession session) throws IOException {
+    List<String> names =
+        fetchMembership(session).members().stream()
+            .filter(member -> !member.state().isRevoked())
+            .map(Member::name)
+            .toList();
+    // A node that has just gone back to the previous release has not registered that yet.
+    for (NodeDescription node :
+        session
+            .callAll(names, DESCRIBE, new NoContent(), READ_TIMEOUT)
+            .requireAll("all members must run")
+            .values()) {
+      if (!node.versions().contains(NettyTransport.VERSIONS.max())) {
+        throw new IOException(
+            "node "
+                + node.name()
+                + " runs a release with the protocol versions "
+                + node.versions());
+      }
+    }
+    return callAnyMember(session, names, FINALIZE, NettyTransport.VERSIONS);
+  }
 
-/** Asks all nodes of {@code session} for their descriptions. */
+  /** Asks all nodes of {@code session} for their descriptions. */
   public static OperatorSession.Replies<NodeDescription> describeNodes(OperatorSession session) {
     return session.callAll(session.listNodeNames(), DESCRIBE, new NoContent(), READ_TIMEOUT);
   }

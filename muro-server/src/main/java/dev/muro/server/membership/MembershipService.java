@@ -102,8 +102,12 @@ public final class MembershipService implements AutoCloseable {
     startLoop(() -> maintainRecord(node));
     new DepartureHandler(node, identity, termination).registerOperations(operators);
     redundancy.registerOperation(operators, node);
-    operators.register(MembershipProtocol.FINALIZE, versions -> new MembershipStore(node).updateMembership((membership, _) -> membership.withActiveVersion(versions.max())));
-new JoinHandler(node, config.tls().toFiles()).registerOperations(operators);
+    operators.register(
+        MembershipProtocol.FINALIZE,
+        versions ->
+            new MembershipStore(node)
+                .updateMembership((membership, _) -> membership.withActiveVersion(versions.max())));
+    new JoinHandler(node, config.tls().toFiles()).registerOperations(operators);
   }
 
   private synchronized void requestBootstrap() {

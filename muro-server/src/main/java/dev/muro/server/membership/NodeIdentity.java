@@ -64,7 +64,7 @@ public final class NodeIdentity {
   }
 
   /** Fails unless this release can run in the cluster of {@code membership}. */
-public static void requireSupportedVersion(Membership membership) throws IOException {
+  public static void requireSupportedVersion(Membership membership) throws IOException {
     if (!NettyTransport.VERSIONS.contains(membership.activeVersion())) {
       throw new IOException(
           "the cluster uses protocol version %d, but this release has the versions %s"

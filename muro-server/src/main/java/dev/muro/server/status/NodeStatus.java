@@ -1,8 +1,8 @@
 package dev.muro.server.status;
 
-import dev.muro.raft.NodeHealth;
 import dev.muro.common.DiskSpace;
 import dev.muro.net.LinkStatistics;
+import dev.muro.raft.NodeHealth;
 import java.util.List;
 
 /**
@@ -28,7 +28,8 @@ public record NodeStatus(
     int reachableGroupCount,
     long replicationLagEntries,
     long applyLagEntries,
-    DiskSpace diskSpace, NodeHealth health,
+    DiskSpace diskSpace,
+    NodeHealth health,
     long heapUsedBytes,
     long cpuNanos,
     List<LinkStatistics> links) {}

@@ -62,7 +62,9 @@ final class NodeViews {
                 requireNonNull(topology.findMember(row.node().id()))
                     .state()
                     .name()
-                    .toLowerCase(Locale.ROOT)).addColumn("health", TEXT, row -> row.getValue(s -> s.health().name().toLowerCase(Locale.ROOT)));
+                    .toLowerCase(Locale.ROOT))
+        .addColumn(
+            "health", TEXT, row -> row.getValue(s -> s.health().name().toLowerCase(Locale.ROOT)));
   }
 
   ViewDefinition<LinkRow> defineLinks() {

@@ -86,7 +86,8 @@ public final class StatusService {
             .mapToLong(replica -> replica.getLastIndex() - replica.getAppliedIndex())
             .max()
             .orElse(0),
-        replicas.getDiskSpace(), replicas.getHealth(),
+        replicas.getDiskSpace(),
+        replicas.getHealth(),
         runtime.totalMemory() - runtime.freeMemory(),
         ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
         request.includesLinks() ? transport.getLinkStatistics() : List.of());

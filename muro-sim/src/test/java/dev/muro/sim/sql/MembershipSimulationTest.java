@@ -1,23 +1,27 @@
 package dev.muro.sim.sql;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.muro.common.ClusterTopology;
-import java.time.Duration;
+import dev.muro.common.MemberState;
+import dev.muro.common.NodeId;
 import dev.muro.replica.GroupRoute;
+import dev.muro.sim.SlowNodes;
+import dev.muro.simenv.Simulation;
+import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
-import dev.muro.common.MemberState;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.muro.common.NodeId;
 import org.junit.jupiter.params.ParameterizedTest;
-import dev.muro.simenv.Simulation;
-import dev.muro.sim.SlowNodes;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.params.provider.MethodSource;
+
 /** Nodes join, drain and are removed under faults, while the ledger's clients run. */
 class MembershipSimulationTest {
   private static final Duration PHASE_DURATION = Duration.ofSeconds(10);
   private static final int DRAIN_TIMEOUT_SECONDS = 240;
 
-  static LongStream listSeeds() { return SchemaSimulationTest.listRewriteSeeds(); }
+  static LongStream listSeeds() {
+    return SchemaSimulationTest.listRewriteSeeds();
+  }
 
   @ParameterizedTest
   @MethodSource("listSeeds")
@@ -44,7 +48,8 @@ class MembershipSimulationTest {
     awaitDrain(cluster, drained);
     removeNodes(cluster, List.of(drained));
 
-    NodeId dead = cluster.pickElement(cluster.listSiteNodes((drainedSite + 1) % SqlCluster.SITE_COUNT));
+    NodeId dead =
+        cluster.pickElement(cluster.listSiteNodes((drainedSite + 1) % SqlCluster.SITE_COUNT));
     removeNodes(cluster, List.of(drained, dead));
     // The removed node is a lost disk until its copies are rebuilt.
     faults.runRounds(PHASE_DURATION, /* mayLoseDisks= */ false);
@@ -66,15 +71,23 @@ class MembershipSimulationTest {
   }
 
   private static void awaitDrain(SqlCluster cluster, NodeId node) {
-    for (int seconds = 0; seconds < DRAIN_TIMEOUT_SECONDS && !listGroupsOf(cluster, node).isEmpty(); seconds++) {
+    for (int seconds = 0;
+        seconds < DRAIN_TIMEOUT_SECONDS && !listGroupsOf(cluster, node).isEmpty();
+        seconds++) {
       cluster.getSimulation().runFor(Duration.ofSeconds(1));
     }
-    assertThat(listGroupsOf(cluster, node)).as("groups of %s", cluster.getSimulation().getTopology().findMember(node)).isEmpty();
+    assertThat(listGroupsOf(cluster, node))
+        .as("groups of %s", cluster.getSimulation().getTopology().findMember(node))
+        .isEmpty();
   }
 
   private static List<GroupRoute> listGroupsOf(SqlCluster cluster, NodeId node) {
-    return cluster.listRunningNodes().stream().flatMap(running -> running.getData().replicas().getDirectory().getLayout().getRoutes().stream())
-        .filter(route -> route.descriptor().voters().contains(node)).distinct().toList();
+    return cluster.listRunningNodes().stream()
+        .flatMap(
+            running -> running.getData().replicas().getDirectory().getLayout().getRoutes().stream())
+        .filter(route -> route.descriptor().voters().contains(node))
+        .distinct()
+        .toList();
   }
 
   private static void setState(SqlCluster cluster, NodeId node, MemberState state) {

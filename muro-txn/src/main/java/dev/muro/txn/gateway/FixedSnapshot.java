@@ -1,11 +1,11 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.Futures;
-import dev.muro.common.SpanSets;
 import dev.muro.common.Bytes;
+import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -40,7 +40,7 @@ final class FixedSnapshot extends Snapshot {
   private final long fencedVersion;
   private final @Nullable Staleness staleness;
   private final List<UnconfirmedSpans> unconfirmed;
-private final @Nullable LateGroups lateGroups;
+  private final @Nullable LateGroups lateGroups;
 
   FixedSnapshot(
       GatewayContext gateway,
@@ -48,12 +48,23 @@ private final @Nullable LateGroups lateGroups;
       long timestamp,
       long fencedVersion,
       @Nullable Staleness staleness,
-      List<UnconfirmedSpans> unconfirmed) { this(gateway, schemaVersion, timestamp, fencedVersion, staleness, unconfirmed, null); }
+      List<UnconfirmedSpans> unconfirmed) {
+    this(gateway, schemaVersion, timestamp, fencedVersion, staleness, unconfirmed, null);
+  }
 
-FixedSnapshot(GatewayContext gateway, long schemaVersion, long timestamp, long fencedVersion, @Nullable Staleness staleness, List<UnconfirmedSpans> unconfirmed, @Nullable LateGroups lateGroups) {
-super(gateway, schemaVersion, true);
-this.lateGroups = lateGroups;
-if (lateGroups != null) { lateGroups.addSnapshot(this); }
+  FixedSnapshot(
+      GatewayContext gateway,
+      long schemaVersion,
+      long timestamp,
+      long fencedVersion,
+      @Nullable Staleness staleness,
+      List<UnconfirmedSpans> unconfirmed,
+      @Nullable LateGroups lateGroups) {
+    super(gateway, schemaVersion, true);
+    this.lateGroups = lateGroups;
+    if (lateGroups != null) {
+      lateGroups.addSnapshot(this);
+    }
     this.timestamp = timestamp;
     this.fencedVersion = fencedVersion;
     this.staleness = staleness;
@@ -100,14 +111,16 @@ if (lateGroups != null) { lateGroups.addSnapshot(this); }
   @Override
   public void requireConfirmed(List<Span> spans) {
     checkConfirmed(KeyRange.ofSpans(spans));
-Futures.await(proveFreshness(spans)); }
+    Futures.await(proveFreshness(spans));
+  }
 
-/** Completes once the timestamp is known to be fresh for {@code spans}. Thread-safe. */
-private CompletableFuture<Void> proveFreshness(List<Span> spans) {
-  LateGroups late = lateGroups;
-  return late == null || late.isProven(SpanSets.normalize(spans)) ? CompletableFuture.completedFuture(null)
-     : gateway.submit(() -> late.proveSpans(gateway, SpanSets.normalize(spans), this::isClosed));
-}
+  /** Completes once the timestamp is known to be fresh for {@code spans}. Thread-safe. */
+  private CompletableFuture<Void> proveFreshness(List<Span> spans) {
+    LateGroups late = lateGroups;
+    return late == null || late.isProven(SpanSets.normalize(spans))
+        ? CompletableFuture.completedFuture(null)
+        : gateway.submit(() -> late.proveSpans(gateway, SpanSets.normalize(spans), this::isClosed));
+  }
 
   @Override
   public CompletableFuture<LocalView> openLocalView(Span span, Bytes key) {
@@ -126,7 +139,8 @@ private CompletableFuture<Void> proveFreshness(List<Span> spans) {
             segment.route().getGroupId(), schemaVersion, SnapshotMode.EXACT, timestamp, 0, probe);
     // The ordinary read does the waiting, the retries and the errors, which the direct request
     // lacks.
-    return proveFreshness(List.of(segment.span())).thenCompose(_ -> read(probe))
+    return proveFreshness(List.of(segment.span()))
+        .thenCompose(_ -> read(probe))
         .thenCompose(
             _ ->
                 gateway.submit(
@@ -158,13 +172,17 @@ private CompletableFuture<Void> proveFreshness(List<Span> spans) {
   }
 
   /** Replaces this unused snapshot by a copy whose timestamp is at least {@code minimum}. */
-  FixedSnapshot raiseTimestamp(long minimum) { close();
+  FixedSnapshot raiseTimestamp(long minimum) {
+    close();
     return new FixedSnapshot(
         gateway,
         schemaVersion,
         Math.max(timestamp, minimum),
         fencedVersion,
-        staleness, unconfirmed, lateGroups); }
+        staleness,
+        unconfirmed,
+        lateGroups);
+  }
 
   /** Returns whether every group confirmed the timestamp as fresh. */
   boolean isComplete() {
@@ -193,26 +211,40 @@ private CompletableFuture<Void> proveFreshness(List<Span> spans) {
     } catch (GroupUnavailableException unavailable) {
       return CompletableFuture.failedFuture(unavailable);
     }
-if (lateGroups != null && !lateGroups.isProven(listSpans(reads))) { return readLateGroup(route, reads); }
-return readAtTimestamp(route, reads);
-}
+    if (lateGroups != null && !lateGroups.isProven(listSpans(reads))) {
+      return readLateGroup(route, reads);
+    }
+    return readAtTimestamp(route, reads);
+  }
 
-private static List<Span> listSpans(List<ReadRequest> reads) { return LateGroups.toSpans(KeyRange.ofReads(reads)); }
+  private static List<Span> listSpans(List<ReadRequest> reads) {
+    return LateGroups.toSpans(KeyRange.ofReads(reads));
+  }
 
-/** Keys without a version above the timestamp are fresh, and need no proof for their group. */
-private CompletableFuture<List<ReadResult>> readLateGroup(GroupRoute route, List<ReadRequest> reads) {
-  GroupId group = route.getGroupId();
-  return gateway.callGroup(new Request.SnapshotRead(group, schemaVersion, SnapshotMode.CHECK, timestamp, 0, reads),
-      (isLarge(reads) ? CallOptions.LARGE_READ : CallOptions.DEFAULT).withCancellation(this::isClosed))
-    .thenCompose(response -> switch (response) {
-      case Response.SnapshotRows rows -> CompletableFuture.completedFuture(rows.results());
-      case Response.WrongGroup _ -> CompletableFuture.completedFuture(List.of());
-      case Response.Uncertain _, Response.StaleSchema _ -> proveFreshness(listSpans(reads)).thenCompose(_ -> readAtTimestamp(route, reads));
-      default -> throw gateway.toException(group, response);
-    });
-}
+  /** Keys without a version above the timestamp are fresh, and need no proof for their group. */
+  private CompletableFuture<List<ReadResult>> readLateGroup(
+      GroupRoute route, List<ReadRequest> reads) {
+    GroupId group = route.getGroupId();
+    return gateway
+        .callGroup(
+            new Request.SnapshotRead(group, schemaVersion, SnapshotMode.CHECK, timestamp, 0, reads),
+            (isLarge(reads) ? CallOptions.LARGE_READ : CallOptions.DEFAULT)
+                .withCancellation(this::isClosed))
+        .thenCompose(
+            response ->
+                switch (response) {
+                  case Response.SnapshotRows rows ->
+                      CompletableFuture.completedFuture(rows.results());
+                  case Response.WrongGroup _ -> CompletableFuture.completedFuture(List.of());
+                  case Response.Uncertain _, Response.StaleSchema _ ->
+                      proveFreshness(listSpans(reads))
+                          .thenCompose(_ -> readAtTimestamp(route, reads));
+                  default -> throw gateway.toException(group, response);
+                });
+  }
 
-private CompletableFuture<List<ReadResult>> readAtTimestamp(GroupRoute route, List<ReadRequest> reads) {
+  private CompletableFuture<List<ReadResult>> readAtTimestamp(
+      GroupRoute route, List<ReadRequest> reads) {
     NodeServices node = gateway.node();
     GroupId group = route.getGroupId();
     boolean large = isLarge(reads);
@@ -247,8 +279,10 @@ private CompletableFuture<List<ReadResult>> readAtTimestamp(GroupRoute route, Li
                     throw gateway.toException(group, response);
                   }
                   // The snapshot's catalog was chosen without this group's fences.
-case Response.StaleSchema _ when lateGroups != null && lateGroups.overlapsLateGroup(listSpans(reads)) -> throw gateway.toException(group, new Response.Unavailable());
-case Response.SnapshotTooOld _ when staleness != null ->
+                  case Response.StaleSchema _
+                      when lateGroups != null && lateGroups.overlapsLateGroup(listSpans(reads)) ->
+                      throw gateway.toException(group, new Response.Unavailable());
+                  case Response.SnapshotTooOld _ when staleness != null ->
                       throw new UnprovenAgeException(group, "has collected the versions");
                   default -> throw gateway.toException(group, response);
                 });

@@ -53,7 +53,8 @@ public final class Gateway implements KvClient {
             node,
             caller,
             resolver,
-            new ActivityRegistry(node), new ClusterSnapshots(),
+            new ActivityRegistry(node),
+            new ClusterSnapshots(),
             observer,
             spillArea,
             new StatementDeadline()),
@@ -82,11 +83,12 @@ public final class Gateway implements KvClient {
   }
 
   /** Serves {@code request} for another gateway. Confined to the node loop. */
-public CompletableFuture<Response.VoteBound> collectVoteBounds(Request.CollectVoteBounds request) {
-  return new VoteBoundCollector(context, request.lateSpans()).collectFromLeaders(request.spans());
-}
+  public CompletableFuture<Response.VoteBound> collectVoteBounds(
+      Request.CollectVoteBounds request) {
+    return new VoteBoundCollector(context, request.lateSpans()).collectFromLeaders(request.spans());
+  }
 
-/** Runs the periodic work. Confined to the node loop. */
+  /** Runs the periodic work. Confined to the node loop. */
   public void runTick() {
     context.registry().runTick();
   }
@@ -231,7 +233,9 @@ public CompletableFuture<Response.VoteBound> collectVoteBounds(Request.CollectVo
             context.node(),
             context.caller(),
             context.resolver(),
-            context.registry(), context.clusterSnapshots(), WorkloadObserver.NONE,
+            context.registry(),
+            context.clusterSnapshots(),
+            WorkloadObserver.NONE,
             context.spillArea(),
             new StatementDeadline()),
         sessionDeadlines);

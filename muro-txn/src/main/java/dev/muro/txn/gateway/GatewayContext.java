@@ -35,14 +35,16 @@ record GatewayContext(
     NodeServices node,
     GroupCaller caller,
     CommitResolver resolver,
-    ActivityRegistry registry, ClusterSnapshots clusterSnapshots,
+    ActivityRegistry registry,
+    ClusterSnapshots clusterSnapshots,
     WorkloadObserver observer,
     SpillArea spillArea,
     StatementDeadline deadline) {
 
   /** Returns this context for one transaction or snapshot, which has a deadline of its own. */
   GatewayContext withDeadline(StatementDeadline ownDeadline) {
-    return new GatewayContext(node, caller, resolver, registry, clusterSnapshots, observer, spillArea, ownDeadline);
+    return new GatewayContext(
+        node, caller, resolver, registry, clusterSnapshots, observer, spillArea, ownDeadline);
   }
 
   /** Runs {@code operation} on the node loop. Thread-safe. */

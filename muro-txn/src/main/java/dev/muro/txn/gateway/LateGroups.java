@@ -1,17 +1,18 @@
 package dev.muro.txn.gateway;
 
-import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
-import dev.muro.txn.routing.CallOptions;
-import java.util.concurrent.CompletableFuture;
-import dev.muro.txn.routing.KeyOwnership;
-import dev.muro.txn.protocol.KeyRange;
-import java.util.List;
-import dev.muro.txn.protocol.Request;
-import dev.muro.txn.protocol.Response;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.routing.CallOptions;
+import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.StatementDeadline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+
 /**
  * The groups that missed a round of {@link ClusterSnapshots}, and the proofs that its timestamp is
  * fresh for them too. Confined to the node loop, except for {@link #isProven}.
@@ -23,7 +24,7 @@ import dev.muro.txn.routing.StatementDeadline;
 final class LateGroups {
   private static final int MAX_ATTEMPT_COUNT = 4;
 
-private final GatewayContext gateway;
+  private final GatewayContext gateway;
   private final long timestamp;
   private final long startNanos;
   private final List<Span> lateSpans;
@@ -35,7 +36,12 @@ private final GatewayContext gateway;
   /** The keys of prepares with a vote in a late group. They are fresh once all groups are. */
   private volatile List<Span> undecidedSpans;
 
-  LateGroups(GatewayContext gateway, long timestamp, long startNanos, List<Span> lateSpans, List<Span> undecidedSpans) {
+  LateGroups(
+      GatewayContext gateway,
+      long timestamp,
+      long startNanos,
+      List<Span> lateSpans,
+      List<Span> undecidedSpans) {
     this.gateway = gateway.withDeadline(new StatementDeadline());
     this.timestamp = timestamp;
     this.startNanos = startNanos;
@@ -56,8 +62,18 @@ private final GatewayContext gateway;
   }
 
   private void startProofs() {
-    KeyOwnership.partitionSpans(gateway.node().getLayout(), lateSpans).values()
-        .forEach(owned -> gateway.node().getLoop().detach(requestProofs(gateway, owned, () -> snapshots.stream().allMatch(Snapshot::isClosed))));
+    KeyOwnership.partitionSpans(gateway.node().getLayout(), lateSpans)
+        .values()
+        .forEach(
+            owned ->
+                gateway
+                    .node()
+                    .getLoop()
+                    .detach(
+                        requestProofs(
+                            gateway,
+                            owned,
+                            () -> snapshots.stream().allMatch(Snapshot::isClosed))));
   }
 
   /** Returns whether the timestamp is known to be fresh for the normalized {@code spans}. */
@@ -65,14 +81,21 @@ private final GatewayContext gateway;
     return listRequiredSpans(spans).isEmpty();
   }
 
-  /** Completes once {@code spans} are proven, or fails with 57P03 by the deadline of {@code caller}. */
-  CompletableFuture<Void> proveSpans(GatewayContext caller, List<Span> spans, BooleanSupplier isCancelled) {
-    return requestProofs(caller, listRequiredSpans(spans), isCancelled).thenRun(() -> {
-      List<Span> missing = listRequiredSpans(spans);
-      if (!missing.isEmpty()) {
-        throw caller.toException(caller.node().getLayout().locateKey(missing.getFirst().start()).getGroupId(), new Response.Unavailable());
-      }
-    });
+  /**
+   * Completes once {@code spans} are proven, or fails with 57P03 by the deadline of {@code caller}.
+   */
+  CompletableFuture<Void> proveSpans(
+      GatewayContext caller, List<Span> spans, BooleanSupplier isCancelled) {
+    return requestProofs(caller, listRequiredSpans(spans), isCancelled)
+        .thenRun(
+            () -> {
+              List<Span> missing = listRequiredSpans(spans);
+              if (!missing.isEmpty()) {
+                throw caller.toException(
+                    caller.node().getLayout().locateKey(missing.getFirst().start()).getGroupId(),
+                    new Response.Unavailable());
+              }
+            });
   }
 
   /** Returns whether a group of {@code spans} missed the round, which thus lacks its fences. */
@@ -82,20 +105,30 @@ private final GatewayContext gateway;
 
   private List<Span> listRequiredSpans(List<Span> spans) {
     List<Span> unproven = unprovenSpans;
-    return SpanSets.intersect(spans, undecidedSpans).isEmpty() ? SpanSets.intersect(spans, unproven) : unproven;
+    return SpanSets.intersect(spans, undecidedSpans).isEmpty()
+        ? SpanSets.intersect(spans, unproven)
+        : unproven;
   }
 
   /** Makes several attempts, since any delay of a request raises the bound that it gets. */
-private CompletableFuture<Void> requestProofs(GatewayContext caller, List<Span> spans, BooleanSupplier isCancelled) {
- CompletableFuture<Void> attempts = requestBounds(caller, spans, isCancelled);
- for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT; attempt++) {
-   attempts = attempts.thenCompose(_ -> requestBounds(caller, SpanSets.intersect(spans, unprovenSpans), isCancelled));
- }
- return attempts; }
+  private CompletableFuture<Void> requestProofs(
+      GatewayContext caller, List<Span> spans, BooleanSupplier isCancelled) {
+    CompletableFuture<Void> attempts = requestBounds(caller, spans, isCancelled);
+    for (int attempt = 1; attempt < MAX_ATTEMPT_COUNT; attempt++) {
+      attempts =
+          attempts.thenCompose(
+              _ -> requestBounds(caller, SpanSets.intersect(spans, unprovenSpans), isCancelled));
+    }
+    return attempts;
+  }
 
-  private CompletableFuture<Void> requestBounds(GatewayContext caller, List<Span> spans, BooleanSupplier isCancelled) {
-    return caller.callSpans(spans,
-        (group, owned) -> new Request.GetVoteBound(group, owned, lateSpans, caller.node().getMonotonicNanos() - startNanos),
+  private CompletableFuture<Void> requestBounds(
+      GatewayContext caller, List<Span> spans, BooleanSupplier isCancelled) {
+    return caller.callSpans(
+        spans,
+        (group, owned) ->
+            new Request.GetVoteBound(
+                group, owned, lateSpans, caller.node().getMonotonicNanos() - startNanos),
         _ -> CallOptions.DEFAULT.withCancellation(isCancelled),
         (request, response) -> {
           if (!(response instanceof Response.VoteBound bound)) {

@@ -39,11 +39,16 @@ final class SiteTimestamps {
 
   /** Returns the parts of {@code spans} that no site has confirmed. */
   CompletableFuture<List<Span>> confirmSpans(List<Span> spans) {
-return Futures.collectAll(partitionByLeaderSite(node, spans).entrySet().stream().map(entry -> confirmSite(entry.getKey(), entry.getValue())).toList()).thenApply(SiteTimestamps::flattenSpans);
-}
+    return Futures.collectAll(
+            partitionByLeaderSite(node, spans).entrySet().stream()
+                .map(entry -> confirmSite(entry.getKey(), entry.getValue()))
+                .toList())
+        .thenApply(SiteTimestamps::flattenSpans);
+  }
 
-/** Returns each group's part of {@code spans}, by the site of its leader. */
-static Map<SiteId, List<List<Span>>> partitionByLeaderSite(NodeServices node, List<Span> spans) { Layout layout = node.getLayout();
+  /** Returns each group's part of {@code spans}, by the site of its leader. */
+  static Map<SiteId, List<List<Span>>> partitionByLeaderSite(NodeServices node, List<Span> spans) {
+    Layout layout = node.getLayout();
     Map<SiteId, List<List<Span>>> groupSpansBySite = new TreeMap<>();
     KeyOwnership.partitionSpans(layout, spans)
         .forEach(

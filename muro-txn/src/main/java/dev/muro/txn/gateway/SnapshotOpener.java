@@ -42,8 +42,10 @@ final class SnapshotOpener {
     if (gateway.deadline().confirmsReads()) {
       return askLeaders(schemaVersion, spans, timestamps);
     }
-    if (spans.equals(List.of(Span.ALL))) { return gateway.clusterSnapshots().openSnapshot(gateway, schemaVersion); }
-return new SiteTimestamps(node, timestamps::add)
+    if (spans.equals(List.of(Span.ALL))) {
+      return gateway.clusterSnapshots().openSnapshot(gateway, schemaVersion);
+    }
+    return new SiteTimestamps(node, timestamps::add)
         .confirmSpans(spans)
         .thenCompose(remainingSpans -> askLeaders(schemaVersion, remainingSpans, timestamps));
   }

@@ -1,33 +1,36 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.replica.GroupRoute;
-import java.util.ArrayList;
-import dev.muro.txn.routing.CallOptions;
-import dev.muro.common.Cancellable;
-import java.util.concurrent.CompletableFuture;
-import java.util.List;
 import dev.muro.common.NodeId;
-import dev.muro.txn.routing.NodeServices;
-import dev.muro.txn.protocol.Request;
-import dev.muro.txn.protocol.Response;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import dev.muro.txn.routing.StatementDeadline;
-import dev.muro.txn.protocol.Timeouts;
 import dev.muro.net.TrafficClass;
+import dev.muro.replica.GroupRoute;
+import dev.muro.txn.protocol.Request;
+import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.routing.CallOptions;
+import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.routing.StatementDeadline;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
 /** One round of requests for the vote bounds of some keys. Confined to the node loop. */
 final class VoteBoundCollector {
   /** How long a node waits for the leaders in its own site on behalf of another gateway. */
   private static final long DELEGATE_WAIT_NANOS = 40 * Timeouts.MILLISECOND;
 
-/** After this silence, a round ends without a group. It is the margin for the proofs of {@link LateGroups}. */
-private static final long SILENCE_NANOS = 200 * Timeouts.MILLISECOND;
+  /**
+   * After this silence, a round ends without a group. It is the margin for the proofs of {@link
+   * LateGroups}.
+   */
+  private static final long SILENCE_NANOS = 200 * Timeouts.MILLISECOND;
 
-private static final long POLL_INTERVAL_NANOS = 20 * Timeouts.MILLISECOND;
+  private static final long POLL_INTERVAL_NANOS = 20 * Timeouts.MILLISECOND;
 
-/** Bounds the wait for a leader that answers slowly to one second, and the round trip. */
-private static final int MAX_POLL_COUNT = 50;
+  /** Bounds the wait for a leader that answers slowly to one second, and the round trip. */
+  private static final int MAX_POLL_COUNT = 50;
 
   private final GatewayContext gateway;
   private final NodeServices node;
@@ -43,24 +46,38 @@ private static final int MAX_POLL_COUNT = 50;
   }
 
   /** Asks each leader of {@code spans}, and combines the prompt answers. */
-CompletableFuture<Response.VoteBound> collectFromLeaders(List<Span> spans) {
- node.schedule(DELEGATE_WAIT_NANOS, this::completeRound);
- return awaitAnswers(askLeaders(spans)); }
+  CompletableFuture<Response.VoteBound> collectFromLeaders(List<Span> spans) {
+    node.schedule(DELEGATE_WAIT_NANOS, this::completeRound);
+    return awaitAnswers(askLeaders(spans));
+  }
 
-  /** Combines the answers of all responsive leaders of {@code spans}. One node asks those of its site, if it leads many groups. */
-  CompletableFuture<Response.VoteBound> collectFromSites(List<Span> spans) { schedulePoll(spans, 0, false);
-    return awaitAnswers(CompletableFuture.allOf(SiteTimestamps.partitionByLeaderSite(node, spans).entrySet().stream()
-        .map(entry -> askSite(entry.getKey(), entry.getValue())).toArray(CompletableFuture<?>[]::new)));
+  /**
+   * Combines the answers of all responsive leaders of {@code spans}. One node asks those of its
+   * site, if it leads many groups.
+   */
+  CompletableFuture<Response.VoteBound> collectFromSites(List<Span> spans) {
+    schedulePoll(spans, 0, false);
+    return awaitAnswers(
+        CompletableFuture.allOf(
+            SiteTimestamps.partitionByLeaderSite(node, spans).entrySet().stream()
+                .map(entry -> askSite(entry.getKey(), entry.getValue()))
+                .toArray(CompletableFuture<?>[]::new)));
   }
 
   private CompletableFuture<Void> askSite(SiteId site, List<List<Span>> groupSpans) {
     List<Span> spans = SpanSets.normalize(SiteTimestamps.flattenSpans(groupSpans));
-    NodeId delegate = groupSpans.size() < SiteTimestamps.MIN_DELEGATED_GROUP_COUNT ? null : node.findReachableNeighbor(site);
+    NodeId delegate =
+        groupSpans.size() < SiteTimestamps.MIN_DELEGATED_GROUP_COUNT
+            ? null
+            : node.findReachableNeighbor(site);
     if (delegate == null) {
       return askLeaders(spans);
     }
     CompletableFuture<List<Span>> remainingSpans = new CompletableFuture<>();
-    node.sendRequest(delegate, new Request.CollectVoteBounds(spans, lateSpans), TrafficClass.FOREGROUND,
+    node.sendRequest(
+        delegate,
+        new Request.CollectVoteBounds(spans, lateSpans),
+        TrafficClass.FOREGROUND,
         node.getRoundTripNanos(delegate) + 2 * DELEGATE_WAIT_NANOS,
         response -> {
           if (response instanceof Response.VoteBound bound) {
@@ -74,7 +91,9 @@ CompletableFuture<Response.VoteBound> collectFromLeaders(List<Span> spans) {
   }
 
   private CompletableFuture<Void> askLeaders(List<Span> spans) {
-    return gateway.callSpans(spans, (group, owned) -> new Request.GetVoteBound(group, owned, lateSpans, 0),
+    return gateway.callSpans(
+        spans,
+        (group, owned) -> new Request.GetVoteBound(group, owned, lateSpans, 0),
         _ -> CallOptions.DEFAULT.withCancellation(result::isDone),
         (_, response) -> {
           if (response instanceof Response.VoteBound bound) {
@@ -84,29 +103,46 @@ CompletableFuture<Response.VoteBound> collectFromLeaders(List<Span> spans) {
   }
 
   /** Two consecutive polls must agree, since a pause of this node makes its peers seem silent. */
-private void schedulePoll(List<Span> spans, int pollCount, boolean wasOverdue) {
-  node.schedule(POLL_INTERVAL_NANOS, () -> {
-    if (result.isDone()) { return; }
-    boolean isOverdue = SpanSets.subtract(spans, listAnsweredSpans()).stream().flatMap(span -> node.getLayout().partitionSpan(span).stream())
-        .allMatch(segment -> isOverdue(segment.route(), pollCount));
-    if (isOverdue && wasOverdue) { completeRound(); } else { schedulePoll(spans, pollCount + 1, isOverdue); }
-  });
-}
+  private void schedulePoll(List<Span> spans, int pollCount, boolean wasOverdue) {
+    node.schedule(
+        POLL_INTERVAL_NANOS,
+        () -> {
+          if (result.isDone()) {
+            return;
+          }
+          boolean isOverdue =
+              SpanSets.subtract(spans, listAnsweredSpans()).stream()
+                  .flatMap(span -> node.getLayout().partitionSpan(span).stream())
+                  .allMatch(segment -> isOverdue(segment.route(), pollCount));
+          if (isOverdue && wasOverdue) {
+            completeRound();
+          } else {
+            schedulePoll(spans, pollCount + 1, isOverdue);
+          }
+        });
+  }
 
-private boolean isOverdue(GroupRoute route, int pollCount) {
-  return gateway.caller().isUnresponsive(route, SILENCE_NANOS) || (pollCount - MAX_POLL_COUNT) * POLL_INTERVAL_NANOS >= node.getRoundTripNanos(route.leader());
-}
+  private boolean isOverdue(GroupRoute route, int pollCount) {
+    return gateway.caller().isUnresponsive(route, SILENCE_NANOS)
+        || (pollCount - MAX_POLL_COUNT) * POLL_INTERVAL_NANOS
+            >= node.getRoundTripNanos(route.leader());
+  }
 
-private List<Span> listAnsweredSpans() { return SpanSets.normalize(answers.stream().flatMap(each -> each.spans().stream()).toList()); }
+  private List<Span> listAnsweredSpans() {
+    return SpanSets.normalize(answers.stream().flatMap(each -> each.spans().stream()).toList());
+  }
 
-private CompletableFuture<Response.VoteBound> awaitAnswers(CompletableFuture<Void> calls) {
- node.getLoop().detach(calls.thenRun(this::completeRound)); return result; }
+  private CompletableFuture<Response.VoteBound> awaitAnswers(CompletableFuture<Void> calls) {
+    node.getLoop().detach(calls.thenRun(this::completeRound));
+    return result;
+  }
 
   private void completeRound() {
-    result.complete(new Response.VoteBound(
-        listAnsweredSpans(),
-        answers.stream().mapToLong(Response.VoteBound::timestamp).max().orElse(0),
-        answers.stream().flatMap(answer -> answer.undecidedRanges().stream()).toList(),
-        answers.stream().mapToLong(Response.VoteBound::fencedVersion).max().orElse(0)));
+    result.complete(
+        new Response.VoteBound(
+            listAnsweredSpans(),
+            answers.stream().mapToLong(Response.VoteBound::timestamp).max().orElse(0),
+            answers.stream().flatMap(answer -> answer.undecidedRanges().stream()).toList(),
+            answers.stream().mapToLong(Response.VoteBound::fencedVersion).max().orElse(0)));
   }
 }

@@ -44,16 +44,20 @@ public sealed interface Request {
   }
 
   /**
- * Asks for a {@link Response.VoteBound}, which waits for no prepare.
- *
- * @param lateSpans the keys of the groups whose bounds the caller may not get
- * @param ageNanos the bound need not cover what happened within this time before the request
- */
-record GetVoteBound(GroupId group, List<Span> spans, List<Span> lateSpans, long ageNanos) implements ToGroup {
-  @Override public List<KeyRange> listRanges() { return KeyRange.ofSpans(spans); }
-}
+   * Asks for a {@link Response.VoteBound}, which waits for no prepare.
+   *
+   * @param lateSpans the keys of the groups whose bounds the caller may not get
+   * @param ageNanos the bound need not cover what happened within this time before the request
+   */
+  record GetVoteBound(GroupId group, List<Span> spans, List<Span> lateSpans, long ageNanos)
+      implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return KeyRange.ofSpans(spans);
+    }
+  }
 
-/** Asks any copy which timestamps it can serve by itself within {@code maxStalenessNanos}. */
+  /** Asks any copy which timestamps it can serve by itself within {@code maxStalenessNanos}. */
   record GetStaleBounds(GroupId group, long maxStalenessNanos) implements ToGroup {}
 
   /**
@@ -209,9 +213,9 @@ record GetVoteBound(GroupId group, List<Span> spans, List<Span> lateSpans, long 
   record CollectFreshTimestamps(List<Span> spans) implements Request {}
 
   /** Asks any node for the combined answers to {@link GetVoteBound} that it gets promptly. */
-record CollectVoteBounds(List<Span> spans, List<Span> lateSpans) implements Request {}
+  record CollectVoteBounds(List<Span> spans, List<Span> lateSpans) implements Request {}
 
-/** Asks for the node's wall clock. */
+  /** Asks for the node's wall clock. */
   record GetWallTime() implements Request {}
 
   /** A gateway has a long-running snapshot at {@code timestamp}, whose versions must stay. */

@@ -1,8 +1,8 @@
 package dev.muro.txn.protocol;
 
-import dev.muro.common.Span;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
+import dev.muro.common.Span;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadResult;
@@ -53,17 +53,19 @@ public sealed interface Response {
       implements Response {}
 
   /**
- * Answers {@code GetVoteBound}. A commit's timestamp is its highest vote, so the highest bound of
- * all groups is at or above every acknowledged commit.
- *
- * @param spans the keys of the groups that have answered
- * @param timestamp at or above their commits and the votes that they have sent
- * @param undecidedRanges the ranges of their prepares that also have a vote in the late spans
- * @param fencedVersion the highest schema version that one of their fences demands, or 0
- */
-record VoteBound(List<Span> spans, long timestamp, List<KeyRange> undecidedRanges, long fencedVersion) implements Response {}
+   * Answers {@code GetVoteBound}. A commit's timestamp is its highest vote, so the highest bound of
+   * all groups is at or above every acknowledged commit.
+   *
+   * @param spans the keys of the groups that have answered
+   * @param timestamp at or above their commits and the votes that they have sent
+   * @param undecidedRanges the ranges of their prepares that also have a vote in the late spans
+   * @param fencedVersion the highest schema version that one of their fences demands, or 0
+   */
+  record VoteBound(
+      List<Span> spans, long timestamp, List<KeyRange> undecidedRanges, long fencedVersion)
+      implements Response {}
 
-/**
+  /**
    * A copy can serve timestamps from {@code lowest} to {@code closed}.
    *
    * @param proofs newest first. The last is at or below {@code lowest}

@@ -171,14 +171,19 @@ public final class GroupCaller {
     }
   }
 
-  /** Returns whether the leader of {@code route} is unreachable, or has served nothing for {@code nanos}. */
-public boolean isUnresponsive(GroupRoute route, long nanos) {
-  long nowNanos = node.getMonotonicNanos();
-  return !node.isReachable(route.leader()) || outages.getOutageNanos(route.getGroupId()) >= nanos
-     || nowNanos - silentSinceNanos.getOrDefault(route.leader(), nowNanos) >= nanos + node.getRoundTripNanos(route.leader());
-}
+  /**
+   * Returns whether the leader of {@code route} is unreachable, or has served nothing for {@code
+   * nanos}.
+   */
+  public boolean isUnresponsive(GroupRoute route, long nanos) {
+    long nowNanos = node.getMonotonicNanos();
+    return !node.isReachable(route.leader())
+        || outages.getOutageNanos(route.getGroupId()) >= nanos
+        || nowNanos - silentSinceNanos.getOrDefault(route.leader(), nowNanos)
+            >= nanos + node.getRoundTripNanos(route.leader());
+  }
 
-private boolean lacksReachableMajority(GroupId group) {
+  private boolean lacksReachableMajority(GroupId group) {
     GroupRoute route = node.getLayout().findGroupOrSuccessor(group);
     return route != null && !node.reachesMajority(route);
   }
@@ -522,7 +527,9 @@ private boolean lacksReachableMajority(GroupId group) {
           || (request instanceof Request.SnapshotRead
               && (isConfirmed || !request.group().equals(GroupDescriptor.SYSTEM_GROUP))
               && deadline.isCancelled())
-          || ((request instanceof Request.GetFreshTimestamp || request instanceof Request.GetVoteBound) && deadline.isCancelled());
+          || ((request instanceof Request.GetFreshTimestamp
+                  || request instanceof Request.GetVoteBound)
+              && deadline.isCancelled());
     }
 
     private RetryPolicy.ClusterState describeCluster() {

@@ -1,6 +1,5 @@
 package dev.muro.txn.server;
 
-import java.util.Objects;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -23,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 
 /** What the components of one replica share. */
 public record GroupContext(
@@ -119,12 +119,18 @@ public record GroupContext(
         && (getGroupId().equals(GroupDescriptor.SYSTEM_GROUP)
             || replica.getLoadCapacity() != LoadCapacity.NONE);
   }
-/** Returns a timestamp at or above the applied commits and votes, and the known outcomes. */
-public long computeHighestVote() {
-  long highest = getLimits().lastCommitTimestamp();
-  for (UnresolvedPrepare prepare : state().getPrepares()) {
-    highest = Math.max(highest, Math.max(prepare.getVoteTimestamp(), Objects.requireNonNullElse(prepare.getOutcomeTimestamp(), 0L)));
+
+  /** Returns a timestamp at or above the applied commits and votes, and the known outcomes. */
+  public long computeHighestVote() {
+    long highest = getLimits().lastCommitTimestamp();
+    for (UnresolvedPrepare prepare : state().getPrepares()) {
+      highest =
+          Math.max(
+              highest,
+              Math.max(
+                  prepare.getVoteTimestamp(),
+                  Objects.requireNonNullElse(prepare.getOutcomeTimestamp(), 0L)));
+    }
+    return highest;
   }
-  return highest;
-}
 }

@@ -87,7 +87,7 @@ public final class LeaderLog {
   private final ArrayDeque<WrittenKeys.Registration<Entry>> registrations = new ArrayDeque<>();
 
   private final VoteHistory voteHistory;
-private boolean capacityPollScheduled;
+  private boolean capacityPollScheduled;
   private long unappliedBytes;
   private long lastIndex;
   private long highestVisibleTimestamp;
@@ -96,9 +96,12 @@ private boolean capacityPollScheduled;
     this.pendingWrites = pendingWrites;
     this.group = group;
     this.copy = copy;
-voteHistory = new VoteHistory(group.node().getMonotonicNanos(), group.computeHighestVote()); }
+    voteHistory = new VoteHistory(group.node().getMonotonicNanos(), group.computeHighestVote());
+  }
 
-public VoteHistory getVoteHistory() { return voteHistory; }
+  public VoteHistory getVoteHistory() {
+    return voteHistory;
+  }
 
   /**
    * Appends a commit and answers {@code call} when it is applied. Returns false if rejected.
@@ -218,10 +221,13 @@ public VoteHistory getVoteHistory() { return voteHistory; }
       return false;
     }
     lastIndex = index;
-voteHistory.recordTimestamp(group.node().getMonotonicNanos(), switch (command) {
- case Command.RaiseVote vote -> vote.timestamp();
- case Command.Fence fence -> fence.fence().snapshotBound();
- default -> timestamp; });
+    voteHistory.recordTimestamp(
+        group.node().getMonotonicNanos(),
+        switch (command) {
+          case Command.RaiseVote vote -> vote.timestamp();
+          case Command.Fence fence -> fence.fence().snapshotBound();
+          default -> timestamp;
+        });
     pendingWrites.addEntry(lastIndex, command);
     unappliedBytes += encoded.length();
     List<StagedSpan> stagedSpans =

@@ -1,6 +1,7 @@
 package dev.muro.txn.server;
 
 import dev.muro.txn.protocol.Timeouts;
+
 /** The highest timestamp that a leader had assigned at each recent monotonic time. */
 public final class VoteHistory {
   private static final long BUCKET_NANOS = 8 * Timeouts.MILLISECOND;
@@ -24,16 +25,20 @@ public final class VoteHistory {
   /** Records a {@code timestamp} of which no client knew before {@code nanos}. */
   public void recordTimestamp(long nanos, long timestamp) {
     long bucket = Math.floorDiv(nanos, BUCKET_NANOS);
-    for (long reused = Math.max(newestBucket, bucket - BUCKET_COUNT) + 1; reused <= bucket; reused++) {
+    for (long reused = Math.max(newestBucket, bucket - BUCKET_COUNT) + 1;
+        reused <= bucket;
+        reused++) {
       baseTimestamp = Math.max(baseTimestamp, highestTimestamps[getIndex(reused)]);
       highestTimestamps[getIndex(reused)] = 0;
     }
     newestBucket = Math.max(newestBucket, bucket);
-    // An earlier leader may have voted for an inherited prepare long before this replica applied it.
+    // An earlier leader may have voted for an inherited prepare long before this replica applied
+    // it.
     if (bucket <= startBucket || bucket <= newestBucket - BUCKET_COUNT) {
       baseTimestamp = Math.max(baseTimestamp, timestamp);
     } else {
-      highestTimestamps[getIndex(bucket)] = Math.max(highestTimestamps[getIndex(bucket)], timestamp);
+      highestTimestamps[getIndex(bucket)] =
+          Math.max(highestTimestamps[getIndex(bucket)], timestamp);
     }
   }
 

@@ -64,9 +64,11 @@ public final class UnresolvedPrepare {
   }
 
   /** Returns the monotonic time before which nobody knew the outcome. */
-public long getEarliestDecisionNanos() { return appliedNanos + undecidedNanos; }
+  public long getEarliestDecisionNanos() {
+    return appliedNanos + undecidedNanos;
+  }
 
-/** Returns the lowest timestamp at which it may commit. */
+  /** Returns the lowest timestamp at which it may commit. */
   public long getVoteTimestamp() {
     return Math.max(command.timestamp(), raisedTimestamp);
   }

@@ -1,13 +1,12 @@
 package dev.muro.replica.host.lifecycle;
 
-import dev.muro.raft.Configuration;
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
+import dev.muro.raft.Configuration;
 import dev.muro.raft.SnapshotMetadata;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
@@ -28,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Compares the local replicas with the directory: removes surplus ones, and gets missing ones. */
 public final class ReplicaReconciler {
@@ -44,7 +44,8 @@ public final class ReplicaReconciler {
   private final AdminClient admin;
   private final SnapshotReceiver receiver;
   private final Rpc<Request, Response> snapshotRpc;
-  private final LastCopyGuard lastCopies; private final Predicate<NodeId> isReachable;
+  private final LastCopyGuard lastCopies;
+  private final Predicate<NodeId> isReachable;
   private final Set<GroupId> runningChecks = new LinkedHashSet<>();
 
   /** The missing replicas that no leader has started to send in time. */
@@ -61,7 +62,9 @@ public final class ReplicaReconciler {
       AdminClient admin,
       SnapshotReceiver receiver,
       Rpc<Request, Response> snapshotRpc,
-      LastCopyGuard lastCopies, Predicate<NodeId> isReachable) { this.isReachable = isReachable;
+      LastCopyGuard lastCopies,
+      Predicate<NodeId> isReachable) {
+    this.isReachable = isReachable;
     this.lastCopies = lastCopies;
     this.context = context;
     this.replicas = replicas;
@@ -179,8 +182,10 @@ public final class ReplicaReconciler {
         sinceNanos.put(groupId, due ? nowNanos : missingNanos);
         if (due) {
           overdueGroups.put(groupId, route.descriptor());
-
-          } if (due || !route.descriptor().voters().stream().allMatch(isReachable)) { solicitIfCurrent(route.descriptor(), due); }
+        }
+        if (due || !route.descriptor().voters().stream().allMatch(isReachable)) {
+          solicitIfCurrent(route.descriptor(), due);
+        }
       }
     }
     missingSinceNanos = sinceNanos;
@@ -189,45 +194,81 @@ public final class ReplicaReconciler {
   }
 
   /** Offers replicas to the absent voters of promotions that have lost their leader. */
-public void announceInterruptedPromotions() {
- for (HostedReplica replica : replicas.getActiveReplicas()) {
-  Configuration configuration = replica.getRaftGroup().getConfiguration();
-  if (replica.getLeaderHint() != null || configuration.absentProcessIds().isEmpty()) { continue; }
-  GroupId groupId = replica.getGroupId();
-  for (NodeId voter : listReachable(configuration.voters())) {
-   if (!replica.getDescriptor().voters().contains(voter)) {
-    context.loop().onComplete(snapshotRpc.call(voter, new SnapshotProtocol.AnnouncePromotion(groupId), TrafficClass.BULK, SOLICIT_TIMEOUT_NANOS),
-      (answer, failure) -> { if (failure == null) { receiver.handlePromotionAnswer(groupId, voter, answer); } });
-   }
+  public void announceInterruptedPromotions() {
+    for (HostedReplica replica : replicas.getActiveReplicas()) {
+      Configuration configuration = replica.getRaftGroup().getConfiguration();
+      if (replica.getLeaderHint() != null || configuration.absentProcessIds().isEmpty()) {
+        continue;
+      }
+      GroupId groupId = replica.getGroupId();
+      for (NodeId voter : listReachable(configuration.voters())) {
+        if (!replica.getDescriptor().voters().contains(voter)) {
+          context
+              .loop()
+              .onComplete(
+                  snapshotRpc.call(
+                      voter,
+                      new SnapshotProtocol.AnnouncePromotion(groupId),
+                      TrafficClass.BULK,
+                      SOLICIT_TIMEOUT_NANOS),
+                  (answer, failure) -> {
+                    if (failure == null) {
+                      receiver.handlePromotionAnswer(groupId, voter, answer);
+                    }
+                  });
+        }
+      }
+    }
   }
- }
-}
 
-public List<GroupDescriptor> getOverdueGroups() {
+  public List<GroupDescriptor> getOverdueGroups() {
     return List.copyOf(overdueGroups.values());
   }
 
   /**
    * First makes sure that {@code descriptor} is current. Otherwise a replica that missed its own
-   * removal could recreate its former peers, and the group would exist twice. A recovery token of this node replaces the answers of the silent voters, since this node has worked only with its holders.
-*/ private void solicitIfCurrent(GroupDescriptor descriptor, boolean isOverdue) { GroupId groupId = descriptor.groupId();
+   * removal could recreate its former peers, and the group would exist twice. A recovery token of
+   * this node replaces the answers of the silent voters, since this node has worked only with its
+   * holders.
+   */
+  private void solicitIfCurrent(GroupDescriptor descriptor, boolean isOverdue) {
+    GroupId groupId = descriptor.groupId();
     GroupRoute system = context.directory().findNewestRoute(GroupDescriptor.SYSTEM_GROUP);
     List<NodeId> witnesses = system == null ? List.of() : system.descriptor().voters();
     List<NodeId> voters =
         descriptor.voters().stream().filter(voter -> !context.topology().isRemoved(voter)).toList();
-    context.loop().detach(fetchFromReachable(voters).thenAcceptBoth(fetchFromReachable(witnesses), (voterCount, witnessCount) -> {
- GroupRoute newest = context.directory().findNewestRoute(groupId);
- boolean isCurrent = witnessCount > witnesses.size() / 2 && newest != null && newest.descriptor().equals(descriptor);
- if (isCurrent && voterCount == voters.size()) {
-   if (isOverdue) { solicitFromNextVoter(descriptor); }
- } else if (isOverdue) { solicitAsAbsentVoter(descriptor);
- } else if (isCurrent) { solicit(new SnapshotProtocol.Solicit(groupId, 0, 0, /* requiresToken= */ true), listReachable(voters)); }
-}));
-}
+    context
+        .loop()
+        .detach(
+            fetchFromReachable(voters)
+                .thenAcceptBoth(
+                    fetchFromReachable(witnesses),
+                    (voterCount, witnessCount) -> {
+                      GroupRoute newest = context.directory().findNewestRoute(groupId);
+                      boolean isCurrent =
+                          witnessCount > witnesses.size() / 2
+                              && newest != null
+                              && newest.descriptor().equals(descriptor);
+                      if (isCurrent && voterCount == voters.size()) {
+                        if (isOverdue) {
+                          solicitFromNextVoter(descriptor);
+                        }
+                      } else if (isOverdue) {
+                        solicitAsAbsentVoter(descriptor);
+                      } else if (isCurrent) {
+                        solicit(
+                            new SnapshotProtocol.Solicit(groupId, 0, 0, /* requiresToken= */ true),
+                            listReachable(voters));
+                      }
+                    }));
+  }
 
-private CompletableFuture<Integer> fetchFromReachable(List<NodeId> nodes) { return context.directory().fetchFromAll(listReachable(nodes)); }
+  private CompletableFuture<Integer> fetchFromReachable(List<NodeId> nodes) {
+    return context.directory().fetchFromAll(listReachable(nodes));
+  }
 
-private List<NodeId> listReachable(List<NodeId> nodes) { return nodes.stream().filter(isReachable).toList();
+  private List<NodeId> listReachable(List<NodeId> nodes) {
+    return nodes.stream().filter(isReachable).toList();
   }
 
   /**
@@ -238,7 +279,9 @@ private List<NodeId> listReachable(List<NodeId> nodes) { return nodes.stream().f
     long processId = replicas.findAbsentProcessId(descriptor.groupId());
     if (processId != 0) {
       solicit(
-          new SnapshotProtocol.Solicit(descriptor.groupId(), 0, processId, /* requiresToken= */ false), descriptor.voters());
+          new SnapshotProtocol.Solicit(
+              descriptor.groupId(), 0, processId, /* requiresToken= */ false),
+          descriptor.voters());
     }
   }
 

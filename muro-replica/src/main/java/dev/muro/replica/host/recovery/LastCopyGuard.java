@@ -1,8 +1,7 @@
 package dev.muro.replica.host.recovery;
 
-import dev.muro.common.NodeId;
-import java.util.function.Predicate;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.replica.GroupDescriptor;
@@ -13,6 +12,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 
 /**
  * Keeps a replica that has missed a split from deleting the keys of a group that has lost all its
@@ -23,11 +23,13 @@ public final class LastCopyGuard {
   private static final long VALIDITY_NANOS = TimeUnit.SECONDS.toNanos(60);
 
   private final NodeContext context;
-  private final AdminClient admin; private final Predicate<NodeId> isReachable;
+  private final AdminClient admin;
+  private final Predicate<NodeId> isReachable;
   private final Set<GroupId> runningChecks = new LinkedHashSet<>();
   private final Set<GroupId> checkedGroups = new LinkedHashSet<>();
 
-  public LastCopyGuard(NodeContext context, AdminClient admin, Predicate<NodeId> isReachable) { this.isReachable = isReachable;
+  public LastCopyGuard(NodeContext context, AdminClient admin, Predicate<NodeId> isReachable) {
+    this.isReachable = isReachable;
     this.context = context;
     this.admin = admin;
   }

@@ -43,16 +43,24 @@ public final class SnapshotProtocol {
    * @param mergeIndex the index of a merge that the caller cannot apply; or 0 if the caller is a
    *     voter without a replica, which the group's leader would serve if it had one
    * @param absentProcessId unless 0, the snapshot's configuration must name it
- * @param requiresToken whether the receiver must hold a recovery token of the caller
- */
-public record Solicit(GroupId groupId, long mergeIndex, long absentProcessId, boolean requiresToken) implements Request {
- public Solicit(GroupId groupId, long mergeIndex) { this(groupId, mergeIndex, 0, false); } }
+   * @param requiresToken whether the receiver must hold a recovery token of the caller
+   */
+  public record Solicit(
+      GroupId groupId, long mergeIndex, long absentProcessId, boolean requiresToken)
+      implements Request {
+    public Solicit(GroupId groupId, long mergeIndex) {
+      this(groupId, mergeIndex, 0, false);
+    }
+  }
 
-/** Tells a node that a leaderless group has begun to promote it, which no route shows yet. */
-public record AnnouncePromotion(GroupId groupId) implements Request {}
+  /** Tells a node that a leaderless group has begun to promote it, which no route shows yet. */
+  public record AnnouncePromotion(GroupId groupId) implements Request {}
 
-/** The receiver of an {@link AnnouncePromotion} has never had a replica in the process {@code processId}. */
-record AbsentProcess(long processId) implements Response {}
+  /**
+   * The receiver of an {@link AnnouncePromotion} has never had a replica in the process {@code
+   * processId}.
+   */
+  record AbsentProcess(long processId) implements Response {}
 
   /** Asks a voter for the {@link SendCost} of a snapshot to {@code destination}. */
   record EstimateSendCost(NodeId destination) implements Request {}

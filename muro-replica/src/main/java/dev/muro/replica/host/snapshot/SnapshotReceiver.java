@@ -67,7 +67,7 @@ public final class SnapshotReceiver {
       }
       case Solicit solicit -> CompletableFuture.completedFuture(handleSolicit(source, solicit));
       case SnapshotProtocol.AnnouncePromotion(GroupId groupId) -> describeAbsentProcess(groupId);
-case SnapshotProtocol.EstimateSendCost(NodeId destination) ->
+      case SnapshotProtocol.EstimateSendCost(NodeId destination) ->
           CompletableFuture.completedFuture(
               new SnapshotProtocol.SendCost(delegate.estimateCostNanos(destination)));
       case SnapshotProtocol.Delegate poll ->
@@ -141,21 +141,29 @@ case SnapshotProtocol.EstimateSendCost(NodeId destination) ->
   }
 
   private CompletableFuture<Response> describeAbsentProcess(GroupId groupId) {
- long processId = replicas.findAbsentProcessId(groupId);
- return processId == 0 || replicas.isPresent(groupId) || isReceiving(groupId) ? refuse("this node is not absent from " + groupId) : CompletableFuture.completedFuture(new SnapshotProtocol.AbsentProcess(processId));
-}
+    long processId = replicas.findAbsentProcessId(groupId);
+    return processId == 0 || replicas.isPresent(groupId) || isReceiving(groupId)
+        ? refuse("this node is not absent from " + groupId)
+        : CompletableFuture.completedFuture(new SnapshotProtocol.AbsentProcess(processId));
+  }
 
-/** Sends {@code voter} a replica if its {@code answer} names the process that the group has promoted. */
-public void handlePromotionAnswer(GroupId groupId, NodeId voter, Response answer) {
- if (answer instanceof SnapshotProtocol.AbsentProcess(long processId)) { handleSolicit(voter, new Solicit(groupId, 0, processId, /* requiresToken= */ false)); }
-}
+  /**
+   * Sends {@code voter} a replica if its {@code answer} names the process that the group has
+   * promoted.
+   */
+  public void handlePromotionAnswer(GroupId groupId, NodeId voter, Response answer) {
+    if (answer instanceof SnapshotProtocol.AbsentProcess(long processId)) {
+      handleSolicit(voter, new Solicit(groupId, 0, processId, /* requiresToken= */ false));
+    }
+  }
 
-private Response handleSolicit(NodeId source, Solicit solicit) {
+  private Response handleSolicit(NodeId source, Solicit solicit) {
     HostedReplica replica = replicas.findActiveReplica(solicit.groupId());
     boolean postponedMerge = solicit.mergeIndex() > 0;
     if (replica == null
         || replica.getAppliedIndex() < solicit.mergeIndex()
-        || (solicit.requiresToken() && !replica.getRaftGroup().holdsTokenOf(source)) || (solicit.absentProcessId() != 0
+        || (solicit.requiresToken() && !replica.getRaftGroup().holdsTokenOf(source))
+        || (solicit.absentProcessId() != 0
             && !replica
                 .getAppliedConfiguration()
                 .absentProcessIds()

@@ -294,7 +294,7 @@ public final class PrepareTracker {
       applied.recordOutcome(
           request.timestamp(),
           prepare.queried ? 0 : Timeouts.subtractDriftMargin(request.undecidedNanos()));
-log.getVoteHistory().recordTimestamp(applied.getEarliestDecisionNanos(), request.timestamp());
+      log.getVoteHistory().recordTimestamp(applied.getEarliestDecisionNanos(), request.timestamp());
       wakeListener.run();
     }
   }

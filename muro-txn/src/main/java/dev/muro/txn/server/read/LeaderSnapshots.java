@@ -1,12 +1,10 @@
 package dev.muro.txn.server.read;
 
-import dev.muro.replica.GroupRoute;
-import java.util.function.Predicate;
-import dev.muro.common.Span;
-import dev.muro.txn.protocol.Timeouts;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.GroupId;
+import dev.muro.common.Span;
+import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
@@ -14,6 +12,7 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.protocol.StagedSpan;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.server.Call;
 import dev.muro.txn.server.GroupContext;
@@ -30,6 +29,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** Serves lock-free reads at a leader, and the timestamps that let other copies serve them. */
@@ -169,63 +169,96 @@ public final class LeaderSnapshots {
   }
 
   /** Answers {@code request} without waiting for any prepare. */
-public void replyVoteBound(Request.GetVoteBound request, Call call) {
-  List<KeyRange> ranges = request.listRanges();
-  if (!admitVoteQuery(ranges, call, () -> replyVoteBound(request, call))) { return; }
-  long timestamp = tracker.getChains().getHighestVoteTimestamp();
-  if (request.ageNanos() == 0 || tracker.getChains().hasInheritedChains()) {
-    timestamp = Math.max(timestamp, Math.max(advancer.pickReadTimestamp(), group.computeHighestVote()));
-  } else {
-    long nowNanos = group.node().getMonotonicUpperBoundNanos(group.node().getMonotonicNanos() - request.ageNanos());
-    long coveredNanos = nowNanos - Timeouts.subtractDriftMargin(request.ageNanos());
-    timestamp = Math.max(timestamp, Math.max(log.getVoteHistory().findBoundAt(coveredNanos), group.state().getMergeTimestamp()));
-  }
-  List<KeyRange> undecidedRanges = new ArrayList<>(0);
-  if (!request.lateSpans().isEmpty()) {
-    for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
-      // A prepare above the bound had no vote at the covered time, so it was not acknowledged.
-      if (!hasOutcome(prepare) && prepare.getCommand().timestamp() <= timestamp && hasOtherParticipantIn(prepare.getCommand(), request.lateSpans())) {
-        undecidedRanges.addAll(coverWrites(prepare.getCommand()));
+  public void replyVoteBound(Request.GetVoteBound request, Call call) {
+    List<KeyRange> ranges = request.listRanges();
+    if (!admitVoteQuery(ranges, call, () -> replyVoteBound(request, call))) {
+      return;
+    }
+    long timestamp = tracker.getChains().getHighestVoteTimestamp();
+    if (request.ageNanos() == 0 || tracker.getChains().hasInheritedChains()) {
+      timestamp =
+          Math.max(timestamp, Math.max(advancer.pickReadTimestamp(), group.computeHighestVote()));
+    } else {
+      long nowNanos =
+          group
+              .node()
+              .getMonotonicUpperBoundNanos(group.node().getMonotonicNanos() - request.ageNanos());
+      long coveredNanos = nowNanos - Timeouts.subtractDriftMargin(request.ageNanos());
+      timestamp =
+          Math.max(
+              timestamp,
+              Math.max(
+                  log.getVoteHistory().findBoundAt(coveredNanos),
+                  group.state().getMergeTimestamp()));
+    }
+    List<KeyRange> undecidedRanges = new ArrayList<>(0);
+    if (!request.lateSpans().isEmpty()) {
+      for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
+        // A prepare above the bound had no vote at the covered time, so it was not acknowledged.
+        if (!hasOutcome(prepare)
+            && prepare.getCommand().timestamp() <= timestamp
+            && hasOtherParticipantIn(prepare.getCommand(), request.lateSpans())) {
+          undecidedRanges.addAll(coverWrites(prepare.getCommand()));
+        }
       }
     }
+    call.sendReply(
+        new Response.VoteBound(
+            request.spans(),
+            timestamp,
+            undecidedRanges,
+            group.state().getFences().getHighestVersion()));
   }
-  call.sendReply(new Response.VoteBound(request.spans(), timestamp, undecidedRanges, group.state().getFences().getHighestVersion()));
-}
 
-private boolean hasOtherParticipantIn(Command.Prepare prepare, List<Span> spans) {
-  for (GroupId participant : prepare.participants()) {
-    GroupRoute route = group.node().getLayout().findGroupOrSuccessor(participant);
-    if (!participant.equals(group.getGroupId()) && (route == null || route.descriptor().overlapsSpans(spans))) {
-      return true;
+  private boolean hasOtherParticipantIn(Command.Prepare prepare, List<Span> spans) {
+    for (GroupId participant : prepare.participants()) {
+      GroupRoute route = group.node().getLayout().findGroupOrSuccessor(participant);
+      if (!participant.equals(group.getGroupId())
+          && (route == null || route.descriptor().overlapsSpans(spans))) {
+        return true;
+      }
     }
-  }
-  return false;
-}
-
-/** Like {@link LeaderGate#admitRead}. An earlier leader may have raised the votes of a chain. */
-private boolean admitVoteQuery(List<KeyRange> ranges, Call call, Runnable retry) {
-  if (!gate.admitRead(ranges, KvClient.ANY_SCHEMA_VERSION, call, retry)) { return false; }
-  if (tracker.getChains().hasInheritedChains() && !gate.coversEarlierReads()) {
-    group.waitList().waitUntil(call, gate::coversEarlierReads, retry);
     return false;
   }
-  return true;
-}
 
-/** Like {@link #replyFreshTimestamp}, but reports stuck and slow prepares instead of waiting for them. */
-public void replyExceptStuckPrepares(List<KeyRange> ranges, Call call) {
-  replyExceptPrepares(ranges, call, prepare -> isAnyStuck(List.of(prepare)));
-  if (!call.isAnswered()) {
-    // A repeated request would find newer prepares, and could wait for ever.
-    group.node().schedule(3 * Timeouts.HOLD_NANOS / 4, () -> {
-      if (!call.isAnswered()) { replyExceptPrepares(ranges, call, prepare -> !hasOutcome(prepare)); }
-    });
+  /** Like {@link LeaderGate#admitRead}. An earlier leader may have raised the votes of a chain. */
+  private boolean admitVoteQuery(List<KeyRange> ranges, Call call, Runnable retry) {
+    if (!gate.admitRead(ranges, KvClient.ANY_SCHEMA_VERSION, call, retry)) {
+      return false;
+    }
+    if (tracker.getChains().hasInheritedChains() && !gate.coversEarlierReads()) {
+      group.waitList().waitUntil(call, gate::coversEarlierReads, retry);
+      return false;
+    }
+    return true;
   }
-}
 
-private void replyExceptPrepares(List<KeyRange> ranges, Call call, Predicate<UnresolvedPrepare> isReported) {
-if (!admitVoteQuery(ranges, call, () -> replyExceptPrepares(ranges, call, isReported))) { return; }
-List<UnresolvedPrepare> awaited = new ArrayList<>();
+  /**
+   * Like {@link #replyFreshTimestamp}, but reports stuck and slow prepares instead of waiting for
+   * them.
+   */
+  public void replyExceptStuckPrepares(List<KeyRange> ranges, Call call) {
+    replyExceptPrepares(ranges, call, prepare -> isAnyStuck(List.of(prepare)));
+    if (!call.isAnswered()) {
+      // A repeated request would find newer prepares, and could wait for ever.
+      group
+          .node()
+          .schedule(
+              3 * Timeouts.HOLD_NANOS / 4,
+              () -> {
+                if (!call.isAnswered()) {
+                  replyExceptPrepares(ranges, call, prepare -> !hasOutcome(prepare));
+                }
+              });
+    }
+  }
+
+  private void replyExceptPrepares(
+      List<KeyRange> ranges, Call call, Predicate<UnresolvedPrepare> isReported) {
+    if (!admitVoteQuery(ranges, call, () -> replyExceptPrepares(ranges, call, isReported))) {
+      return;
+    }
+    List<UnresolvedPrepare> awaited = new ArrayList<>();
     List<KeyRange> stuckRanges = new ArrayList<>(0);
     Set<GroupId> stuckParticipants = new LinkedHashSet<>();
     for (UnresolvedPrepare prepare : group.findPrepares(ranges, Long.MAX_VALUE)) {
