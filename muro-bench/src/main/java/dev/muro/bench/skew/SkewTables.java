@@ -89,6 +89,32 @@ final class SkewTables {
         (payment, party) -> Math.abs(payment.amount() - getCreditLimit(party)));
   }
 
+  /** Returns two joins, of which only the upper one can be skewed. */
+  Query createUpperJoin(boolean isSkewed) {
+    return createQuery(
+        """
+        SELECT b.category, count(*), sum(abs(p.amount - b.credit_limit) + a.category)
+        FROM skew_payments p JOIN skew_parties a ON a.id = p.uniform_key + 1
+        JOIN skew_parties b ON b.id = p.%s + least(a.id, 1) GROUP BY b.category\
+        """
+            .formatted(isSkewed ? "zipf_key" : "uniform_key"),
+        payment -> 1 + (isSkewed ? payment.zipfKey() : payment.uniformKey()),
+        (payment, party) -> Math.abs(payment.amount() - getCreditLimit(party)) + getCategory(1 + payment.uniformKey()));
+  }
+
+  /** Returns an aggregation with a group for each party. */
+  Query createAggregation(boolean isSkewed) {
+    return createQuery(
+        """
+        SELECT party %% %d, sum(payment_count), sum(total) FROM (
+          SELECT %s + 1 AS party, count(*) AS payment_count, sum(amount) AS total FROM skew_payments GROUP BY 1
+        ) totals GROUP BY 1\
+        """
+            .formatted(CATEGORY_COUNT, isSkewed ? "zipf_key" : "uniform_key"),
+        payment -> 1 + (isSkewed ? payment.zipfKey() : payment.uniformKey()),
+        (payment, _) -> payment.amount());
+  }
+
   /** Returns an aggregation that exchanges almost nothing, with a computation for each row. */
   Query createScan() {
     return createQuery(

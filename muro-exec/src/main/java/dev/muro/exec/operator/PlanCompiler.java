@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import dev.muro.exec.plan.AggregationStep;
+import dev.muro.exec.operator.aggregate.HeavyKeyCombiner;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
 import dev.muro.exec.operator.aggregate.AggregationOperator;
@@ -145,19 +147,7 @@ public final class PlanCompiler {
       case PlanNode.HashJoin node -> compileHashJoin(node);
       case PlanNode.PathJoin node -> compilePathJoin(node);
       case PlanNode.LookupJoin node -> compileLookupJoin(node);
-      case PlanNode.Aggregate node -> {
-        List<Expression> inputs = AggregationOperator.listInputs(node);
-        OperatorFactory input = compileBlockingInput(node.input(), inputs);
-        yield context ->
-            new AggregationOperator(
-                context,
-                node,
-                ColumnMapper.createProjection(
-                    ColumnOperator.from(input.createOperator(context)),
-                    inputs,
-                    context.evaluation()),
-                0);
-      }
+      case PlanNode.Aggregate node -> compileAggregate(node, nodeId);
       case PlanNode.Unnest node -> UnnestOperator.compile(node, compileCounted(node.input()));
       case PlanNode.Window node -> WindowOperator.compile(node, compileCounted(node.input()));
       case PlanNode.Apply node -> {
@@ -363,6 +353,17 @@ public final class PlanCompiler {
         }
         return null;
       };
+    };
+  }
+
+private OperatorFactory compileAggregate(PlanNode.Aggregate node, int nodeId) {
+    List<Expression> inputs = AggregationOperator.listInputs(node);
+    OperatorFactory input = compileBlockingInput(node.input(), inputs);
+    return context -> {
+      ColumnOperator rows = ColumnOperator.from(input.createOperator(context));
+      return node.step() == AggregationStep.COMBINE_HEAVY_KEYS
+          ? new HeavyKeyCombiner(context, node, nodeId, rows)
+          : new AggregationOperator(context, node, ColumnMapper.createProjection(rows, inputs, context.evaluation()), 0);
     };
   }
 }

@@ -126,9 +126,9 @@ public record SplittableJoin(int nodeId, PlanNode.HashJoin join) {
           true;
       case PlanNode.Limit limit -> limit.isPartial();
       case PlanNode.Aggregate aggregate ->
-          aggregate.step() == AggregationStep.PARTIAL
-              && aggregate.calls().stream().noneMatch(AggregateCall::distinct);
-      case PlanNode.HashJoin join -> getRouting(join.build()) instanceof Routing.Broadcast;
+          // The join's output has no partition key, so this step aggregates each task by itself.
+          aggregate.calls().stream().noneMatch(AggregateCall::distinct);
+      case PlanNode.HashJoin join -> getRouting(join.build()) instanceof Routing.Broadcast || join.build() instanceof PlanNode.ReplicaScan;
       default -> false;
     };
   }

@@ -1,5 +1,6 @@
 package dev.muro.planner.physical;
 
+import dev.muro.types.aggregate.AggregateFunction;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.PlanNode;
@@ -77,7 +78,7 @@ final class AggregationPlanner {
       }
       if (!groupKeys.isEmpty()) {
         candidates.add(
-            aggregate(colocate(input, getKeys(), inputVariables), AggregationStep.SINGLE, groups)
+            planRepartitioned(input, groups)
                 .addViolationIf(needsPartial));
       }
       if (forced == PartialAggregation.OFF) {
@@ -95,6 +96,25 @@ final class AggregationPlanner {
       }
     }
     return search.prune(candidates);
+  }
+
+  /** Brings the rows of each group together. Where the calls allow, the senders combine those of heavy keys. */
+  private Candidate planRepartitioned(Candidate input, Cardinality groups) {
+    if (input.distribution().findPartitionKey(groupKeys).isPresent() || !calls.stream().allMatch(AggregationPlanner::hasSmallState)) {
+      return aggregate(colocate(input, getKeys(), inputVariables), AggregationStep.SINGLE, groups);
+    }
+    Candidate narrowed = search.narrow(input, inputVariables);
+    List<Integer> variables = Stream.concat(outputs.stream().skip(groupKeys.size()), narrowed.variables().stream()).toList();
+    Candidate combined = narrowed.addOperator(
+        node -> new PlanNode.Aggregate(node, AggregationStep.COMBINE_HEAVY_KEYS, narrowed.resolve(getKeys()), resolveCalls(narrowed, AggregationStep.COMBINE_HEAVY_KEYS)),
+        variables, narrowed.rows(), Cost.ZERO, () -> describe(AggregationStep.COMBINE_HEAVY_KEYS));
+    // Nearly all states are NULL, and take no space in a page.
+    Candidate exchanged = repartition(combined, Variables.toSet(variables), getKeys()).withPrice(repartition(narrowed, inputVariables, getKeys()).price());
+    return aggregate(exchanged, AggregationStep.SINGLE_WITH_STATES, groups);
+  }
+
+  private static boolean hasSmallState(AggregateCall call) {
+    return !call.distinct() && call.function() != AggregateFunction.COLLECT;
   }
 
   private void addTwoSteps(Candidate input, Cardinality groups, List<Candidate> candidates) {
@@ -120,8 +140,7 @@ final class AggregationPlanner {
         .map(key -> input.withDistribution(input.distribution().limitCutDepth(key.cutDepth())))
         .orElseGet(
             () -> {
-              // Unlike a join, an aggregation does not split a heavy key: one core gets all its
-              // rows.
+              // One core gets all rows of a heavy key.
               double heavyRows =
                   input.rows().expected() * search.estimator.estimateTopFraction(keys);
               Candidate exchanged = repartition(input, required, keys);
@@ -213,7 +232,8 @@ final class AggregationPlanner {
   private String describe(AggregationStep step) {
     String name =
         switch (step) {
-          case SINGLE -> "Aggregate";
+          case SINGLE, SINGLE_WITH_STATES -> "Aggregate";
+case COMBINE_HEAVY_KEYS -> "Combine Heavy Keys";
           case PARTIAL -> "Partial Aggregate";
           case FINAL -> "Final Aggregate";
         };

@@ -52,10 +52,18 @@ final class GroupAccumulator {
 
   /** Adds each value to its element of {@code groups}, unless that is {@link KeyTable#ABSENT}. */
   void addValues(int[] groups, Vector values, int count) {
+    addInputs(groups, values, count, step == AggregationStep.FINAL);
+  }
+
+  /** As {@link #addValues}, for partial states if {@code areStates}, and otherwise for arguments. */
+  void addInputs(int[] groups, Vector values, int count, boolean areStates) {
+    if (values.getKind() == VectorKind.NULL) {
+      return;
+    }
     if (call.function() == AggregateFunction.COUNT) {
-      addCounts(groups, values, count);
+      addCounts(groups, values, count, areStates);
     } else if (!adoptRepresentation(values)) {
-      addObjects(groups, values, count);
+      addObjects(groups, values, count, areStates);
     } else if (isSum) {
       addSums(groups, values, count);
     } else {
@@ -93,13 +101,12 @@ final class GroupAccumulator {
     return kind != VectorKind.NULL && kind == values.getKind() && scale == values.getScale();
   }
 
-  private void addCounts(int[] groups, Vector values, int count) {
-    boolean isFinal = step == AggregationStep.FINAL;
+  private void addCounts(int[] groups, Vector values, int count, boolean areStates) {
     long[] partialCounts = values.getLongs();
     boolean[] nulls = values.getNulls();
     for (int row = 0; row < count; row++) {
       if (groups[row] >= 0 && (nulls == null || !nulls[row])) {
-        counts[groups[row]] += isFinal ? partialCounts[row] : 1;
+        counts[groups[row]] += areStates ? partialCounts[row] : 1;
       }
     }
   }
@@ -134,12 +141,12 @@ final class GroupAccumulator {
     }
   }
 
-  private void addObjects(int[] groups, Vector values, int count) {
+  private void addObjects(int[] groups, Vector values, int count, boolean areStates) {
     for (int row = 0; row < count; row++) {
       if (groups[row] >= 0 && !values.isNull(row)) {
         Accumulator accumulator = getAccumulator(groups[row]);
         accumulatorBytes -= isSum ? 0 : accumulator.estimateHeapBytes();
-        if (step == AggregationStep.FINAL) {
+        if (areStates) {
           accumulator.mergePartialState(values.getValue(row));
         } else {
           accumulator.add(values.getValue(row));
