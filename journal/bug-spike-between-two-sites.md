@@ -6,8 +6,8 @@
   of the sites.
 - **Cause:** its first move fell between two spikes, while no site had half of the window's requests. Only a move toward such a
   site counted as a spike, so the sites were not recorded as competing.
-- **Fix:** every move of the leader away from a site whose clients remain counts. The pattern scores 1.56, which still misses the
-  target; the other seven are unchanged. The rest needs tuning of the confirmation times, which was not tried.
+- **Fix:** every move of the leader away from a site whose clients remain counts. That gave 1.56. A shorter confirmation time changed nothing. The moves showed two other
+  losses: the first copy went to a site whose spike had just ended, and each further one waited until its spike had lasted as long as the copy. Now the newest
+  samples must agree with the target, and earlier spikes count as evidence of the duration: 1.51. With the copies bounded, a further site now needs 2 s instead of 6.
 - **Cost:** the pattern copies 438 MB instead of 146 MB.
-- **Test:** `SpikeScoreTest`, which `bin/test` now runs. This pattern is an expected failure that tolerates only a score below
-  1.6.
+- **Test:** `SpikeScoreTest`.

@@ -7,6 +7,26 @@ public record RowCosts(UnitCosts units) {
 
   private static final int COPY_COUNT = 3;
 
+  /** The leader and a mirror or standby hold the rows that short statements read. */
+  private static final int CACHED_COPY_COUNT = 2;
+
+  /** 4 GB of memory are priced like one core, and so like 250 GB of disk. */
+  private static final double STORED_BYTES_PER_MEMORY_BYTE = 62.5;
+
+  /**
+   * Prices one second in the caches for a row with {@code bytes} of values in {@code partCount}
+   * parts.
+   */
+  public Cost estimateResidence(int partCount, double bytes) {
+    return new Cost(
+        0,
+        0,
+        0,
+        0,
+        CACHED_COPY_COUNT * STORED_BYTES_PER_MEMORY_BYTE * (partCount * ENTRY_BYTES + bytes),
+        0);
+  }
+
   /** Prices reading {@code bytes} of values from {@code partCount} parts. */
   public Cost estimateRead(int partCount, double bytes) {
     return new Cost(

@@ -1,7 +1,5 @@
 package dev.muro.planner;
 
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
@@ -39,6 +37,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Checks that each row counts once when work is split, moved or redone while a join runs. */
 @Timeout(value = 180, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -93,30 +93,35 @@ class DistributedJoinTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "SELECT k, count(*), count(nullif(l.v, 1)), sum(l.id * r.v), sum(r.id * 1.5), avg(l.v), max(l.v::text), bool_and(r.v > 0), sum(nullif(k, k)) FROM %s GROUP BY k",
-    "SELECT k, l.v < r.v, sum(l.id + 9000000000000000000), var_pop(l.v), min(l.v) FILTER (WHERE l.id > r.id) FROM %s GROUP BY 1, 2",
-    "SELECT DISTINCT k::text, l.v < r.v FROM %s"
-  })
+  @ValueSource(
+      strings = {
+        "SELECT k, count(*), count(nullif(l.v, 1)), sum(l.id * r.v), sum(r.id * 1.5), avg(l.v), max(l.v::text), bool_and(r.v > 0), sum(nullif(k, k)) FROM %s GROUP BY k",
+        "SELECT k, l.v < r.v, sum(l.id + 9000000000000000000), var_pop(l.v), min(l.v) FILTER (WHERE l.id > r.id) FROM %s GROUP BY 1, 2",
+        "SELECT DISTINCT k::text, l.v < r.v FROM %s"
+      })
   void heavyKeysOfAnAggregationAreCombinedByTheirSenders(String template) {
-String sql = template.formatted("l LEFT JOIN r USING (k)");
+    String sql = template.formatted("l LEFT JOIN r USING (k)");
     reorderMessages();
     var expectedRows = cluster.query(sql);
     cluster.putSetting(QuerySettings.PARTIAL_AGGREGATION, "off");
 
     assertThat(cluster.query(sql)).containsExactlyInAnyOrderElementsOf(expectedRows);
-    assertThat(findLine(cluster.explain("ANALYZE " + sql), "Combine Heavy Keys")).contains("skew_splits=", "heavy_key_rows=");
+    assertThat(findLine(cluster.explain("ANALYZE " + sql), "Combine Heavy Keys"))
+        .contains("skew_splits=", "heavy_key_rows=");
   }
 
   @Test
   void everyJoinOfAChainIsSplit() {
-    String sql = "SELECT sum(a.id * r.v + b.id) FROM l a LEFT JOIN r ON r.id = a.k + 1 LEFT JOIN r b ON b.id = r.id + 1";
+    String sql =
+        "SELECT sum(a.id * r.v + b.id) FROM l a LEFT JOIN r ON r.id = a.k + 1 LEFT JOIN r b ON b.id = r.id + 1";
     cluster.putSetting(QuerySettings.SKEW_SPLITTING, "off");
     var expectedRows = cluster.query(sql);
     cluster.putSetting(QuerySettings.SKEW_SPLITTING, "on");
 
     assertThat(cluster.query(sql)).isEqualTo(expectedRows);
-    assertThat(cluster.explain("ANALYZE " + sql).lines().filter(line -> line.contains("Hash Join"))).hasSize(2).allMatch(line -> line.contains("skew_splits="));
+    assertThat(cluster.explain("ANALYZE " + sql).lines().filter(line -> line.contains("Hash Join")))
+        .hasSize(2)
+        .allMatch(line -> line.contains("skew_splits="));
   }
 
   @Test

@@ -90,6 +90,7 @@ final class ClusteringSearch {
   private final Map<SampledRow, SiteId> originsByRow = new LinkedHashMap<>();
   private final Map<ClusteringPath, Double> localities = new HashMap<>();
   private double remoteScore;
+  private double sharedRequestsPerSecond;
   private double commitsPerSecond;
 
   ClusteringSearch(PlanningEnvironment environment, Objective objective, TableDescriptor table) {
@@ -126,6 +127,13 @@ final class ClusteringSearch {
     return table;
   }
 
+  /** Returns the fraction of the requests that come from another site than their leader's. */
+  double getSharedFraction() {
+    return sharedRequestsPerSecond == 0
+        ? 0
+        : sharedRequestsPerSecond / sumUses(use -> use.requestsPerSecond);
+  }
+
   private void addAccess(SiteId origin, KeyAccess access, double ratePerSecond) {
     Bytes key = access.key();
     IndexDescriptor index = findIndex(StorageKeys.getKeySpaceId(key));
@@ -142,6 +150,7 @@ final class ClusteringSearch {
     if (access.kind() == KeyAccess.Kind.WRITE && StorageKeys.getKeySpaceId(key) == table.id()) {
       commitsPerSecond += ratePerSecond;
     }
+    sharedRequestsPerSecond += leader.equals(origin) ? 0 : ratePerSecond;
     if (!leader.equals(origin) && route.descriptor().readLeaseHolders().isEmpty()) {
       use.remoteRequestsPerSecond += ratePerSecond;
       remoteScore +=

@@ -5,6 +5,7 @@ import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.ClusterState;
 import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
+import dev.muro.allocator.search.NodeResources;
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.Workload;
@@ -12,6 +13,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Objective;
@@ -245,12 +247,7 @@ public final class DesignSearch {
     List<TableUse> allUses = TableUse.listUses(environment, input.statements());
     List<RewriteOption> options = new ArrayList<>();
     // A rewrite slows its table's writes. Only a new path relieves a node by more than that.
-    boolean isAtPeak =
-        input.cluster().resources().entrySet().stream()
-            .anyMatch(
-                node ->
-                    node.getValue().isSaturated()
-                        && !input.cluster().deadNodes().contains(node.getKey()));
+    boolean isAtPeak = isAtPeak(input);
     List<ClusteringSearch.Proposal> paths = new ArrayList<>();
     for (ClusteringSearch clustering :
         ClusteringSearch.createSearches(environment, objective, input.workload())) {
@@ -271,7 +268,13 @@ public final class DesignSearch {
       if (!isAtPeak
           && (!uses.isEmpty()
               || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty())) {
-        new FragmentationSearch(environment, analytics, objective, table, uses)
+        new FragmentationSearch(
+                environment,
+                analytics,
+                objective,
+                table,
+                uses,
+                new PartPlacements(input, table, uses, clustering.getSharedFraction()))
             .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0)
             .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))
             .ifPresent(options::add);
@@ -285,6 +288,33 @@ public final class DesignSearch {
     PathCombiner.combinePaths(environment, objective, paths, reclusteredTables)
         .ifPresent(options::add);
     return options;
+  }
+
+  /**
+   * Returns whether most nodes are saturated, or one at a site with a peak of requests. Queries
+   * alone keep some node busy.
+   */
+  private static boolean isAtPeak(Input input) {
+    ClusterState cluster = input.cluster();
+    List<NodeId> saturated =
+        cluster.topology().getNodeIds().stream()
+            .filter(
+                node ->
+                    !cluster.deadNodes().contains(node)
+                        && cluster
+                            .resources()
+                            .getOrDefault(node, NodeResources.DEFAULT)
+                            .isSaturated())
+            .toList();
+    double peakRate =
+        NodeResources.PEAK_RATE_FACTOR
+            * input.workload().computeOperationsPerSecond(_ -> true)
+            / cluster.topology().getSites().size();
+    return 2 * saturated.size() > cluster.topology().getNodeIds().size()
+        || saturated.stream()
+            .map(cluster.topology()::getSiteOf)
+            .distinct()
+            .anyMatch(site -> input.workload().computeOperationsPerSecond(site::equals) > peakRate);
   }
 
   /** Returns the size of the table's last slice, divided among the sites that have clients. */

@@ -32,7 +32,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Chooses one table's column groups and slices together, for its short and its analytic statements.
+ * Chooses one table's column groups and slices together, for its short and its analytic statements,
+ * each choice with the best placements of its parts and the best plans.
  */
 final class FragmentationSearch {
   /** A narrower column costs less to carry along than the key of another part. */
@@ -60,6 +61,9 @@ final class FragmentationSearch {
 
   private static final double MIN_INSERTS_PER_SECOND = 1;
 
+  /** A row stays in the caches for about this long after a read. */
+  private static final double RESIDENCE_SECONDS = 300;
+
   private record Slicing(int column, List<Bytes> bounds) {}
 
   private final PlanningEnvironment environment;
@@ -71,13 +75,16 @@ final class FragmentationSearch {
   private final double[] columnBytes;
   private final Objective objective;
   private final RowCosts costs;
+  private final PartPlacements placements;
 
   FragmentationSearch(
       PlanningEnvironment environment,
       AnalyticWorkload analytics,
       Objective objective,
       TableDescriptor table,
-      List<TableUse> uses) {
+      List<TableUse> uses,
+      PartPlacements placements) {
+    this.placements = placements;
     this.environment = environment;
     this.analytics = analytics;
     this.objective = objective;
@@ -140,30 +147,37 @@ final class FragmentationSearch {
     double gain =
         presentScore
             - computeShortScore(changed.layout())
-            - analytics.computeScore(queries, catalog, layout);
-    // The widest group of the oldest slice keeps its key space. The others are counted as copied.
+            - analytics.computeScore(queries, catalog, layout)
+            + placements.computeGain(changed.layout());
+    // A first cut leaves the last group of the oldest slice in its key space.
     List<List<Integer>> groups = changed.layout().columnGroups();
-    int copiedPartCount = groups.size() - 1 + (changed.layout().isSliced() ? 1 : 0);
+    boolean isRegrouped =
+        table.layout().columnGroups().size() > 1 && !groups.equals(table.layout().columnGroups());
+    List<List<Integer>> copied =
+        isRegrouped || changed.layout().slices().size() < table.layout().slices().size()
+            ? groups
+            : groups.subList(0, groups.size() - 1);
     Cost rewrite =
         costs
             .estimateRead(1, sumBytes(table.layout().columnGroups()))
             .then(
                 costs.estimateWrite(
-                    copiedPartCount, sumBytes(groups.subList(0, groups.size() - 1))));
+                    copied.size() + (changed.layout().isSliced() ? 1 : 0), sumBytes(copied)));
     double price = required ? 0 : objective.computeScore(rewrite.times(statistics.rowCount()));
     return Optional.of(new RewriteOption(change, gain, price, describeChange(changed, required)));
   }
 
   /**
-   * Returns the present groups, and for an undivided table its unused and its least used wide
+   * Returns the present groups, a single one, and the updated, the unused or the least used wide
    * columns apart.
    */
   private List<List<List<Integer>>> listColumnGroupings() {
     List<List<List<Integer>>> groupings = new ArrayList<>();
     groupings.add(LayoutChange.Fragment.of(table).columnGroups());
     if (table.layout().columnGroups().size() > 1) {
-      return groupings;
+      groupings.add(List.of());
     }
+    placements.findUpdatedColumns().ifPresent(columns -> groupings.add(List.of(columns)));
     List<Integer> coldestFirst =
         IntStream.range(0, columnBytes.length)
             .filter(
@@ -220,6 +234,10 @@ final class FragmentationSearch {
     Set<Slicing> slicings = new LinkedHashSet<>();
     slicings.add(
         new Slicing(table.layout().sliceColumn(), LayoutChange.Fragment.of(table).sliceBounds()));
+    // A query can return after a month, so only updates end the slices.
+    if (table.layout().isSliced() && !isSliceColumn(table.layout().sliceColumn())) {
+      slicings.add(new Slicing(TableLayout.UNSLICED, List.of()));
+    }
     for (AnalyticWorkload.Query query : queries) {
       for (TableAccess access : query.plan().accesses()) {
         for (Expression conjunct :
@@ -308,6 +326,18 @@ final class FragmentationSearch {
           };
       score += use.rowsPerSecond() * objective.computeScore(cost);
     }
+    for (int index = 0; index < layout.columnGroups().size(); index++) {
+      int group = index;
+      double readsPerSecond =
+          sumRate(
+              use ->
+                  use.kind() != TableUse.Kind.INSERT
+                      && layout.listGroups(use.columns()).contains(group));
+      score +=
+          Math.min((double) statistics.rowCount(), RESIDENCE_SECONDS * readsPerSecond)
+              * objective.computeScore(
+                  costs.estimateResidence(1, sumBytes(List.of(layout.columnGroups().get(group)))));
+    }
     return score;
   }
 
@@ -322,13 +352,18 @@ final class FragmentationSearch {
   private String describeChange(TableDescriptor changed, boolean required) {
     TableLayout layout = changed.layout();
     List<String> parts = new ArrayList<>();
-    if (!layout.columnGroups().equals(table.layout().columnGroups())) {
+    if (layout.slices().size() < table.layout().slices().size()) {
+      parts.add("merge the slices");
+    }
+    if (layout.columnGroups().size() == 1 && table.layout().columnGroups().size() > 1) {
+      parts.add("merge the column groups");
+    } else if (!layout.columnGroups().equals(table.layout().columnGroups())) {
       parts.add(
           "store "
               + layout.columnGroups().getLast().stream()
                   .map(column -> table.columns().get(column).name())
                   .toList()
-              + " apart from the hot columns");
+              + " apart from the other columns");
     }
     if (layout.slices().size() > table.layout().slices().size()) {
       parts.add(

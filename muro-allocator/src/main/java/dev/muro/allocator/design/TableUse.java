@@ -3,6 +3,7 @@ package dev.muro.allocator.design;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
+import dev.muro.common.SiteId;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.workload.WhatIfPlanner;
 import dev.muro.sql.plan.BoundStatement;
@@ -29,15 +30,17 @@ import org.jspecify.annotations.Nullable;
  *
  * @param insertedTimes by column: the dates and timestamps that one execution inserted, in the key
  *     format
+ * @param originShares the share of the executions at each site
  */
 record TableUse(
     int tableId,
     Kind kind,
     BitSet columns,
     double rowsPerSecond,
-    Map<Integer, Bytes> insertedTimes) {
+    Map<Integer, Bytes> insertedTimes,
+    Map<SiteId, Double> originShares) {
   TableUse(int tableId, Kind kind, BitSet columns, double rowsPerSecond) {
-    this(tableId, kind, columns, rowsPerSecond, Map.of());
+    this(tableId, kind, columns, rowsPerSecond, Map.of(), Map.of());
   }
 
   /** Each is bound and planned once per round. */
@@ -59,8 +62,23 @@ record TableUse(
     return ratesByText.values().stream()
         .sorted(Comparator.comparingDouble(StatementRate::executionsPerSecond).reversed())
         .limit(MAX_STATEMENT_COUNT)
-        .flatMap(rate -> analyzeStatement(environment, rate))
+        .flatMap(
+            total -> analyzeStatement(environment, total).map(use -> use.withOrigins(total, rates)))
         .toList();
+  }
+
+  private TableUse withOrigins(StatementRate total, List<StatementRate> rates) {
+    Map<SiteId, Double> shares = new TreeMap<>();
+    rates.stream()
+        .filter(
+            rate -> !rate.isAnalytic() && rate.statement().sql().equals(total.statement().sql()))
+        .forEach(
+            rate ->
+                shares.merge(
+                    rate.origin(),
+                    rate.executionsPerSecond() / total.executionsPerSecond(),
+                    Double::sum));
+    return new TableUse(tableId, kind, columns, rowsPerSecond, insertedTimes, shares);
   }
 
   static BitSet toBitSet(Collection<Integer> columns) {
@@ -131,7 +149,7 @@ record TableUse(
       TableDescriptor table, Kind kind, StatementRate rate, Map<Integer, Bytes> insertedTimes) {
     BitSet columns = new BitSet();
     columns.set(0, table.columns().size());
-    return new TableUse(table.id(), kind, columns, rate.rowsPerSecond(), insertedTimes);
+    return new TableUse(table.id(), kind, columns, rate.rowsPerSecond(), insertedTimes, Map.of());
   }
 
   static boolean isTime(SqlType type) {

@@ -38,6 +38,7 @@ public final class AllocationSearch {
         new RoundContext.Times(nowSeconds, elapsedSeconds, workload.durationSeconds());
     RoundContext round = new RoundContext(cluster, workload, histories, times, Margins.DEFAULT);
     histories.beginRound(cluster, times);
+    histories.census.addSamples(cluster.families(), workload, nowSeconds);
     Set<GroupId> damagedGroups = new RepairPlanner(round).planRepairs();
     new ReliefPlanner(round).planHandovers();
     List<GroupWorkload> groups = new ArrayList<>(round.groups);

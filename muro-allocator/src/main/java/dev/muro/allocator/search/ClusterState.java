@@ -9,6 +9,7 @@ import dev.muro.common.StandbyRule;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.Link;
 import dev.muro.cost.NetworkModel;
+import dev.muro.cost.Placement;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -67,6 +68,10 @@ public record ClusterState(
   /** Returns whether a node of {@code assignment} is suspect. */
   boolean hasSuspectVoter(Assignment assignment) {
     return assignment.voters().stream().anyMatch(suspectNodes::contains);
+  }
+
+  boolean hasUnavailableCopy(Placement placement) {
+    return !placement.copies().stream().allMatch(this::isAvailable);
   }
 
   NodeResources getResources(NodeId node) {

@@ -12,6 +12,9 @@ final class CompetingSites {
   /** Several spikes long. A further copy costs about 1% of what a spike at its site gains. */
   private static final double RETENTION_SECONDS = 900;
 
+  /** Half of the time for which spikes must have lasted before sites compete. */
+  private static final double MIN_SPIKE_SECONDS = 20;
+
   private final Map<SiteId, Double> lastBusiestSeconds = new TreeMap<>();
 
   void recordBusiestSite(SiteId site, double nowSeconds) {
@@ -22,5 +25,10 @@ final class CompetingSites {
   boolean hasSeveralSites(double nowSeconds) {
     lastBusiestSeconds.values().removeIf(seconds -> nowSeconds - seconds > RETENTION_SECONDS);
     return lastBusiestSeconds.size() > 1;
+  }
+
+  /** Returns how long a new spike is expected to last, or 0 without earlier ones. */
+  double getExpectedSpikeSeconds(double nowSeconds) {
+    return hasSeveralSites(nowSeconds) ? MIN_SPIKE_SECONDS : 0;
   }
 }

@@ -12,7 +12,7 @@ final class DiskUsage {
   private static final double HEADROOM_FACTOR = 2;
 
   /** A node's quota exceeds its proportional share of all bytes by this factor. */
-  private static final double QUOTA_FACTOR = 1.07;
+  private static final double QUOTA_FACTOR = 1.06;
 
   /**
    * No quota is below this fraction of the disk: while space is plentiful, balance is worth no

@@ -89,6 +89,10 @@ public final class Families {
     return rewriting;
   }
 
+  boolean containsKeySpace(int keySpaceId) {
+    return familiesByKeySpace.containsKey(keySpaceId);
+  }
+
   Family getFamily(int keySpaceId) {
     return Objects.requireNonNull(familiesByKeySpace.get(keySpaceId));
   }

@@ -27,6 +27,12 @@ final class Fragmenter {
   /** With this many samples, a value of the first key column is priced by itself. */
   private static final int MIN_BUCKET_SAMPLE_COUNT = 100;
 
+  /**
+   * The many spans of a cut by {@link OriginCensus} must make this further share of the samples
+   * local.
+   */
+  private static final double MIN_CENSUS_GAIN = 0.08;
+
   /** Some {@code spans} of a group, the placement they should have, and what that gains. */
   record Part(String description, List<Span> spans, Placement target, double gain) {}
 
@@ -42,7 +48,10 @@ final class Fragmenter {
   private final PlacementSearch search;
   private final Families families;
 
-  Fragmenter(ClusterState cluster, PlacementSearch search) {
+  private final OriginCensus census;
+
+  Fragmenter(ClusterState cluster, PlacementSearch search, OriginCensus census) {
+    this.census = census;
     this.cluster = cluster;
     this.families = cluster.families();
     this.search = search;
@@ -95,7 +104,7 @@ final class Fragmenter {
           List<Segmenter.Segment> segments =
               isReferenceData(group, current, family, familyObservations)
                   ? List.of(new Segmenter.Segment(Bytes.EMPTY, null, familyObservations))
-                  : Segmenter.findSegments(familyObservations);
+                  : findSegments(family, familyObservations);
           List<Range> ranges = new ArrayList<>();
           segments.forEach(segment -> ranges.addAll(refineSegment(family, segment, current)));
           for (int i = 0; i < ranges.size(); i++) {
@@ -115,6 +124,27 @@ final class Fragmenter {
           }
         });
     return List.copyOf(candidates.values());
+  }
+
+  private List<Segmenter.Segment> findSegments(Family family, List<Observation> observations) {
+    List<Segmenter.Segment> ranges = Segmenter.findSegments(observations);
+    double requiredCount = countLocal(ranges) + MIN_CENSUS_GAIN * observations.size();
+    return requiredCount > observations.size()
+        ? ranges
+        : census
+            .findSegments(family, observations)
+            .filter(values -> countLocal(values) >= requiredCount)
+            .orElse(ranges);
+  }
+
+  private static long countLocal(List<Segmenter.Segment> segments) {
+    return segments.stream()
+        .mapToLong(
+            segment ->
+                segment.observations().stream()
+                    .filter(observation -> observation.origin().equals(segment.site()))
+                    .count())
+        .sum();
   }
 
   /**

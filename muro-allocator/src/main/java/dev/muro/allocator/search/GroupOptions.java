@@ -1,6 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.allocator.policy.AllocatorPolicy;
+import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
@@ -44,9 +45,12 @@ final class GroupOptions {
     this.group = group;
     GroupState state = group.state();
     this.current = state.assignment().toPlacement(cluster.topology());
+    Traffic traffic = group.traffic().isSignificant() ? group.traffic() : Traffic.NONE;
     this.demand =
         new GroupDemand(
-            group.traffic().isSignificant() ? group.traffic() : Traffic.NONE,
+            current.readLeaseSites().isEmpty()
+                ? traffic.removeRareOrigins(current.leader())
+                : traffic,
             state.sizeBytes(),
             cluster.copyGains().computeGains(state.bytesByKeySpace()));
     this.currentScore = search.computeScore(current, demand);
@@ -93,7 +97,8 @@ final class GroupOptions {
 
   /**
    * Returns the best of {@code whole} and the options that give further copies to a part only: the
-   * key spaces that analytic queries read, or the busy ones of a read-mostly group.
+   * key spaces that analytic queries read, the busy ones of a read-mostly group, or those that no
+   * request writes.
    */
   MoveOption considerPartialCopies(MoveOption whole) {
     List<MoveOption> parts = new ArrayList<>();
@@ -106,12 +111,15 @@ final class GroupOptions {
         parts.add(evaluatePart(unread, false));
       }
     }
-    if (demand.traffic().isSignificant()
-        && demand.traffic().getCommitsPerSecond() < MAX_LEASED_COMMITS_PER_SECOND) {
-      listColdKeySpaceSets().stream()
-          .map(cold -> evaluatePart(cold, true))
-          .filter(part -> !part.target().readLeaseSites().isEmpty())
-          .forEach(parts::add);
+    if (demand.traffic().getSnapshotReaderSites().stream()
+        .anyMatch(site -> !site.equals(current.leader()))) {
+      (demand.traffic().getCommitsPerSecond() < MAX_LEASED_COMMITS_PER_SECOND
+              ? listColdKeySpaceSets()
+              : listWrittenKeySpaceSets())
+          .stream()
+              .map(cold -> evaluatePart(cold, true))
+              .filter(part -> !part.target().readLeaseSites().isEmpty())
+              .forEach(parts::add);
     }
     if (demand
         .traffic()
@@ -163,6 +171,27 @@ final class GroupOptions {
       }
     }
     return sets;
+  }
+
+  /**
+   * Returns the written key spaces of a group without a dominant site, if its root rows can be
+   * leased without them.
+   */
+  private List<Set<Integer>> listWrittenKeySpaceSets() {
+    if (!isDivisible() || demand.traffic().isDominatedBy(current.leader())) {
+      return List.of();
+    }
+    Set<Integer> keySpaceIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
+    Set<Integer> written =
+        group.observations().stream()
+            .filter(observation -> observation.access().kind() == KeyAccess.Kind.WRITE)
+            .map(Observation::getKeySpaceId)
+            .filter(
+                id ->
+                    keySpaceIds.contains(id)
+                        && !id.equals(cluster.families().getFamily(id).keySpaceIds().getFirst()))
+            .collect(Collectors.toSet());
+    return written.isEmpty() ? List.of() : List.of(written);
   }
 
   private boolean isDivisible() {

@@ -57,7 +57,7 @@ public final class LayoutProposal {
     if (group.traffic().isSignificant()) {
       Placement best = round.createOptions(group).findBestForWhole().target();
       for (Fragmenter.Part part :
-          new Fragmenter(round.cluster, round.getSearch(state))
+          new Fragmenter(round.cluster, round.getSearch(state), round.histories.census)
               .findParts(state, group.observations(), best)) {
         proposePlacement(selectPart(group, part.spans()));
         remainder = SpanSets.subtract(remainder, part.spans());

@@ -26,6 +26,7 @@ final class MoveHistories {
   private final Map<List<Span>, MoveHistory> partHistories = new HashMap<>();
 
   final SitePressure pressure = new SitePressure();
+  final OriginCensus census = new OriginCensus();
   final SparseSamples sparseSamples = new SparseSamples();
 
   /** The root key spaces of the families that have had significant traffic. */

@@ -36,6 +36,8 @@ final class MoveHistory {
   /** It delays moves of a settled group that are not urgent, and saves most of the search. */
   private static final double SETTLED_SEARCH_INTERVAL_SECONDS = 10;
 
+  private static final double MAX_SETTLED_SEARCHES_PER_SECOND = 50;
+
   /** Each reversal doubles the confirmation time, up to this many times. */
   private static final int MAX_REVERSAL_COUNT = 4;
 
@@ -214,12 +216,14 @@ final class MoveHistory {
    * Returns whether the group is settled at {@code leader} and was searched recently; if not, it is
    * now.
    */
-  boolean skipSearch(SiteId leader, double nowSeconds) {
+  boolean skipSearch(SiteId leader, double nowSeconds, int groupCount) {
     boolean skips =
         leader.equals(provenLeader)
             && provenSeconds >= MAX_CONFIRMATION_SECONDS
             && getQuietSeconds() > 2 * SETTLING_SECONDS
-            && nowSeconds - lastSearchSeconds < SETTLED_SEARCH_INTERVAL_SECONDS;
+            && nowSeconds - lastSearchSeconds
+                < Math.max(
+                    SETTLED_SEARCH_INTERVAL_SECONDS, groupCount / MAX_SETTLED_SEARCHES_PER_SECOND);
     lastSearchSeconds = skips ? lastSearchSeconds : nowSeconds;
     return skips;
   }

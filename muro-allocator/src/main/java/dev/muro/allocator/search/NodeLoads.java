@@ -44,9 +44,6 @@ final class NodeLoads {
   /** What the system group's leader, which also runs the search, spends on each node. */
   private static final double SYSTEM_CORES_PER_NODE = 1e-3;
 
-  /** A site is at a peak with this multiple of the sites' mean request rate. */
-  private static final double PEAK_RATE_FACTOR = 1.3;
-
   /**
    * The cores that one group takes now, and the factor by which a surge at {@code home} raises
    * them.
@@ -138,7 +135,7 @@ final class NodeLoads {
     double meanRequests = sumRequests() / cluster.topology().getSites().size();
     requestsByOrigin.forEach(
         (site, requests) -> {
-          if (requests > PEAK_RATE_FACTOR * meanRequests) {
+          if (requests > NodeResources.PEAK_RATE_FACTOR * meanRequests) {
             pressure.recordPeak(site);
           }
           cluster.listResponsiveNodes(site).stream()

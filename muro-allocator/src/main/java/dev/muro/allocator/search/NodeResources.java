@@ -9,6 +9,9 @@ public record NodeResources(int coreCount, long freeDiskBytes, double utilizatio
   /** Assumed for a node that has not reported, and in simulations. */
   public static final NodeResources DEFAULT = new NodeResources(2, 1L << 50, 0);
 
+  /** Utilization counts as a peak at a site with this multiple of the sites' mean request rate. */
+  public static final double PEAK_RATE_FACTOR = 1.3;
+
   /** Returns whether the node has too little idle time for background work. */
   public boolean isSaturated() {
     return utilization > 0.75;

@@ -2,12 +2,9 @@ package dev.muro.allocator.search;
 
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
-import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
-import dev.muro.cost.Cost;
 import dev.muro.cost.Placement;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -20,21 +17,15 @@ import java.util.stream.Stream;
 /** Decides whether and when a group is split by origin, or gets other sites: the storm control. */
 final class PlacementPlanner {
   /**
-   * If a move would be justified and complete only after this long, a cheaper remedy goes first.
-   */
-  private static final double INTERIM_MOVE_SECONDS = 30;
-
-  /** A first stage must bring this share of the whole move's gain. */
-  private static final double MIN_STAGE_GAIN_SHARE = 0.25;
-
-  /** Of the possible first stages, the one with the most net gain in this time is taken. */
-  private static final double STAGE_HORIZON_SECONDS = 600;
-
-  /**
    * How long a further site must be the busiest before it gets a copy of a group that sites compete
    * for.
    */
-  private static final double NEW_COMPETITOR_SECONDS = 6;
+  private static final double NEW_COMPETITOR_SECONDS = 2;
+
+  /**
+   * Bounds the replication of a group that sites compete for. Further sites use the nearest copy.
+   */
+  private static final int MAX_COMPETING_COPY_COUNT = 6;
 
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
   private static final int HOT_COPY_COUNT = 10;
@@ -55,6 +46,7 @@ final class PlacementPlanner {
   private final MoveHistory history;
   private final GroupOptions options;
   private final Placement current;
+  private final PaybackRule payback;
   private final double nowSeconds;
 
   PlacementPlanner(RoundContext round, GroupWorkload group) {
@@ -64,6 +56,7 @@ final class PlacementPlanner {
     this.history = round.histories.getHistory(state);
     this.options = round.createOptions(group);
     this.current = options.getCurrent();
+    this.payback = new PaybackRule(round, group);
     this.nowSeconds = round.times.nowSeconds();
   }
 
@@ -105,7 +98,12 @@ final class PlacementPlanner {
     } else {
       MoveOption option = keepUsefulCopies(options.considerPartialCopies(best));
       considerOption(
-          options, option, () -> isConfirmed(option.target()) && !defersEarlyRepair(best.target()));
+          options,
+          option,
+          () ->
+              isConfirmed(option.target())
+                  && !defersEarlyRepair(best.target())
+                  && !detectRotation(option.target(), recent));
     }
   }
 
@@ -178,6 +176,20 @@ final class PlacementPlanner {
             current.leader(), traffic.getRequestsPerSecondFrom(current.leader()));
   }
 
+  /**
+   * Returns whether the spike that {@code target} follows has passed to a third site. The sites
+   * then compete.
+   */
+  private boolean detectRotation(Placement target, GroupWorkload recent) {
+    SiteId busiest = recent.traffic().findHomeSite().orElse(target.leader());
+    if (!isSpike(target) || busiest.equals(target.leader()) || busiest.equals(current.leader())) {
+      return false;
+    }
+    history.competingSites.recordBusiestSite(current.leader(), nowSeconds);
+    history.competingSites.recordBusiestSite(busiest, nowSeconds);
+    return true;
+  }
+
   private Placement addLeader(SiteId site) {
     return new Placement(
         site, PlacementSearch.addLeases(current, List.of(site)).copies(), List.of());
@@ -195,7 +207,10 @@ final class PlacementPlanner {
     }
     GroupOptions recentOptions = round.createOptions(recent);
     SiteId busiest = recentOptions.findBestForWhole().target().leader();
-    MoveOption option = recentOptions.evaluateTarget(addLeader(busiest));
+    MoveOption option =
+        addLeader(busiest).copies().size() > MAX_COMPETING_COPY_COUNT
+            ? recentOptions.findBestWithoutCopying()
+            : recentOptions.evaluateTarget(addLeader(busiest));
     if (recent.traffic().findHomeSite().equals(Optional.of(busiest))) {
       history.competingSites.recordBusiestSite(busiest, nowSeconds);
       if (!new LoadBalancer(round).balanceGroup(state, option)) {
@@ -203,7 +218,7 @@ final class PlacementPlanner {
             recentOptions,
             option,
             () ->
-                current.copies().contains(busiest)
+                current.copies().contains(option.target().leader())
                     || history.getOpportunitySeconds() >= NEW_COMPETITOR_SECONDS);
       }
     }
@@ -316,22 +331,23 @@ final class PlacementPlanner {
 
   /** Most groups are where their clients are, and searching for them is most of a round's work. */
   private boolean canSkipSearch() {
-    return round.cluster.suspectNodes().isEmpty()
+    return !round.cluster.hasSuspectVoter(state.assignment())
+        && !round.histories.hasRecentFailover()
         && isHomeSite(current.leader())
         && round.loads.countLeaderShares(state.assignment().leader())
             <= LoadBalancer.MAX_NODE_SHARES
-        && history.skipSearch(current.leader(), nowSeconds);
+        && history.skipSearch(current.leader(), nowSeconds, round.groups.size());
   }
 
   /** Returns whether parts of the group are used from different sites. */
   private boolean considerSplit(MoveOption best) {
     // During and after an outage, displaced clients look like a part of their own.
     List<Fragmenter.Part> parts =
-        hasUnavailableCopy(current)
+        round.cluster.hasUnavailableCopy(current)
                 || (history.hasProvenLeader() && history.hasRecentOutage())
                 || !options.getGroup().traffic().isSignificant()
             ? List.of()
-            : new Fragmenter(round.cluster, search)
+            : new Fragmenter(round.cluster, search, round.histories.census)
                 .findParts(state, options.getGroup().observations(), best.target());
     if (parts.isEmpty()) {
       return false;
@@ -379,19 +395,10 @@ final class PlacementPlanner {
     if (!isConfirmed.getAsBoolean()) {
       return;
     }
-    double waitSeconds = computeWaitSeconds(option, 1);
-    Optional<MoveOption> next = Optional.of(option).filter(_ -> waitSeconds <= 0);
-    if (Math.max(0, waitSeconds) + estimateCopySeconds(option) > INTERIM_MOVE_SECONDS
-        && !hasSuspectAt(option.target().leader())) {
-      MoveOption cheaper = findCheaperOption(source, option).orElse(null);
-      if (cheaper != null) {
-        next =
-            Optional.of(cheaper)
-                .filter(_ -> computeWaitSeconds(cheaper, cheaper.gain() / option.gain()) <= 0);
-      }
-    }
     // A rewrite waits for all moves, and may make most of a large copy needless.
-    next.filter(
+    payback
+        .findDueOption(source, option)
+        .filter(
             chosen ->
                 chosen.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
                     || !round.cluster.families().isRewriting()
@@ -405,79 +412,12 @@ final class PlacementPlanner {
   private boolean isPostponedBySaturation(Placement target) {
     return target.leader().equals(current.leader())
         && current.readLeaseSites().containsAll(target.readLeaseSites())
-        && !isEarlyRepair(target)
+        && !payback.isEarlyRepair(target)
         && round
             .nodeChooser
             .assignNodes(state, target)
             .filter(nodes -> !round.mayStartOptionalCopy(state, nodes))
             .isPresent();
-  }
-
-  private double estimateCopySeconds(MoveOption option) {
-    Cost migration = estimateMigration(option);
-    return Math.max(
-        migration.responseSeconds(),
-        migration.wideAreaBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND);
-  }
-
-  /** Returns a first stage of {@code option}, or a move that copies nothing. */
-  private Optional<MoveOption> findCheaperOption(GroupOptions source, MoveOption option) {
-    MoveOption free = source.findBestWithoutCopying();
-    if (free.gain() > 0 && free.target().leader().equals(option.target().leader())) {
-      return Optional.of(free);
-    }
-    Optional<MoveOption> stage =
-        source.listStages().stream()
-            .filter(part -> part.gain() >= MIN_STAGE_GAIN_SHARE * option.gain())
-            .filter(
-                part ->
-                    MoveHistory.Shape.of(part.target())
-                        .equals(MoveHistory.Shape.of(option.target())))
-            .max(
-                Comparator.comparingDouble(
-                    part ->
-                        part.gain() * STAGE_HORIZON_SECONDS
-                            - search.computePrice(estimateMigration(part))));
-    boolean isStageNear =
-        stage.isPresent()
-            && computeWaitSeconds(stage.get(), stage.get().gain() / option.gain())
-                <= INTERIM_MOVE_SECONDS;
-    return isStageNear || free.gain() == 0 ? stage : Optional.of(free);
-  }
-
-  /**
-   * Ski rental: copy once the forgone savings equal the price. A gain is expected to last as long
-   * again as it has lasted, so it must also have lasted as long as the copy takes.
-   *
-   * @param gainShare the share of the forgone savings that {@code option} would have made
-   */
-  private double computeWaitSeconds(MoveOption option, double gainShare) {
-    // Where a load has left a group is arbitrary, so there is no chance that it proves right again.
-    boolean isFirstMoveHome =
-        !history.hasBeenAtHome()
-            && !option.target().leader().equals(current.leader())
-            && isHomeSite(option.target().leader());
-    if ((history.isPlacedByLoad() || isFirstMoveHome)
-        && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) {
-      return 0;
-    }
-    Cost migration = estimateMigration(option);
-    // Replacing an unavailable copy is a repair done early, so only the duration counts.
-    double price =
-        isEarlyRepair(option.target())
-            ? 0
-            : search.computePrice(migration)
-                + search.computeInterferenceScore(current, option.target(), option.movedBytes());
-    return Math.max(
-        (price - gainShare * history.getForgoneScore()) / option.gain(),
-        migration.responseSeconds() - history.getOpportunitySeconds());
-  }
-
-  private Cost estimateMigration(MoveOption option) {
-    List<NodeId> voters = round.nodeChooser.listReusableVoters(state.assignment(), option.target());
-    Placement reusable =
-        new Assignment(state.assignment().leader(), voters, List.of()).toPlacement(round.topology);
-    return search.estimateMigration(reusable, option.target(), option.movedBytes());
   }
 
   /**
@@ -534,30 +474,12 @@ final class PlacementPlanner {
         round.cluster.getResources(state.assignment().leader()).utilization() > BUSY_UTILIZATION;
     // A short copy ends before the utilization can rise.
     double copySeconds = state.sizeBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND;
-    return isEarlyRepair(target)
+    return payback.isEarlyRepair(target)
         && target.leader().equals(current.leader())
         && history.getOpportunitySeconds()
             < (isLeaderBusy
                 ? BUSY_EARLY_REPAIR_SECONDS
                 : Math.min(copySeconds, EARLY_REPAIR_SECONDS));
-  }
-
-  private boolean isEarlyRepair(Placement target) {
-    return target.copies().size() == current.copies().size()
-        && hasUnavailableCopy(current)
-        && !hasUnavailableCopy(target);
-  }
-
-  private boolean hasUnavailableCopy(Placement placement) {
-    return !placement.copies().stream().allMatch(round.cluster::isAvailable);
-  }
-
-  private boolean hasSuspectAt(SiteId site) {
-    return state.assignment().voters().stream()
-        .anyMatch(
-            node ->
-                round.cluster.suspectNodes().contains(node)
-                    && round.topology.getSiteOf(node).equals(site));
   }
 
   private String describeDemand(GroupDemand demand, Placement target) {

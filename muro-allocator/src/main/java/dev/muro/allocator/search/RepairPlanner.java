@@ -187,9 +187,17 @@ final class RepairPlanner {
         .findFirst();
   }
 
-  /** Prefers the dead node's site, and then the site without a copy nearest to the leader. */
+  /**
+   * Prefers the dead node's site, and then the site without a copy nearest to the leader that has
+   * unused quota.
+   */
   private Optional<NodeId> findReplacement(NodeId dead, GroupState group, List<NodeId> voters) {
     return findNode(round.topology.getSiteOf(dead), group, voters)
+        .or(
+            () ->
+                streamNodesOfOtherSites(group, voters)
+                    .filter(node -> round.disks.getUnusedQuotaBytes(node) >= group.sizeBytes())
+                    .findFirst())
         .or(() -> streamNodesOfOtherSites(group, voters).findFirst());
   }
 

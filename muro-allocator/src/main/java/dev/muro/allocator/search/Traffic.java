@@ -28,6 +28,8 @@ record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount
   /** A row that fewer samples have locked may be a chance repetition. */
   private static final int MIN_HOT_ROW_SAMPLE_COUNT = 10;
 
+  private static final double DOMINANT_SHARE = 0.75;
+
   /** Sums {@code observations}, counting each round of each sample as one request. */
   static Traffic of(List<Observation> observations) {
     int sampleCount =
@@ -98,6 +100,27 @@ record Traffic(List<Demand> demands, List<Demand> hotRowDemands, int sampleCount
         .filter(demand -> demand.getRequestsPerSecond() > half)
         .map(Demand::origin)
         .findFirst();
+  }
+
+  /**
+   * Returns whether {@code site} sends so many of the requests that the others' cannot decide a
+   * leader.
+   */
+  boolean isDominatedBy(SiteId site) {
+    return getRequestsPerSecondFrom(site) > DOMINANT_SHARE * getRequestsPerSecond();
+  }
+
+  /**
+   * Returns this traffic without the other sites than a dominant {@code home}, if their samples are
+   * too few to show rates.
+   */
+  Traffic removeRareOrigins(SiteId home) {
+    return sampleCount <= 2 * MIN_SAMPLE_COUNT && isDominatedBy(home)
+        ? new Traffic(
+            demands.stream().filter(demand -> demand.origin().equals(home)).toList(),
+            hotRowDemands,
+            sampleCount)
+        : this;
   }
 
   /** Returns the sites that a read lease could serve, the busiest first. */

@@ -149,6 +149,48 @@ class DesignSearchTest {
   }
 
   @Test
+  void unreadDocumentLeavesTheCachedRowsAlthoughInsertsThenCostMore() {
+    documentBytes = 1_900;
+    eventCount = 40_000;
+    addStatement("SELECT at FROM events WHERE device = 5 AND id = 6", false, 160);
+    addStatement(INSERT, false, 24);
+
+    assertThat(runRounds(15))
+        .containsExactly(
+            new LayoutChange.Fragment(
+                "events", List.of(List.of(3)), TableLayout.UNSLICED, List.of()));
+  }
+
+  @Test
+  void columnGroupsThatEveryStatementJoinsAreMerged() {
+    documentBytes = 200;
+    LayoutChange.Fragment whole = LayoutChange.Fragment.of(catalog.getTable("devices"));
+    catalog = catalog.applyLayoutChange(whole.withColumnGroups(List.of(List.of(3))));
+    addStatement("SELECT * FROM devices WHERE id = 5", false, 5_000);
+
+    assertThat(runRounds(30)).containsExactly(whole);
+  }
+
+  @Test
+  void counterOfASharedTableIsCutOffOnlyForThePlacementThatItAllows() {
+    documentBytes = 10;
+    deviceCount = 1_000;
+    for (SiteId site : topology.getSites()) {
+      addStatement(site, "SELECT depot FROM devices WHERE id = 5", false, 200);
+      addStatement(site, UPDATE, false, 20);
+    }
+
+    policy = policy.withMode(AllocatorPolicy.Mode.SEQUENTIAL);
+    assertThat(runRounds(10)).isEmpty();
+
+    policy = AllocatorPolicy.DEFAULT;
+    assertThat(runRounds(10))
+        .containsExactly(
+            new LayoutChange.Fragment(
+                "devices", List.of(List.of(2)), TableLayout.UNSLICED, List.of()));
+  }
+
+  @Test
   void rewriteWaitsForItsPayback() {
     addStatement(UPDATE, false, 1);
     assertThat(runRounds(20)).isEmpty();
@@ -233,9 +275,13 @@ class DesignSearchTest {
   }
 
   private void addStatement(String sql, boolean isAnalytic, double rate) {
+    addStatement(new SiteId(4), sql, isAnalytic, rate);
+  }
+
+  private void addStatement(SiteId origin, String sql, boolean isAnalytic, double rate) {
     statements.add(
         new StatementRate(
-            new SiteId(4),
+            origin,
             new RecordedStatement(sql, List.of(), EvaluationContext.EMPTY.encode()),
             isAnalytic,
             rate,

@@ -121,6 +121,25 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
         .hasSizeLessThanOrEqualTo(GROUPS_PER_REGION);
   }
 
+  @Test
+  void spikesAtManySitesAtMostDoubleTheCopies() {
+    cluster = new SyntheticCluster(12, 1, 50_000_000);
+    bank = new SyntheticBank(1, 12, true);
+    cluster.run(70, createEvenLoad(OPERATIONS_PER_SECOND));
+
+    List<Move> moves =
+        cluster.run(
+            400,
+            second -> {
+              List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+              sources.add(createTellers(4 + second / 50, 3, 9_000));
+              return sources;
+            });
+
+    assertThat(moves).filteredOn(move -> move.copiedBytes() > 0).hasSizeLessThanOrEqualTo(3);
+    assertThat(getRegionPlacement(3).copies()).hasSizeLessThanOrEqualTo(6);
+  }
+
   private List<Move> runRotatingSpikes(int spikeSeconds, int siteCount) {
     convergeUnderEvenLoad();
     return cluster.run(

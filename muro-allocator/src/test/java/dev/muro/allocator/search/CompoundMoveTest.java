@@ -7,6 +7,8 @@ import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.allocator.workload.KeyAccess;
+import dev.muro.allocator.workload.OperationSample;
 import dev.muro.catalog.Family;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
@@ -15,6 +17,8 @@ import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Moves that take several steps: stages, merges, constraints, and copies for analytic queries. */
@@ -128,6 +132,43 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
           .doesNotContain(new SiteId(4));
     }
     assertThat(cluster.run(60, createEvenLoad(LIGHT_RATE))).isEmpty();
+  }
+
+  @Test
+  void tenantsWhoseKeysPredictNoSiteMoveToTheirSitesOnce() {
+    cluster = new SyntheticCluster(5, 1, 1_000);
+    Random random = new Random(1);
+    List<Bytes> keys =
+        random.longs(2_000).mapToObj(id -> createKey(SyntheticBank.ACCOUNTS, id, 1L)).toList();
+    List<Source> sources =
+        IntStream.range(0, 5)
+            .mapToObj(
+                site ->
+                    new Source(
+                        site,
+                        40,
+                        () ->
+                            new OperationSample(
+                                1,
+                                List.of(
+                                    new KeyAccess(
+                                        keys.get(5 * random.nextInt(400) + site),
+                                        random.nextInt(8) == 0
+                                            ? KeyAccess.Kind.WRITE
+                                            : KeyAccess.Kind.SNAPSHOT_READ,
+                                        0,
+                                        100)))))
+            .toList();
+
+    cluster.run(120, sources);
+
+    assertThat(
+            IntStream.range(0, keys.size())
+                .filter(
+                    tenant -> cluster.getPlacement(keys.get(tenant)).leader().value() == tenant % 5)
+                .count())
+        .isGreaterThan(1_900);
+    assertThat(cluster.run(200, sources)).isEmpty();
   }
 
   @Test

@@ -8,7 +8,6 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Placement;
-import dev.muro.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -35,9 +34,6 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "spike-between-two-sites",
-      message = "(?s)score ratio.*actual:\\s+1\\.5\\d")
   void firstMoveBetweenTwoSpikesKeepsTheHomeCopy() {
     double scoreRatio = computeScoreRatio(5, 6, 0);
     assertThat(getRegionPlacement(REGION).copies()).contains(new SiteId(REGION));
@@ -72,6 +68,7 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
       }
       GroupDemand demand = new GroupDemand(new Traffic(demands, List.of(), 0), HOT_BYTES, Map.of());
       int phaseSeconds = random.nextInt(20, 121);
+
       for (int end = second + phaseSeconds; second < end; second++) {
         Placement before = getRegionPlacement(REGION);
         moves.addAll(cluster.run(1, sources));
@@ -92,6 +89,7 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
         frozenScore / best.getScore(),
         moves.size(),
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000);
+
     assertThat(moves).allMatch(move -> move.copiedBytes() <= SITE_COUNT * HOT_BYTES);
     return score / best.getScore();
   }

@@ -157,6 +157,13 @@ final class SyntheticCluster {
   /** Silences {@code site}. The voter farthest from it takes over each group that it led. */
   void loseSite(SiteId site) {
     silentNodes.addAll(topology.getNodesOf(site));
+    for (Move move : List.copyOf(runningMoves)) {
+      if (move.decision().action() instanceof Action.Reassign(Assignment target)
+          && silentNodes.contains(target.leader())) {
+        runningMoves.remove(move);
+        pendingMoves.remove(move.decision().groupId());
+      }
+    }
     for (GroupState group : getGroups()) {
       Assignment current = group.assignment();
       if (silentNodes.contains(current.leader())) {

@@ -119,7 +119,7 @@ public final class SkewCommand implements Callable<Integer> {
     SkewTables.Query uniform = tables.createJoin(false);
     SkewTables.Query skewed = tables.createJoin(true);
     SkewTables.Query aggregation = tables.createAggregation(true);
-SkewTables.Query scan = tables.createScan();
+    SkewTables.Query scan = tables.createScan();
     return List.of(
         new Variant("uniform join", uniform, true, false, null),
         new Variant("uniform join, remedies off", uniform, false, false, "uniform join"),
@@ -128,11 +128,13 @@ SkewTables.Query scan = tables.createScan();
         new Variant("uniform join, slow node", uniform, true, true, "uniform join"),
         new Variant("uniform join, slow node, remedies off", uniform, false, true, "uniform join"),
         new Variant("uniform upper join", tables.createUpperJoin(false), true, false, null),
-new Variant("skewed upper join", tables.createUpperJoin(true), true, false, "uniform upper join"),
-new Variant("uniform aggregation", tables.createAggregation(false), true, false, null),
-new Variant("skewed aggregation", aggregation, true, false, "uniform aggregation"),
-new Variant("skewed aggregation, remedies off", aggregation, false, false, "skewed aggregation"),
-new Variant("scan", scan, true, false, null),
+        new Variant(
+            "skewed upper join", tables.createUpperJoin(true), true, false, "uniform upper join"),
+        new Variant("uniform aggregation", tables.createAggregation(false), true, false, null),
+        new Variant("skewed aggregation", aggregation, true, false, "uniform aggregation"),
+        new Variant(
+            "skewed aggregation, remedies off", aggregation, false, false, "skewed aggregation"),
+        new Variant("scan", scan, true, false, null),
         new Variant("scan, slow node", scan, true, true, "scan"),
         new Variant("scan, slow node, remedies off", scan, false, true, "scan"));
   }

@@ -99,7 +99,9 @@ final class SkewTables {
         """
             .formatted(isSkewed ? "zipf_key" : "uniform_key"),
         payment -> 1 + (isSkewed ? payment.zipfKey() : payment.uniformKey()),
-        (payment, party) -> Math.abs(payment.amount() - getCreditLimit(party)) + getCategory(1 + payment.uniformKey()));
+        (payment, party) ->
+            Math.abs(payment.amount() - getCreditLimit(party))
+                + getCategory(1 + payment.uniformKey()));
   }
 
   /** Returns an aggregation with a group for each party. */

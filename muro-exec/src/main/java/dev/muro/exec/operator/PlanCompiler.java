@@ -1,10 +1,9 @@
 package dev.muro.exec.operator;
 
-import dev.muro.exec.plan.AggregationStep;
-import dev.muro.exec.operator.aggregate.HeavyKeyCombiner;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;
 import dev.muro.exec.operator.aggregate.AggregationOperator;
+import dev.muro.exec.operator.aggregate.HeavyKeyCombiner;
 import dev.muro.exec.operator.aggregate.WindowOperator;
 import dev.muro.exec.operator.join.HashJoinOperator;
 import dev.muro.exec.operator.join.JoinMatcher;
@@ -14,6 +13,7 @@ import dev.muro.exec.operator.scan.CompiledAccess;
 import dev.muro.exec.operator.scan.CompiledRead;
 import dev.muro.exec.operator.scan.IndexSeekOperator;
 import dev.muro.exec.operator.scan.RangeScanOperator;
+import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.types.EvaluationContext;
@@ -356,14 +356,15 @@ public final class PlanCompiler {
     };
   }
 
-private OperatorFactory compileAggregate(PlanNode.Aggregate node, int nodeId) {
+  private OperatorFactory compileAggregate(PlanNode.Aggregate node, int nodeId) {
     List<Expression> inputs = AggregationOperator.listInputs(node);
     OperatorFactory input = compileBlockingInput(node.input(), inputs);
     return context -> {
       ColumnOperator rows = ColumnOperator.from(input.createOperator(context));
       return node.step() == AggregationStep.COMBINE_HEAVY_KEYS
           ? new HeavyKeyCombiner(context, node, nodeId, rows)
-          : new AggregationOperator(context, node, ColumnMapper.createProjection(rows, inputs, context.evaluation()), 0);
+          : new AggregationOperator(
+              context, node, ColumnMapper.createProjection(rows, inputs, context.evaluation()), 0);
     };
   }
 }

@@ -8,7 +8,10 @@ public enum AggregationStep {
   PARTIAL,
   /** Partial states, one column per aggregate after the group keys, to results. */
   FINAL,
-  /** Outputs a partial state of each call, then the input's columns. The states replace most rows of heavy keys. */
+  /**
+   * Outputs a partial state of each call, then the input's columns. The states replace most rows of
+   * heavy keys.
+   */
   COMBINE_HEAVY_KEYS,
   /** As {@link #SINGLE}, and also merges the states of {@link #COMBINE_HEAVY_KEYS}. */
   SINGLE_WITH_STATES

@@ -2,7 +2,6 @@ package dev.muro.exec.schedule;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.JoinKind;
 import dev.muro.exec.plan.JoinSpecification;
 import dev.muro.exec.plan.PlanNode;
@@ -128,7 +127,9 @@ public record SplittableJoin(int nodeId, PlanNode.HashJoin join) {
       case PlanNode.Aggregate aggregate ->
           // The join's output has no partition key, so this step aggregates each task by itself.
           aggregate.calls().stream().noneMatch(AggregateCall::distinct);
-      case PlanNode.HashJoin join -> getRouting(join.build()) instanceof Routing.Broadcast || join.build() instanceof PlanNode.ReplicaScan;
+      case PlanNode.HashJoin join ->
+          getRouting(join.build()) instanceof Routing.Broadcast
+              || join.build() instanceof PlanNode.ReplicaScan;
       default -> false;
     };
   }

@@ -1,12 +1,12 @@
 package dev.muro.planner.physical;
 
-import dev.muro.types.aggregate.AggregateFunction;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.AggregationStep;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.planner.logical.Variables;
 import dev.muro.planner.physical.PlannerOptions.PartialAggregation;
 import dev.muro.types.aggregate.AggregateCall;
+import dev.muro.types.aggregate.AggregateFunction;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expressions;
@@ -77,9 +77,7 @@ final class AggregationPlanner {
         continue;
       }
       if (!groupKeys.isEmpty()) {
-        candidates.add(
-            planRepartitioned(input, groups)
-                .addViolationIf(needsPartial));
+        candidates.add(planRepartitioned(input, groups).addViolationIf(needsPartial));
       }
       if (forced == PartialAggregation.OFF) {
         continue;
@@ -98,18 +96,35 @@ final class AggregationPlanner {
     return search.prune(candidates);
   }
 
-  /** Brings the rows of each group together. Where the calls allow, the senders combine those of heavy keys. */
+  /**
+   * Brings the rows of each group together. Where the calls allow, the senders combine those of
+   * heavy keys.
+   */
   private Candidate planRepartitioned(Candidate input, Cardinality groups) {
-    if (input.distribution().findPartitionKey(groupKeys).isPresent() || !calls.stream().allMatch(AggregationPlanner::hasSmallState)) {
+    if (input.distribution().findPartitionKey(groupKeys).isPresent()
+        || !calls.stream().allMatch(AggregationPlanner::hasSmallState)) {
       return aggregate(colocate(input, getKeys(), inputVariables), AggregationStep.SINGLE, groups);
     }
     Candidate narrowed = search.narrow(input, inputVariables);
-    List<Integer> variables = Stream.concat(outputs.stream().skip(groupKeys.size()), narrowed.variables().stream()).toList();
-    Candidate combined = narrowed.addOperator(
-        node -> new PlanNode.Aggregate(node, AggregationStep.COMBINE_HEAVY_KEYS, narrowed.resolve(getKeys()), resolveCalls(narrowed, AggregationStep.COMBINE_HEAVY_KEYS)),
-        variables, narrowed.rows(), Cost.ZERO, () -> describe(AggregationStep.COMBINE_HEAVY_KEYS));
+    List<Integer> variables =
+        Stream.concat(outputs.stream().skip(groupKeys.size()), narrowed.variables().stream())
+            .toList();
+    Candidate combined =
+        narrowed.addOperator(
+            node ->
+                new PlanNode.Aggregate(
+                    node,
+                    AggregationStep.COMBINE_HEAVY_KEYS,
+                    narrowed.resolve(getKeys()),
+                    resolveCalls(narrowed, AggregationStep.COMBINE_HEAVY_KEYS)),
+            variables,
+            narrowed.rows(),
+            Cost.ZERO,
+            () -> describe(AggregationStep.COMBINE_HEAVY_KEYS));
     // Nearly all states are NULL, and take no space in a page.
-    Candidate exchanged = repartition(combined, Variables.toSet(variables), getKeys()).withPrice(repartition(narrowed, inputVariables, getKeys()).price());
+    Candidate exchanged =
+        repartition(combined, Variables.toSet(variables), getKeys())
+            .withPrice(repartition(narrowed, inputVariables, getKeys()).price());
     return aggregate(exchanged, AggregationStep.SINGLE_WITH_STATES, groups);
   }
 
@@ -233,7 +248,7 @@ final class AggregationPlanner {
     String name =
         switch (step) {
           case SINGLE, SINGLE_WITH_STATES -> "Aggregate";
-case COMBINE_HEAVY_KEYS -> "Combine Heavy Keys";
+          case COMBINE_HEAVY_KEYS -> "Combine Heavy Keys";
           case PARTIAL -> "Partial Aggregate";
           case FINAL -> "Final Aggregate";
         };

@@ -54,7 +54,10 @@ public final class AggregationOperator implements ColumnOperator {
     groups = new GroupTable(context, keyWidth, level);
   }
 
-  /** Returns the group keys, then the argument or the partial state of each call, then any further states. */
+  /**
+   * Returns the group keys, then the argument or the partial state of each call, then any further
+   * states.
+   */
   public static List<Expression> listInputs(PlanNode.Aggregate node) {
     List<Expression> inputs = new ArrayList<>(node.groupKeys());
     for (AggregateCall call : node.calls()) {
@@ -63,7 +66,9 @@ public final class AggregationOperator implements ColumnOperator {
               ? new Expression.ColumnReference(inputs.size(), call.type())
               : Objects.requireNonNullElse(call.argument(), Expression.Constant.TRUE));
     }
-    for (int index = 0; node.step() == AggregationStep.SINGLE_WITH_STATES && index < node.calls().size(); index++) {
+    for (int index = 0;
+        node.step() == AggregationStep.SINGLE_WITH_STATES && index < node.calls().size();
+        index++) {
       inputs.add(new Expression.ColumnReference(index, node.calls().get(index).type()));
     }
     return inputs;
@@ -160,7 +165,11 @@ public final class AggregationOperator implements ColumnOperator {
         distinctInput.addValues(rowGroups, values, batch.getRowCount());
       }
       if (node.step() == AggregationStep.SINGLE_WITH_STATES) {
-        accumulators[index].addInputs(rowGroups, batch.getColumn(keyWidth + accumulators.length + index), batch.getRowCount(), true);
+        accumulators[index].addInputs(
+            rowGroups,
+            batch.getColumn(keyWidth + accumulators.length + index),
+            batch.getRowCount(),
+            true);
       }
       stateBytes += accumulators[index].estimateHeapBytes();
     }

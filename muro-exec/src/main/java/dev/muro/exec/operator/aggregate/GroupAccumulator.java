@@ -55,7 +55,9 @@ final class GroupAccumulator {
     addInputs(groups, values, count, step == AggregationStep.FINAL);
   }
 
-  /** As {@link #addValues}, for partial states if {@code areStates}, and otherwise for arguments. */
+  /**
+   * As {@link #addValues}, for partial states if {@code areStates}, and otherwise for arguments.
+   */
   void addInputs(int[] groups, Vector values, int count, boolean areStates) {
     if (values.getKind() == VectorKind.NULL) {
       return;

@@ -1,24 +1,26 @@
 package dev.muro.exec.operator.aggregate;
 
-import dev.muro.exec.plan.AggregationStep;
-import dev.muro.exec.operator.ColumnOperator;
-import org.jspecify.annotations.Nullable;
+import dev.muro.common.Invariants;
+import dev.muro.exec.column.ColumnBatch;
+import dev.muro.exec.exchange.HeavyHashSet;
 import dev.muro.exec.exchange.HeavyKeySketch;
 import dev.muro.exec.exchange.KeyHasher;
-import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.kernel.VectorProjector;
+import dev.muro.exec.operator.ColumnOperator;
 import dev.muro.exec.operator.Counter;
-import dev.muro.exec.plan.PlanNode;
-import dev.muro.common.Invariants;
-import java.util.Arrays;
-import dev.muro.exec.exchange.HeavyHashSet;
-import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.KeyTable;
-import dev.muro.types.QuerySettings;
 import dev.muro.exec.operator.PlanCounters;
+import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.plan.AggregationStep;
+import dev.muro.exec.plan.PlanNode;
+import dev.muro.types.QuerySettings;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
 /**
- * The step {@link AggregationStep#COMBINE_HEAVY_KEYS}. It finds the heavy keys among its rows while it reads them. Of such
- * a key it outputs one row, the <i>carrier</i>, with the partial states of the others. Any other row passes with NULL states.
+ * The step {@link AggregationStep#COMBINE_HEAVY_KEYS}. It finds the heavy keys among its rows while
+ * it reads them. Of such a key it outputs one row, the <i>carrier</i>, with the partial states of
+ * the others. Any other row passes with NULL states.
  */
 public final class HeavyKeyCombiner implements ColumnOperator {
   /** Half of an average partition, with the most partitions that an exchange has. */
@@ -53,7 +55,8 @@ public final class HeavyKeyCombiner implements ColumnOperator {
   private boolean isInputFinished;
 
   /** Creates the operator of {@code node}, which has the identifier {@code nodeId}. */
-  public HeavyKeyCombiner(TaskContext context, PlanNode.Aggregate node, int nodeId, ColumnOperator input) {
+  public HeavyKeyCombiner(
+      TaskContext context, PlanNode.Aggregate node, int nodeId, ColumnOperator input) {
     this.context = context;
     this.node = node;
     this.nodeId = nodeId;
@@ -85,7 +88,9 @@ public final class HeavyKeyCombiner implements ColumnOperator {
   }
 
   private GroupTable createGroups() {
-    Arrays.setAll(accumulators, index -> new GroupAccumulator(node.calls().get(index), AggregationStep.PARTIAL));
+    Arrays.setAll(
+        accumulators,
+        index -> new GroupAccumulator(node.calls().get(index), AggregationStep.PARTIAL));
     return new GroupTable(context, node.groupKeys().size(), 0);
   }
 
@@ -139,11 +144,13 @@ public final class HeavyKeyCombiner implements ColumnOperator {
         rowGroups[row] = KeyTable.ABSENT;
       }
     }
-    Invariants.check(carriers.getRowCount() == groups.size(), "groups are not numbered by their first rows");
+    Invariants.check(
+        carriers.getRowCount() == groups.size(), "groups are not numbered by their first rows");
     long stateBytes = carriers.estimateHeapBytes();
     for (int index = 0; index < accumulators.length; index++) {
       accumulators[index].reserveGroups(groups.size());
-      accumulators[index].addValues(rowGroups, inputs.getColumn(node.groupKeys().size() + index), rowCount);
+      accumulators[index].addValues(
+          rowGroups, inputs.getColumn(node.groupKeys().size() + index), rowCount);
       stateBytes += accumulators[index].estimateHeapBytes();
     }
     needsFlush = !groups.tryReserveMemory(stateBytes) || stateBytes >= FLUSH_BYTES;

@@ -1,0 +1,142 @@
+package dev.muro.allocator.search;
+
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import dev.muro.cost.Cost;
+import dev.muro.cost.Placement;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * Decides when the copies for a group's confirmed opportunity have paid back, and which cheaper
+ * remedy goes first.
+ */
+final class PaybackRule {
+  /**
+   * If a move would be justified and complete only after this long, a cheaper remedy goes first.
+   */
+  private static final double INTERIM_MOVE_SECONDS = 30;
+
+  /** A first stage must bring this share of the whole move's gain. */
+  private static final double MIN_STAGE_GAIN_SHARE = 0.25;
+
+  /** Of the possible first stages, the one with the most net gain in this time is taken. */
+  private static final double STAGE_HORIZON_SECONDS = 600;
+
+  private final RoundContext round;
+  private final GroupState state;
+  private final Traffic traffic;
+  private final PlacementSearch search;
+  private final MoveHistory history;
+  private final Placement current;
+
+  PaybackRule(RoundContext round, GroupWorkload group) {
+    this.round = round;
+    this.state = group.state();
+    this.traffic = group.traffic();
+    this.search = round.getSearch(state);
+    this.history = round.histories.getHistory(state);
+    this.current = state.assignment().toPlacement(round.topology);
+  }
+
+  /** Returns {@code option}, or a cheaper one of {@code source}, if it is due now. */
+  Optional<MoveOption> findDueOption(GroupOptions source, MoveOption option) {
+    double waitSeconds = computeWaitSeconds(option, 1);
+    Optional<MoveOption> next = Optional.of(option).filter(_ -> waitSeconds <= 0);
+    if (Math.max(0, waitSeconds) + estimateCopySeconds(option) > INTERIM_MOVE_SECONDS
+        && !hasSuspectAt(option.target().leader())) {
+      MoveOption cheaper = findCheaperOption(source, option).orElse(null);
+      if (cheaper != null) {
+        next =
+            Optional.of(cheaper)
+                .filter(_ -> computeWaitSeconds(cheaper, cheaper.gain() / option.gain()) <= 0);
+      }
+    }
+    return next;
+  }
+
+  private double estimateCopySeconds(MoveOption option) {
+    Cost migration = estimateMigration(option);
+    return Math.max(
+        migration.responseSeconds(),
+        migration.wideAreaBytes() / LoadBalancer.MAX_COPY_BYTES_PER_SECOND);
+  }
+
+  /** Returns a first stage of {@code option}, or a move that copies nothing. */
+  private Optional<MoveOption> findCheaperOption(GroupOptions source, MoveOption option) {
+    MoveOption free = source.findBestWithoutCopying();
+    if (free.gain() > 0 && free.target().leader().equals(option.target().leader())) {
+      return Optional.of(free);
+    }
+    Optional<MoveOption> stage =
+        source.listStages().stream()
+            .filter(part -> part.gain() >= MIN_STAGE_GAIN_SHARE * option.gain())
+            .filter(
+                part ->
+                    MoveHistory.Shape.of(part.target())
+                        .equals(MoveHistory.Shape.of(option.target())))
+            .max(
+                Comparator.comparingDouble(
+                    part ->
+                        part.gain() * STAGE_HORIZON_SECONDS
+                            - search.computePrice(estimateMigration(part))));
+    boolean isStageNear =
+        stage.isPresent()
+            && computeWaitSeconds(stage.get(), stage.get().gain() / option.gain())
+                <= INTERIM_MOVE_SECONDS;
+    return isStageNear || free.gain() == 0 ? stage : Optional.of(free);
+  }
+
+  /**
+   * Ski rental: copy once the forgone savings equal the price. A gain is expected to last as long
+   * again as it has lasted, so it must also have lasted as long as the copy takes.
+   *
+   * @param gainShare the share of the forgone savings that {@code option} would have made
+   */
+  private double computeWaitSeconds(MoveOption option, double gainShare) {
+    // Where a load has left a group is arbitrary, so there is no chance that it proves right again.
+    boolean isFirstMoveHome =
+        !history.hasBeenAtHome()
+            && !option.target().leader().equals(current.leader())
+            && traffic.findHomeSite().equals(Optional.of(option.target().leader()));
+    if ((history.isPlacedByLoad() || isFirstMoveHome)
+        && option.movedBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES) {
+      return 0;
+    }
+    Cost migration = estimateMigration(option);
+    // Replacing an unavailable copy is a repair done early, so only the duration counts.
+    double price =
+        isEarlyRepair(option.target())
+            ? 0
+            : search.computePrice(migration)
+                + search.computeInterferenceScore(current, option.target(), option.movedBytes());
+    return Math.max(
+        (price - gainShare * history.getForgoneScore()) / option.gain(),
+        migration.responseSeconds()
+            - Math.max(
+                history.getOpportunitySeconds(),
+                history.competingSites.getExpectedSpikeSeconds(round.times.nowSeconds())));
+  }
+
+  private Cost estimateMigration(MoveOption option) {
+    List<NodeId> voters = round.nodeChooser.listReusableVoters(state.assignment(), option.target());
+    Placement reusable =
+        new Assignment(state.assignment().leader(), voters, List.of()).toPlacement(round.topology);
+    return search.estimateMigration(reusable, option.target(), option.movedBytes());
+  }
+
+  boolean isEarlyRepair(Placement target) {
+    return target.copies().size() == current.copies().size()
+        && round.cluster.hasUnavailableCopy(current)
+        && !round.cluster.hasUnavailableCopy(target);
+  }
+
+  private boolean hasSuspectAt(SiteId site) {
+    return state.assignment().voters().stream()
+        .anyMatch(
+            node ->
+                round.cluster.suspectNodes().contains(node)
+                    && round.topology.getSiteOf(node).equals(site));
+  }
+}
