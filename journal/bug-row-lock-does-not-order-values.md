@@ -12,7 +12,17 @@
 - **Cause:** A [delta or deferred update](../docs/transactions.md) takes no exclusive lock, so two writers take their values and commit in either order. The
   transactions are serializable; only the sequence shows their overlap. A lock of `FOR UPDATE` can be lost to a wound or a leader change, and its
   commit then succeeds if nobody has written the row. That is the likely cause of the single miss.
-- **Options:** Locking all rows with pending updates before an ordered `nextval` would hold each hot row for a wide-area trip, which allows about ten
-  transfers per second at a branch whose postings have a `serial` key. It was not built. Limiting it to transactions that update exactly one row would spare transfers, but not deposits.
-- **Workaround:** `UPDATE ... RETURNING` locks and writes the row, so a writer that loses its lock fails with 40001 or is replayed.
-- **Tests:** `SequenceDifferenceTest.updateWithReturningOrdersTheWritersOfAnOutbox` and, expected to fail, `plainUpdateOrdersTheWritersOfAnOutbox`.
+- **Fix:** Before an ordered sequence's value is fetched, `KvTransaction.enforceLockOrder` turns the pending deltas and deferred updates into locked writes.
+  It also marks the row locks so far, and the leader rejects the commit unless their original holder still exists. A statement that has only predicted
+  the update of a `WITH` query is replayed without predictions. A cached sequence promises no order, and changes nothing.
+- **Cost:** A hot row is held from `nextval` until the commit is appended or prepared, as in PostgreSQL. With the sequence in another site, that is one wide-area trip per writer.
+- **Rejected:**
+
+  | Option | Reason |
+  |---|---|
+  | Lock only if the transaction updates exactly one row | An outbox writer also updates its business rows. |
+  | Rewrite each `FOR UPDATE` row unchanged, so that a lost lock shows as a conflict | It survives a leader change, but needs all locked values at the gateway, and writes rows that a scan has only passed. |
+  | Require the original holder only for rows that are not written | A wounded `UPDATE` would commit after a `FOR UPDATE` writer, which leaves no version. |
+  | Compare the grant identifier for equality | `ROLLBACK TO` changes it, so a function with a handler would fail in every replay. |
+
+- **Tests:** `SequenceLockOrderTest`.

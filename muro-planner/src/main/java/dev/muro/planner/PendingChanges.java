@@ -5,6 +5,7 @@ import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.RowChanges;
@@ -12,6 +13,7 @@ import dev.muro.exec.RowModifier;
 import dev.muro.sql.SqlErrors;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
+import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.types.PendingRowAccess;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +56,7 @@ final class PendingChanges implements PendingRowAccess {
   private final boolean canRestoreParents;
 
   private final boolean allowsOrphans;
+  private boolean hasPredictedUpdates;
 
   /** {@code outer} belongs to the statement whose routine runs {@code caller}. */
   PendingChanges(
@@ -92,6 +95,21 @@ final class PendingChanges implements PendingRowAccess {
   void addWriter(RowChanges changes, TableWriter checker, Runnable writer) {
     if (caller.getEffects().needsGateway()) {
       entries.add(new Entry(changes, checker, writer));
+    }
+  }
+
+  /** Records that the statement has used the result of an update that it has not yet executed. */
+  void recordPredictedUpdate() {
+    hasPredictedUpdates = true;
+  }
+
+  @Override
+  public void requireLockedRows() {
+    if (hasPredictedUpdates) {
+      throw new ConditionFailedException(Bytes.EMPTY);
+    }
+    if (outer != null) {
+      outer.requireLockedRows();
     }
   }
 

@@ -205,6 +205,7 @@ final class StepExecution {
     for (EvaluationContext evaluation : arguments) {
       if (modified.claimKey(table, points.primaryKey().project(Rows.EMPTY, evaluation))) {
         claimed.add(evaluation);
+        pendingChanges.recordPredictedUpdate();
         if (points.returning().getWidth() > 0) {
           rows.add(points.returning().project(Rows.EMPTY, evaluation));
         }

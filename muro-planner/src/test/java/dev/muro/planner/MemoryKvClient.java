@@ -264,6 +264,9 @@ final class MemoryKvClient implements KvClient {
     }
 
     @Override
+    public void enforceLockOrder() {}
+
+    @Override
     public KvSavepoint createSavepoint() {
       throw new UnsupportedOperationException("savepoints");
     }

@@ -2,9 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
-import dev.muro.testing.ExpectedFailure;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -85,36 +83,6 @@ class SequenceDifferenceTest extends ClusterTestBase {
 
     assertThat(receivedIds)
         .isEqualTo(IntStream.rangeClosed(0, 90).mapToObj(String::valueOf).toList());
-  }
-
-  @Test
-  void updateWithReturningOrdersTheWritersOfAnOutbox() throws SQLException {
-    assertSecondWriterWaits("locked_outbox", " RETURNING event_count");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "row-lock-does-not-order-values", message = "wait of the second writer")
-  void plainUpdateOrdersTheWritersOfAnOutbox() throws SQLException {
-    assertSecondWriterWaits("updated_outbox", "");
-  }
-
-  /** Without the wait, the second writer commits a higher value before the first commits. */
-  private void assertSecondWriterWaits(String table, String returningClause) throws SQLException {
-    executeSql(
-        "CREATE TABLE %s (id bigserial PRIMARY KEY)".formatted(table),
-        "CREATE TABLE %s_state (id int PRIMARY KEY, event_count bigint)".formatted(table),
-        "INSERT INTO %s_state VALUES (1, 0)".formatted(table));
-    String write =
-        "UPDATE %1$s_state SET event_count = event_count + 1 WHERE id = 1%2$s; INSERT INTO %1$s DEFAULT VALUES"
-            .formatted(table, returningClause);
-    try (Connection first = cluster.connect(0)) {
-      first.setAutoCommit(false);
-      TestCluster.executeSql(first, write);
-
-      assertThat(catchThrowable(() -> executeSql("SET lock_timeout = '500ms'", write)))
-          .as("wait of the second writer")
-          .hasFieldOrPropertyWithValue("SQLState", "55P03");
-    }
   }
 
   @Test

@@ -86,6 +86,9 @@ public final class MemoryTransaction implements KvTransaction {
   }
 
   @Override
+  public void enforceLockOrder() {}
+
+  @Override
   public KvSavepoint createSavepoint() {
     throw new UnsupportedOperationException("savepoints");
   }

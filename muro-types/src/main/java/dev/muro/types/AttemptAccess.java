@@ -16,6 +16,13 @@ public interface AttemptAccess {
    */
   void prepareIrreversibleEffect();
 
+  /**
+   * Precedes taking a value of an ordered sequence. Locks the rows that the attempt has updated
+   * without a lock, and requires its row locks to last until the commit. Blocks. An attempt that
+   * cannot write has no such rows.
+   */
+  default void enforceLockOrder() {}
+
   /** Runs {@code action} if the statement is replayed. The last action runs first. */
   void addReplayAction(Runnable action);
 

@@ -9,6 +9,11 @@ public interface PendingRowAccess {
   void checkPendingRows();
 
   /**
+   * Fails with 40001, for a replay, if a statement has predicted an update without locking its row.
+   */
+  void requireLockedRows();
+
+  /**
    * Precedes an effect that outlasts a failure, since PostgreSQL stops at the first invalid row.
    */
   static void checkEarlierRows(EvaluationContext context) {

@@ -24,6 +24,9 @@ public interface SequenceAccess {
    */
   long getSequenceId(String sequenceName);
 
+  /** Returns whether the sequence exists and its values ascend across the cluster. */
+  boolean isOrdered(String sequenceName);
+
   boolean containsSequence(long sequenceId);
 
   /** Makes {@code value} the last value if {@code isCalled}, and otherwise the next one. */

@@ -35,7 +35,7 @@ final class CopyExecutor {
   CopySink beginCopy(
       CompiledStatement statement, KvTransaction transaction, EvaluationContext session) {
     Catalog catalog = statement.getSchema().catalog();
-    EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog);
+    EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog).attach(owner);
     boolean defersChecks = owner.options.singleStatement();
     TableWriter writer =
         new TableWriter(

@@ -395,6 +395,13 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
+  public void enforceLockOrder() {
+    if (transaction != null) {
+      transaction.enforceLockOrder();
+    }
+  }
+
+  @Override
   public void prepareIrreversibleEffect() {
     // A later statement's deferred check would repeat the effect too.
     if (options.mayDeferChecks() || deferredWrites != null) {

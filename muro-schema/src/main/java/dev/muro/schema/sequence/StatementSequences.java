@@ -86,6 +86,15 @@ public final class StatementSequences implements SequenceAccess {
   }
 
   @Override
+  public boolean isOrdered(String sequenceName) {
+    return catalogs
+        .get()
+        .findSequence(sequenceName)
+        .filter(SequenceDescriptor::isOrdered)
+        .isPresent();
+  }
+
+  @Override
   public boolean containsSequence(long sequenceId) {
     return catalogs.get().listObjects(SequenceDescriptor.class).stream()
         .anyMatch(sequence -> sequence.getId() == sequenceId);

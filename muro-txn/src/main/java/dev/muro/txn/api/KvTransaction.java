@@ -37,6 +37,15 @@ public interface KvTransaction extends LockingReader {
   default void verifyAssumptions() {}
 
   /**
+   * Locks the keys of all operations and deltas exclusively, and makes the commit fail with 40001
+   * if an exclusive lock that is held now is lost. Transactions that have locked a common key thus
+   * commit in the order in which this returns. Blocks.
+   *
+   * @throws ConditionFailedException if an operation is declined
+   */
+  void enforceLockOrder();
+
+  /**
    * Creates a savepoint. Its undo does not cover what was left to the commit: conditions,
    * operations and deltas.
    */

@@ -138,6 +138,11 @@ final class LockingSession {
     checksOnly = isEnabled;
   }
 
+  /** Thread-safe. */
+  void requireRowLocks() {
+    readSet.requireRowLocks();
+  }
+
   /** Records that the last read has turned the operation on {@code key} into a write. */
   void removeReservation(Bytes key) {
     reservations.removeDelta(key);
@@ -275,7 +280,7 @@ final class LockingSession {
     getRecorder().recordReferences(writes, conditions);
     getRecorder().reportIfLarge(writes);
     return afterLastRead(
-            () -> startCommit(new CommitPart(writes, conditions, readSet.listReads()), spill))
+            () -> startCommit(new CommitPart(writes, conditions, readSet.listCommitReads()), spill))
         .thenApply(
             timestamp -> {
               getRecorder().reportSample(writes, false);

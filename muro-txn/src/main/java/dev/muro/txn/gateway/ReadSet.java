@@ -18,6 +18,7 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -54,6 +55,12 @@ final class ReadSet {
   /** The spans that were read from the snapshot. A long reader repeats them. */
   private final Set<KeyRange> snapshotRanges = new HashSet<>();
 
+  /** The indexes in {@link #reads} of the exclusive requests that have returned a row. */
+  private final BitSet rowLockIndexes = new BitSet(0);
+
+  /** The row locks among this many reads must last until the commit. */
+  private volatile int orderedReadCount;
+
   ReadSet(GatewayContext gateway) {
     this.gateway = gateway;
   }
@@ -67,9 +74,26 @@ final class ReadSet {
     return readCount;
   }
 
+  /** Makes the commit fail if a row lock that is held now is lost. Thread-safe. */
+  void requireRowLocks() {
+    orderedReadCount = readCount;
+  }
+
+  /** Returns the reads as the commit must validate them. */
+  List<ObservedRead> listCommitReads() {
+    for (int index = rowLockIndexes.previousSetBit(orderedReadCount - 1);
+        index >= 0;
+        index = rowLockIndexes.previousSetBit(index - 1)) {
+      ObservedRead read = reads.get(index);
+      reads.set(index, new ObservedRead(read.range(), read.stamp(), true));
+    }
+    return reads;
+  }
+
   void discardReads(int retainedCount) {
     while (reads.size() > retainedCount) {
       KeyRange range = reads.removeLast().range();
+      rowLockIndexes.clear(reads.size());
       snapshotRanges.remove(range);
       sizeBytes -= computeSizeBytes(range);
     }
@@ -141,11 +165,20 @@ final class ReadSet {
   }
 
   void recordLockedRead(Request.LockedRead request, Response.LockedRows rows) {
+    int firstIndex = reads.size();
     recordRows(
         request.coveringSpans().isEmpty()
             ? listReadRanges(request.reads(), rows.results())
             : KeyRange.ofSpans(request.coveringSpans()),
         rows);
+    if (request.mode() != Request.LockedRead.Mode.SHARED) {
+      for (ReadResult result : rows.results()) {
+        if (!result.rows().isEmpty()) {
+          rowLockIndexes.set(firstIndex, reads.size());
+          return;
+        }
+      }
+    }
   }
 
   /** Records that {@code rows} is the content of {@code ranges}. */

@@ -140,6 +140,18 @@ final class Transaction implements KvTransaction {
     Futures.await(confirmReads());
   }
 
+  @Override
+  public void enforceLockOrder() {
+    List<Bytes> updatedKeys = buffer.listUpdatedOperationKeys();
+    if (!updatedKeys.isEmpty()) {
+      started = true;
+      checkNotEnded();
+      buffer.reserveReads(updatedKeys.size());
+      Futures.await(submitRead(() -> applyOperations(updatedKeys)));
+    }
+    session.requireRowLocks();
+  }
+
   /** Checks those of {@code conditions} that require {@code present} against the stored keys. */
   private void verifyConditions(List<Condition> conditions, boolean present) {
     List<ReadRequest> reads =

@@ -256,6 +256,13 @@ final class WriteBuffer {
     return List.copyOf(operations.keySet());
   }
 
+  /** Returns the keys of {@link #listOperationKeys} without those that have only a guard. */
+  List<Bytes> listUpdatedOperationKeys() {
+    return operations.isEmpty()
+        ? List.of()
+        : operations.keySet().stream().filter(key -> !guardedKeys.contains(key)).toList();
+  }
+
   boolean hasSavepoint() {
     return undoLog.hasSavepoint();
   }

@@ -82,6 +82,10 @@ public final class LockHolder {
     return grantId;
   }
 
+  public long getFirstGrantId() {
+    return firstGrantId;
+  }
+
   /** Returns whether only the outcome of the transaction's commit can release these locks. */
   public boolean isPrepared() {
     return prepared;

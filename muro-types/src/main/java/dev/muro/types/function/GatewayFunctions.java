@@ -247,9 +247,25 @@ public final class GatewayFunctions {
   /** Calls {@link SequenceAccess#prefetchValues}, unless the session may not change sequences. */
   public static Runnable prefetchValues(Map<String, Long> counts, EvaluationContext context) {
     SessionAccess session = context.findAttachment(SessionAccess.class);
-    return session != null && session.isReadOnly()
-        ? () -> {}
-        : context.getAttachment(SequenceAccess.class).prefetchValues(counts);
+    if (session != null && session.isReadOnly()) {
+      return () -> {};
+    }
+    SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
+    counts.keySet().forEach(name -> enforceLockOrder(sequences, name, context));
+    return sequences.prefetchValues(counts);
+  }
+
+  /** Makes the writers of one row take the values of an ordered sequence in their commit order. */
+  private static void enforceLockOrder(
+      SequenceAccess sequences, String sequenceName, EvaluationContext context) {
+    AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
+    if (attempt != null && sequences.isOrdered(sequenceName)) {
+      PendingRowAccess pendingRows = context.findAttachment(PendingRowAccess.class);
+      if (pendingRows != null) {
+        pendingRows.requireLockedRows();
+      }
+      attempt.enforceLockOrder();
+    }
   }
 
   /** Returns the call of {@code nextval} as the binder writes it for a constant name. */
@@ -300,6 +316,7 @@ public final class GatewayFunctions {
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
     SequenceValues sessionValues = getWritableValues(context);
     AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
+    enforceLockOrder(sequences, name, context);
     long value = sequences.getNextValue(name, attempt);
     Runnable undoAction = sessionValues.recordNextValue(sequences.getSequenceId(name), value);
     if (attempt != null) {
@@ -323,7 +340,7 @@ public final class GatewayFunctions {
 
   private static void prepareIrreversibleEffect(EvaluationContext context) {
     PendingRowAccess.checkEarlierRows(context);
-    // COPY and schema changes, which evaluate defaults, have no attempt.
+    // Schema changes, which evaluate defaults, have no attempt.
     AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
     if (attempt != null) {
       attempt.prepareIrreversibleEffect();

@@ -39,6 +39,9 @@ public final class LatestReader {
   static final Response CHANGED =
       new Response.Conflict("a row that it read was changed concurrently");
 
+  private static final Response LOCK_LOST =
+      new Response.Conflict("a row lock that orders its sequence values was lost");
+
   /** The bytes that the scans of one request may read, since they run on the node loop. */
   public static final int MAX_SCAN_BYTES = 256 << 10;
 
@@ -157,6 +160,9 @@ public final class LatestReader {
       if (isLockedSinceRead(read.stamp(), holder)) {
         continue;
       }
+      if (read.needsOriginalHolder() && !isOriginalHolder(read.stamp(), holder)) {
+        return LOCK_LOST;
+      }
       long timestamp = read.stamp().timestamp();
       if (!dependsOnlyOnStore(read)) {
         return CHANGED;
@@ -220,9 +226,14 @@ public final class LatestReader {
   }
 
   private boolean isLockedSinceRead(ReadStamp stamp, LockHolder holder) {
+    return stamp.grantId() == holder.getGrantId() && isOriginalHolder(stamp, holder);
+  }
+
+  /** Returns whether {@code holder} made the read. A savepoint may have released its lock. */
+  private boolean isOriginalHolder(ReadStamp stamp, LockHolder holder) {
     // A lock does not protect a key that was split off, written and merged back since the read.
     return isSameTerm(stamp)
-        && stamp.grantId() == holder.getGrantId()
+        && stamp.grantId() >= holder.getFirstGrantId()
         && stamp.timestamp() >= group.state().getMergeTimestamp();
   }
 
