@@ -76,21 +76,18 @@ final class PartPlacements {
                 ? !needsOthers.test(use)
                 : use.columns().intersects(firstColumns);
     return Math.min(
-        computeBestScore(_ -> true, 1),
-        computeBestScore(needsFirst, 1) + computeBestScore(needsOthers, 0));
+        computeBestScore(_ -> true, true), computeBestScore(needsFirst, true) + computeBestScore(needsOthers, false));
   }
 
-  private double computeBestScore(Predicate<TableUse> isServed, double sizeShare) {
+  /** Apart from group 0, an update takes a further round to read its row there. */
+private double computeBestScore(Predicate<TableUse> isServed, boolean hasFirstGroup) {
     List<Demand> demands = new ArrayList<>();
     for (SiteId site : input.cluster().topology().getSites()) {
       double reads = sumRate(site, isServed.and(use -> use.kind() == TableUse.Kind.READ));
       double commits = sumRate(site, isServed.and(use -> use.kind() != TableUse.Kind.READ));
       demands.add(
           new Demand(
-              site,
-              reads,
-              0,
-              commits,
+              site, reads, hasFirstGroup ? 0 : commits, commits,
               reads * RowCosts.ENTRY_BYTES,
               commits * RowCosts.ENTRY_BYTES));
     }
@@ -102,8 +99,7 @@ final class PartPlacements {
         .computeBestScore(
             current,
             demands,
-            (long)
-                (sizeShare * input.environment().statistics().getStatistics(table).storedBytes()));
+            hasFirstGroup ? (long) input.environment().statistics().getStatistics(table).storedBytes() : 0);
   }
 
   private double sumRate(SiteId site, Predicate<TableUse> filter) {

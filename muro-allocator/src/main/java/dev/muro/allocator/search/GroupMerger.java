@@ -89,12 +89,13 @@ final class GroupMerger {
     boolean hasOwnClients =
         group.traffic().isSignificant()
             && !(getLeaderSite(state).equals(getLeaderSite(anchor))
-                && anchor
-                    .assignment()
-                    .readLeaseHolders()
-                    .containsAll(state.assignment().readLeaseHolders()));
+                && anchor.assignment().readLeaseHolders().containsAll(state.assignment().readLeaseHolders())
+ // Its writes would revoke the anchor's leases.
+ && (anchor.assignment().readLeaseHolders().isEmpty() || group.traffic().getCommitsPerSecond() == 0));
+    // A pause of the writes is no evidence that they have ended.
+    boolean mayBeWritten = !group.traffic().isSignificant() && !anchor.assignment().readLeaseHolders().isEmpty() && round.histories.getHistory(state).hasProvenLeader();
     if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
-        && !hasOwnClients
+        && !hasOwnClients && !mayBeWritten
         && (fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
         && round.getConstraint(state).equals(round.getConstraint(anchor))) {
       joinGroup(anchor, state, "join the group of the parent rows");
