@@ -57,3 +57,23 @@ hand the leader to whichever site sent the next remote read.
   confirmation then outlasted the payback of the history's move, which blocked it. A rewrite that has paid back is now
   checked every 10 s.
 - The price of a query site's copies ignored that one site would apply every region's writes. That is now capped.
+
+## A cut that pays only with its placement
+
+No run had shown a gain of `joint` over `sequential`, because the bank's best fragmentation does not depend on the placement. It does for a table that all sites read
+while they update one of its columns. Cutting that column off only adds a seek, and read leases on whole rows are always revoked. The design search now asks the
+placement search for each part's best score, and the placement search can leave a group's written key spaces behind.
+
+On a running cluster the first version oscillated: the merger returned the small written part to the copies of its rows every 16 s. Its updates also took one round trip
+more than predicted, since they read group 0 first. Both are now accounted for.
+
+## Tenants
+
+2,000 tenants get one or two samples each per window, so no cut of their order is significant, and 20% of their reads stayed local. A map from value to site in the key
+would need a rewrite and a lookup. Groups can already own many spans, so the search instead remembers each value's site across windows. It cuts once 97% of the samples
+have a known value, which estimates the share of the traffic that it places correctly: 98% local in 1,566 fragments and five groups.
+
+## Documents
+
+An unread document of 1.9 KB stayed in its rows: each read saved 11 µs, and each insert paid 30 µs for another part. The missing term was the cache, which holds whole
+parts. With memory priced, it is separated 80 s after the previous rewrite. A single busy node, such as the one that runs audits, had also suspended all such rewrites.

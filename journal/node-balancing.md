@@ -65,3 +65,20 @@ measured utilization, had halved every region, and it copied 600 to 800 MB while
 | The surge multiplies only the home site's requests | Multiplying all of them split quiet regions during another site's peak (37 moves), since one sample of the hot site then stood for 30 times too much. |
 | A load puts its leader on the site's last node | Moving the followers off afterwards took 61 copies instead of 47. |
 | Utilization is priced only at a site with more than its share of the requests | A load or the compiler also saturates a node, but is no reason to move leaders. |
+
+## Large sites
+
+With 25 samples a second, a region was cut into five to ten parts for 24 nodes, and 6 TB left up to 44.5 GB on a node against a mean of 18.
+
+| Option for the cuts | Verdict |
+|---|---|
+| Each leader counts its requests and samples their keys | Needs a second sampler on the read path, and starts from nothing after each split or leader move. |
+| A longer window at the global allocator | Two minutes for 125 samples per part (computed). |
+| The site's agent reports 32 key quantiles per node from all its nodes' samples (chosen) | It is independent of the layout, and the points are ordinary samples for the search. The busiest leader falls from 3.5–6 times the mean to 1.44 in two minutes. |
+
+Balancing bytes within each site is not enough: a central site follows up to six regions, 37 GB per node. So followers also change their site, the coldest per byte
+first. The quota is a cap, not a price that rises with fullness, so a copy only moves from above its quota to below one and cannot return. A factor of 1.07 left 20.0 GB
+after a lost site, and 1.06 leaves 19.9. At 25 MB/s per copy the same balancing lowered the fullest node by 1.3 GB a minute.
+
+Half of a round with 5,000 groups went to read leases for groups whose 20 to 40 samples happened to contain no write. Such groups now ignore their few remote samples,
+and a group whose leader's site sends 75% of its requests tries no other leader: 1.5 s became 0.75 s.

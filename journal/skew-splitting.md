@@ -53,3 +53,14 @@ owner's links do not grow with the cluster while all other work shrinks, so the 
 **1.67× instead of 1.5× for a slow node.** The slowdown begins at 0.2 of the time, detection takes at least 0.4 s, and the new
 attempt has 15 nodes for the work of 16: about 1.55× at this size. A later slowdown costs more, up to twice the time. Redoing only
 the slow partition would cost less, but its producers would still have to scan again.
+
+## Aggregations and upper joins
+
+A test showed that upper joins were split already, since each repartitioned join has its own stage. Only a join with a replicated table above one prevented it.
+
+| Option for an aggregation that repartitions its rows | Verdict |
+|---|---|
+| Always aggregate partially | Hashes every row twice where most keys are distinct. |
+| Helpers for the owner | The heavy rows still cross the network to it. |
+| Rows of states among the rows of arguments | The receiver's columns and spill files would mix two types. |
+| A heavy key's first row carries the others' states in further columns (chosen) | These are NULL in all other rows, so pages, counts and spilling are unchanged. |

@@ -16,6 +16,8 @@ public record CostModel(NetworkModel network, UnitCosts units) {
   /** Size of a request that carries no rows. */
   static final double REQUEST_BYTES = 100;
 
+  private static final double CACHED_GROUP_COUNT = 250_000;
+
   /** Returns a model of {@code network} with {@link UnitCosts#DEFAULT}. */
   public static CostModel of(NetworkModel network) {
     return new CostModel(network, UnitCosts.DEFAULT);
@@ -99,7 +101,9 @@ public record CostModel(NetworkModel network, UnitCosts units) {
   /** Prices a partial or final hash aggregation. */
   public Cost estimateAggregation(
       double inputRowCount, double groupCount, int keyCount, int callCount) {
-    double hashedRowCount = keyCount == 0 ? 0 : inputRowCount + 2 * groupCount;
+    // Beyond the processor's cache, a probe costs three times as much.
+    double probeFactor = 1 + 2 * Math.clamp(groupCount / CACHED_GROUP_COUNT - 1, 0, 1);
+    double hashedRowCount = keyCount == 0 ? 0 : probeFactor * inputRowCount + 2 * groupCount;
     return Cost.ofCpu(hashedRowCount * units.hashRowSeconds())
         .then(estimateRowProcessing(inputRowCount * callCount));
   }

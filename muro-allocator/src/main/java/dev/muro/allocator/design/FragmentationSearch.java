@@ -56,8 +56,11 @@ final class FragmentationSearch {
    */
   private static final double MAX_NEWEST_SLICE_BYTES = 600e6;
 
-/** The same for a table without slices: what the slowest link carries in that time. A table can have only so many. */
-private static final double MAX_UNSLICED_BYTES = 200e6;
+  /**
+   * The same for a table without slices: what the slowest link carries in that time. A table can
+   * have only so many.
+   */
+  private static final double MAX_UNSLICED_BYTES = 200e6;
 
   /** The keys of a sliced table move too. In narrower rows they are too large a share. */
   private static final double MIN_SLICED_ROW_BYTES = 1_000;
@@ -114,7 +117,9 @@ private static final double MAX_UNSLICED_BYTES = 200e6;
    */
   Optional<RewriteOption> findBest(double newestSliceBytes) {
     Optional<Slicing> required =
-        newestSliceBytes > (table.layout().isSliced() ? MAX_NEWEST_SLICE_BYTES : MAX_UNSLICED_BYTES) ? findNewSlice() : Optional.empty();
+        newestSliceBytes > (table.layout().isSliced() ? MAX_NEWEST_SLICE_BYTES : MAX_UNSLICED_BYTES)
+            ? findNewSlice()
+            : Optional.empty();
     LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
     List<Slicing> slicings = required.map(List::of).orElseGet(this::listSlicings);
     double presentScore =

@@ -76,18 +76,22 @@ final class PartPlacements {
                 ? !needsOthers.test(use)
                 : use.columns().intersects(firstColumns);
     return Math.min(
-        computeBestScore(_ -> true, true), computeBestScore(needsFirst, true) + computeBestScore(needsOthers, false));
+        computeBestScore(_ -> true, true),
+        computeBestScore(needsFirst, true) + computeBestScore(needsOthers, false));
   }
 
   /** Apart from group 0, an update takes a further round to read its row there. */
-private double computeBestScore(Predicate<TableUse> isServed, boolean hasFirstGroup) {
+  private double computeBestScore(Predicate<TableUse> isServed, boolean hasFirstGroup) {
     List<Demand> demands = new ArrayList<>();
     for (SiteId site : input.cluster().topology().getSites()) {
       double reads = sumRate(site, isServed.and(use -> use.kind() == TableUse.Kind.READ));
       double commits = sumRate(site, isServed.and(use -> use.kind() != TableUse.Kind.READ));
       demands.add(
           new Demand(
-              site, reads, hasFirstGroup ? 0 : commits, commits,
+              site,
+              reads,
+              hasFirstGroup ? 0 : commits,
+              commits,
               reads * RowCosts.ENTRY_BYTES,
               commits * RowCosts.ENTRY_BYTES));
     }
@@ -99,7 +103,9 @@ private double computeBestScore(Predicate<TableUse> isServed, boolean hasFirstGr
         .computeBestScore(
             current,
             demands,
-            hasFirstGroup ? (long) input.environment().statistics().getStatistics(table).storedBytes() : 0);
+            hasFirstGroup
+                ? (long) input.environment().statistics().getStatistics(table).storedBytes()
+                : 0);
   }
 
   private double sumRate(SiteId site, Predicate<TableUse> filter) {

@@ -179,7 +179,7 @@ final class BulkLoadPlanner {
               + parts.keySet().stream().map(round.topology::getSiteName).toList(),
           0);
     } else if (round.topology.getSiteOf(group.assignment().leader()).equals(loader)) {
-      if (!isOneLeaderEnough(group.assignment().leader())) {
+      if (!round.cluster.isOneLeaderEnough(group.assignment().leader())) {
         spreadOverSite(group, history);
       } else if (isMovableLoad(group)) {
         moveToLoader(group, group.assignment());
@@ -191,16 +191,6 @@ final class BulkLoadPlanner {
           .flatMap(target -> round.nodeChooser.assignNodes(group, target))
           .ifPresent(nodes -> moveToLoader(group, nodes));
     }
-  }
-
-  /**
-   * Returns whether {@code leader} has a core for its loop, and its mirrors can serve all reads of
-   * its site.
-   */
-  private boolean isOneLeaderEnough(NodeId leader) {
-    return round.cluster.getResources(leader).coreCount() > 1
-        && round.topology.getNodesOf(round.topology.getSiteOf(leader)).size()
-            <= PlacementCosts.READING_NODE_COUNT;
   }
 
   private boolean isMovableLoad(GroupState group) {
@@ -221,7 +211,7 @@ final class BulkLoadPlanner {
               voter.equals(nodes.leader())
                   ? siteNodes.subList(0, siteNodes.size() - 1)
                   : List.of(siteNodes.getLast()));
-      if (isOneLeaderEnough(voter) && excluded.contains(voter)) {
+      if (round.cluster.isOneLeaderEnough(voter) && excluded.contains(voter)) {
         excluded.addAll(target.voters());
         target =
             target.replaceNode(

@@ -10,6 +10,7 @@ import dev.muro.cost.CostModel;
 import dev.muro.cost.Link;
 import dev.muro.cost.NetworkModel;
 import dev.muro.cost.Placement;
+import dev.muro.cost.PlacementCosts;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -72,6 +73,16 @@ public record ClusterState(
 
   boolean hasUnavailableCopy(Placement placement) {
     return !placement.copies().stream().allMatch(this::isAvailable);
+  }
+
+  /**
+   * Returns whether {@code leader} has a core for its loop, and its mirrors can serve all reads of
+   * its site.
+   */
+  boolean isOneLeaderEnough(NodeId leader) {
+    return getResources(leader).coreCount() > 1
+        && topology.getNodesOf(topology.getSiteOf(leader)).size()
+            <= PlacementCosts.READING_NODE_COUNT;
   }
 
   NodeResources getResources(NodeId node) {

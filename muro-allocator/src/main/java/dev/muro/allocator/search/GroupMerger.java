@@ -3,12 +3,15 @@ package dev.muro.allocator.search;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
+import dev.muro.cost.Placement;
 import dev.muro.replica.GroupDescriptor;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToDoubleFunction;
+import java.util.stream.Stream;
 
 /** Returns detached rows to their family's group, and merges groups that need not be apart. */
 final class GroupMerger {
@@ -32,6 +35,9 @@ final class GroupMerger {
       Optional<SiteId> home,
       Set<Integer> keySpaceIds) {}
 
+  /** What the ranges of a spread family have in common. */
+  private record RangeKey(Placement placement, Set<Integer> keySpaceIds) {}
+
   private final RoundContext round;
 
   GroupMerger(RoundContext round) {
@@ -43,6 +49,7 @@ final class GroupMerger {
       return;
     }
     Map<MergeKey, GroupState> targets = new HashMap<>();
+    Map<RangeKey, GroupWorkload> firstRanges = new HashMap<>();
     for (GroupWorkload group : round.groups) {
       GroupState state = group.state();
       if (!isQuiet(state, REJOIN_QUIET_SECONDS)
@@ -72,15 +79,78 @@ final class GroupMerger {
                 group.traffic().findHomeSite(),
                 keySpaceIds);
         GroupState target = targets.putIfAbsent(key, state);
-        if (target != null
-            && round.isIdle(target)
-            && fitsOneGroup(target, state)
-            && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(state)
-                < MAX_MERGED_LEADER_SHARES) {
+        if (target != null && mayMerge(target, state)) {
           round.mergeGroups(
               target, state, "the groups have the same placement and the same clients");
+        } else if (isNeedlesslySpread(group)) {
+          GroupWorkload first =
+              firstRanges.putIfAbsent(
+                  new RangeKey(assignment.toPlacement(round.topology), keySpaceIds), group);
+          if (first != null) {
+            reuniteRanges(first, group);
+          }
         }
       }
+    }
+  }
+
+  private boolean mayMerge(GroupState target, GroupState source) {
+    return round.isIdle(target)
+        && fitsOneGroup(target, source)
+        && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(source)
+            < MAX_MERGED_LEADER_SHARES;
+  }
+
+  private boolean isNeedlesslySpread(GroupWorkload group) {
+    SiteId site = getLeaderSite(group.state());
+    return group.traffic().isDominatedBy(site)
+        && round.cluster.isOneLeaderEnough(group.state().assignment().leader())
+        && !round.histories.pressure.expectsSpreading(site);
+  }
+
+  /**
+   * Moves the smaller range to the nodes of the other, once their two-phase commits have cost as
+   * much as that.
+   */
+  private void reuniteRanges(GroupWorkload first, GroupWorkload second) {
+    boolean movesFirst = first.state().sizeBytes() < second.state().sizeBytes();
+    GroupWorkload source = movesFirst ? first : second;
+    GroupWorkload target = movesFirst ? second : first;
+    GroupState moved = source.state();
+    Assignment nodes = target.state().assignment();
+    if ((nodes.hasSameVoters(moved.assignment())
+            && nodes.leader().equals(moved.assignment().leader()))
+        || !round.isIdle(moved)
+        || !mayMerge(target.state(), moved)
+        || !round.mayStartOptionalCopy(moved, nodes)
+        || nodes.voters().stream()
+            .anyMatch(node -> round.disks.getUnusedQuotaBytes(node) < moved.sizeBytes())) {
+      return;
+    }
+    PlacementSearch search = round.getSearch(moved);
+    Placement placement = nodes.toPlacement(round.topology);
+    // The participants commit in parallel, so only resources are saved.
+    ToDoubleFunction<Traffic> priceOf =
+        traffic ->
+            search.computePrice(search.estimateWorkload(placement, GroupDemand.ofTraffic(traffic)));
+    double gain =
+        priceOf.applyAsDouble(target.traffic())
+            + priceOf.applyAsDouble(source.traffic())
+            - priceOf.applyAsDouble(
+                Traffic.of(
+                    Stream.concat(target.observations().stream(), source.observations().stream())
+                        .toList()));
+    Placement leaderOnly =
+        new Placement(placement.leader(), List.of(placement.leader()), List.of());
+    if (gain * round.histories.getHistory(moved).getQuietSeconds()
+        >= search.computePrice(
+            search.estimateMigration(leaderOnly, placement, moved.sizeBytes()))) {
+      round.reassignGroup(
+          moved,
+          nodes,
+          Decision.Kind.REBALANCE,
+          "end the two-phase commits between ranges that one node can lead",
+          gain);
     }
   }
 
@@ -89,13 +159,21 @@ final class GroupMerger {
     boolean hasOwnClients =
         group.traffic().isSignificant()
             && !(getLeaderSite(state).equals(getLeaderSite(anchor))
-                && anchor.assignment().readLeaseHolders().containsAll(state.assignment().readLeaseHolders())
- // Its writes would revoke the anchor's leases.
- && (anchor.assignment().readLeaseHolders().isEmpty() || group.traffic().getCommitsPerSecond() == 0));
+                && anchor
+                    .assignment()
+                    .readLeaseHolders()
+                    .containsAll(state.assignment().readLeaseHolders())
+                // Its writes would revoke the anchor's leases.
+                && (anchor.assignment().readLeaseHolders().isEmpty()
+                    || group.traffic().getCommitsPerSecond() == 0));
     // A pause of the writes is no evidence that they have ended.
-    boolean mayBeWritten = !group.traffic().isSignificant() && !anchor.assignment().readLeaseHolders().isEmpty() && round.histories.getHistory(state).hasProvenLeader();
+    boolean mayBeWritten =
+        !group.traffic().isSignificant()
+            && !anchor.assignment().readLeaseHolders().isEmpty()
+            && round.histories.getHistory(state).hasProvenLeader();
     if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
-        && !hasOwnClients && !mayBeWritten
+        && !hasOwnClients
+        && !mayBeWritten
         && (fitsOneGroup(anchor, state) || state.sizeBytes() <= MAX_FOLLOWING_BYTES)
         && round.getConstraint(state).equals(round.getConstraint(anchor))) {
       joinGroup(anchor, state, "join the group of the parent rows");

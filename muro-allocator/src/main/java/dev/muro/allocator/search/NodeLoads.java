@@ -44,6 +44,9 @@ final class NodeLoads {
   /** What the system group's leader, which also runs the search, spends on each node. */
   private static final double SYSTEM_CORES_PER_NODE = 1e-3;
 
+  /** Fewer requests do not saturate a node, so the cause is a load or a query. */
+  private static final double MIN_PEAK_REQUESTS_PER_SECOND = 1_000;
+
   /**
    * The cores that one group takes now, and the factor by which a surge at {@code home} raises
    * them.
@@ -135,7 +138,9 @@ final class NodeLoads {
     double meanRequests = sumRequests() / cluster.topology().getSites().size();
     requestsByOrigin.forEach(
         (site, requests) -> {
-          if (requests > NodeResources.PEAK_RATE_FACTOR * meanRequests) {
+          if (requests
+              > Math.max(
+                  MIN_PEAK_REQUESTS_PER_SECOND, NodeResources.PEAK_RATE_FACTOR * meanRequests)) {
             pressure.recordPeak(site);
           }
           cluster.listResponsiveNodes(site).stream()

@@ -29,12 +29,14 @@ final class SitePressure {
   /** Much longer than the quiet time before a merge, so that bursts do not split and merge. */
   private static final double SPREAD_MEMORY_SECONDS = 1800;
 
+  private static final double PEAK_PERIOD_SECONDS = 35 * 24 * 3600;
+
   private static final class Site {
     private double recentUtilization;
     private double peakUtilization;
     private double bottleneckSeconds;
     private double excessLoadSeconds;
-    private double remainingSpreadSeconds;
+    private double secondsSinceSpreading = Double.POSITIVE_INFINITY;
   }
 
   private final Map<SiteId, Site> sites = new HashMap<>();
@@ -50,7 +52,7 @@ final class SitePressure {
       site.recentUtilization +=
           (mean - site.recentUtilization) * Math.min(1, elapsedSeconds / RISE_SECONDS);
       site.peakUtilization *= Math.exp(-elapsedSeconds / DECAY_SECONDS);
-      site.remainingSpreadSeconds -= elapsedSeconds;
+      site.secondsSinceSpreading += elapsedSeconds;
     }
   }
 
@@ -95,11 +97,16 @@ final class SitePressure {
 
   /** Records that one node cannot lead all groups of {@code id}. */
   void requireSpreading(SiteId id) {
-    getSite(id).remainingSpreadSeconds = SPREAD_MEMORY_SECONDS;
+    getSite(id).secondsSinceSpreading = 0;
   }
 
   boolean needsSpreading(SiteId id) {
-    return getSite(id).remainingSpreadSeconds > 0;
+    return getSite(id).secondsSinceSpreading < SPREAD_MEMORY_SECONDS;
+  }
+
+  /** Returns whether {@code id} has needed spreading within the period of a monthly peak. */
+  boolean expectsSpreading(SiteId id) {
+    return getSite(id).secondsSinceSpreading < PEAK_PERIOD_SECONDS;
   }
 
   boolean hasBottleneck(SiteId id) {

@@ -175,13 +175,36 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
   void writtenPartStaysApartFromTheLeasedPartOfItsRows() {
     cluster = new SyntheticCluster(5, 1, 1_000);
     Random random = new Random(1);
-    List<Source> sources = IntStream.range(0, 5).mapToObj(site -> new Source(site, 300, () -> new OperationSample(1, List.of(random.nextInt(8) == 0
-        ? new KeyAccess(createKey(SyntheticBank.ACCOUNTS, random.nextLong(5_000)), KeyAccess.Kind.WRITE, -1, 100)
-        : new KeyAccess(createKey(SyntheticBank.CUSTOMERS, random.nextLong(5_000)), KeyAccess.Kind.SNAPSHOT_READ, 0, 100))))).toList();
+    List<Source> sources =
+        IntStream.range(0, 5)
+            .mapToObj(
+                site ->
+                    new Source(
+                        site,
+                        300,
+                        () ->
+                            new OperationSample(
+                                1,
+                                List.of(
+                                    random.nextInt(8) == 0
+                                        ? new KeyAccess(
+                                            createKey(
+                                                SyntheticBank.ACCOUNTS, random.nextLong(5_000)),
+                                            KeyAccess.Kind.WRITE,
+                                            -1,
+                                            100)
+                                        : new KeyAccess(
+                                            createKey(
+                                                SyntheticBank.CUSTOMERS, random.nextLong(5_000)),
+                                            KeyAccess.Kind.SNAPSHOT_READ,
+                                            0,
+                                            100)))))
+            .toList();
 
     cluster.run(30, sources);
 
-    assertThat(cluster.getPlacement(createKey(SyntheticBank.CUSTOMERS, 1L)).readLeaseSites()).hasSize(4);
+    assertThat(cluster.getPlacement(createKey(SyntheticBank.CUSTOMERS, 1L)).readLeaseSites())
+        .hasSize(4);
     assertThat(cluster.getPlacement(createKey(SyntheticBank.ACCOUNTS, 1L)).copies()).hasSize(3);
     assertThat(cluster.run(100, sources)).isEmpty();
     assertThat(cluster.run(100, List.of())).isEmpty();

@@ -80,6 +80,22 @@ class HotSiteTest extends SyntheticClusterTestBase {
     assertThat(cluster.getPlacement(historyKey).copies()).contains(querySite);
   }
 
+  @Test
+  void halvedRegionIsReunitedOnLargerNodes() {
+    cluster.setCoreCount(1);
+    cluster.run(90, createEvenLoad(PEAK_RATE));
+    assertThat(listRegionLeaders(3)).hasSize(2);
+
+    cluster.setCoreCount(2);
+    cluster.restartAllocator(true);
+    cluster.run(300, createEvenLoad(PEAK_RATE));
+
+    assertThat(cluster.getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 3L, 0L)))
+        .isEqualTo(cluster.getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 3L, 19_000L)));
+    assertThat(cluster.run(60, createPaydayLoad(PEAK_RATE, 3)))
+        .noneMatch(move -> move.decision().kind() == Decision.Kind.SPLIT);
+  }
+
   private void loadThroughTheSites() {
     cluster = new SyntheticCluster(SITE_COUNT, 2, 5_000_000);
     List<Source> loaders =

@@ -42,7 +42,11 @@ final class SkewTables {
   private static final long KEY_MULTIPLIER = 2_147_483_647L;
 
   /** A query and its sorted rows. */
-  record Query(String sql, List<String> expectedRows) {}
+  record Query(String sql, List<String> expectedRows, boolean allowsPartialAggregation) {
+    Query forbidPartialAggregation() {
+      return new Query(sql, expectedRows, false);
+    }
+  }
 
   private record Payment(long uniformKey, long zipfKey, long amount) {}
 
@@ -95,26 +99,31 @@ final class SkewTables {
         """
         SELECT b.category, count(*), sum(abs(p.amount - b.credit_limit) + a.category)
         FROM skew_payments p JOIN skew_parties a ON a.id = p.uniform_key + 1
-        JOIN skew_parties b ON b.id = p.%s + least(a.id, 1) GROUP BY b.category\
+        JOIN skew_parties b ON b.id = %s + least(a.id, 1) GROUP BY b.category\
         """
-            .formatted(isSkewed ? "zipf_key" : "uniform_key"),
-        payment -> 1 + (isSkewed ? payment.zipfKey() : payment.uniformKey()),
+            .formatted(isSkewed ? "p.zipf_key" : "(p.uniform_key + p.amount) % " + partyCount),
+        payment ->
+            1
+                + (isSkewed
+                    ? payment.zipfKey()
+                    : (payment.uniformKey() + payment.amount()) % partyCount),
         (payment, party) ->
             Math.abs(payment.amount() - getCreditLimit(party))
                 + getCategory(1 + payment.uniformKey()));
   }
 
-  /** Returns an aggregation with a group for each party. */
+  /** Returns an aggregation with a group for each party, which must exchange its rows. */
   Query createAggregation(boolean isSkewed) {
     return createQuery(
-        """
+            """
         SELECT party %% %d, sum(payment_count), sum(total) FROM (
           SELECT %s + 1 AS party, count(*) AS payment_count, sum(amount) AS total FROM skew_payments GROUP BY 1
         ) totals GROUP BY 1\
         """
-            .formatted(CATEGORY_COUNT, isSkewed ? "zipf_key" : "uniform_key"),
-        payment -> 1 + (isSkewed ? payment.zipfKey() : payment.uniformKey()),
-        (payment, _) -> payment.amount());
+                .formatted(CATEGORY_COUNT, isSkewed ? "zipf_key" : "uniform_key"),
+            payment -> 1 + (isSkewed ? payment.zipfKey() : payment.uniformKey()),
+            (payment, _) -> payment.amount())
+        .forbidPartialAggregation();
   }
 
   /** Returns an aggregation that exchanges almost nothing, with a computation for each row. */
@@ -144,7 +153,8 @@ final class SkewTables {
         IntStream.range(0, CATEGORY_COUNT)
             .mapToObj(category -> Audit.formatRow(category, counts[category], sums[category]))
             .sorted()
-            .toList());
+            .toList(),
+        true);
   }
 
   private static int getCategory(long party) {
