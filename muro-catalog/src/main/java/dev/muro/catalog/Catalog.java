@@ -157,7 +157,7 @@ public record Catalog(
     return new Catalog(version, Math.max(nextKeySpaceId, endId), tables, views, objects);
   }
 
-  Catalog withObjects(List<SchemaObject> newObjects) {
+  public Catalog withObjects(List<SchemaObject> newObjects) {
     return new Catalog(version, nextKeySpaceId, tables, views, newObjects);
   }
 

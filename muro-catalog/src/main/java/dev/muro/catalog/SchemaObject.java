@@ -1,5 +1,7 @@
 package dev.muro.catalog;
 
+import dev.muro.catalog.access.AccessControl;
+
 /** An object of the schema other than a table or a view. {@link SchemaObjects} changes them. */
 public sealed interface SchemaObject
     permits SequenceDescriptor,
@@ -9,4 +11,8 @@ public sealed interface SchemaObject
         TablePlacement,
         RelationOid,
         RowRewrite,
-        SuspendedCounter {}
+        SuspendedCounter,
+        SchemaObject.Access {
+  /** The roles and grants. A catalog has at most one. */
+  record Access(AccessControl control) implements SchemaObject {}
+}

@@ -1,5 +1,8 @@
 package dev.muro.catalog;
 
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.Ownership;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.aggregate.AggregateBuilder;
@@ -124,7 +127,7 @@ public final class SchemaObjects {
     }
     Catalog targets = result;
     return replaceObjects(
-        result,
+        Ownership.removeOrphans(result),
         object ->
             object instanceof RelationOid
                 || (object instanceof RowRewrite rewrite && !rewrite.hasTableIn(targets))
@@ -145,7 +148,7 @@ public final class SchemaObjects {
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _ -> before.tables().values();
-              case ObjectComment _,
+              case SchemaObject.Access _, ObjectComment _,
                   RelationOid _,
                   RowRewrite _,
                   SuspendedCounter _,
@@ -178,7 +181,7 @@ public final class SchemaObjects {
             ObjectComment.Kind.RELATION, ObjectComment.Kind.COLUMN, ObjectComment.Kind.CONSTRAINT);
     return mapObjects(
         replaceObjects(
-            TablePlacement.renameTable(catalog, oldName, newName),
+            TablePlacement.renameTable(Ownership.renameTable(catalog, oldName, newName), oldName, newName),
             object -> object instanceof RelationOid stored && stored.relationName().equals(oldName),
             List.of(
                 new RelationOid(newName, new ObjectIdentifiers(catalog).getRelationOid(oldName)))),
@@ -200,7 +203,7 @@ public final class SchemaObjects {
   /**
    * A column of a table that is being rewritten counts as present, since the rewrite may be undone.
    */
-  static boolean hasColumn(Catalog catalog, String tableName, int columnIndex) {
+  public static boolean hasColumn(Catalog catalog, String tableName, int columnIndex) {
     return catalog
         .findTable(tableName)
         .filter(

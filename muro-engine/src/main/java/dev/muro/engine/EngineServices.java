@@ -1,5 +1,7 @@
 package dev.muro.engine;
 
+import dev.muro.pgwire.engine.AuditLog;
+
 import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.SessionDirectory;
@@ -32,4 +34,5 @@ public record EngineServices(
     KeyHints hints,
     ProcedureExecutor procedures,
     SessionDirectory sessions,
+    AuditLog auditLog,
     List<SystemView> systemViews) {}

@@ -1,5 +1,9 @@
 package dev.muro.engine;
 
+import dev.muro.pgwire.engine.AuditLog;
+
+import dev.muro.catalog.access.AccessControl;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.common.Futures;
@@ -112,6 +116,11 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
+  public AccessControl awaitAccessControl() {
+    return AccessControl.of(new PrivilegeSource(services).awaitCatalog(true));
+  }
+
+  @Override
   public void startBatch(Cancellation cancellation) {
     services.client().startStatement(cancellation);
   }
@@ -136,6 +145,11 @@ public final class SqlEngine implements Engine {
     return options.readOnly()
         ? new ReadOnlyTransaction(services, options)
         : new ReadWriteTransaction(services, options);
+  }
+
+  @Override
+  public AuditLog getAuditLog() {
+    return services.auditLog();
   }
 
   @Override

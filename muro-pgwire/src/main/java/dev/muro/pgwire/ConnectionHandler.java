@@ -1,5 +1,7 @@
 package dev.muro.pgwire;
 
+import dev.muro.pgwire.auth.LoginHandler;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.auth.ScramAuthenticator;
@@ -39,7 +41,10 @@ final class ConnectionHandler {
   private final PgServerConfig config;
   private final SessionServices services;
   private final SessionRegistry registry;
-  private final ScramAuthenticator authenticator;
+  private final LoginHandler logins;
+
+  /** An authenticated client, with the settings of its {@code identity}. */
+  private record Login(StartupParameters parameters, Map<String, String> identity) {}
 
   ConnectionHandler(
       PgServerConfig config,
@@ -49,7 +54,7 @@ final class ConnectionHandler {
     this.config = config;
     this.services = services;
     this.registry = registry;
-    this.authenticator = new ScramAuthenticator(config.user(), config.password(), random);
+    this.logins = new LoginHandler(config.user(), new ScramAuthenticator(config.user(), config.password(), random), services.engine(), config.clock());
   }
 
   /** Serves {@code socket} until it ends. The caller closes it. */
@@ -64,7 +69,7 @@ final class ConnectionHandler {
     MessageWriter writer = new MessageWriter(connection);
     try (memory) {
       startUp(connection, reader, writer)
-          .ifPresent(parameters -> runSession(connection, parameters, reader, writer));
+          .ifPresent(login -> runSession(connection, login, reader, writer));
     } catch (ConnectionClosedException exception) {
       exception.getFatalError().ifPresent(error -> sendFatalError(connection, error));
     } catch (MuroException error) {
@@ -91,8 +96,8 @@ final class ConnectionHandler {
     }
   }
 
-  /** Returns the parameters of an authenticated client, or empty after a CancelRequest. */
-  private Optional<StartupParameters> startUp(
+  /** Returns an authenticated client, or empty after a CancelRequest. */
+  private Optional<Login> startUp(
       ClientConnection connection, MessageReader reader, MessageWriter writer) {
     Future<?> timeout =
         services.timer().schedule(connection::close, STARTUP_TIMEOUT_SECONDS, TimeUnit.SECONDS);
@@ -131,8 +136,7 @@ final class ConnectionHandler {
       if (code != PROTOCOL_VERSION_3_0 || !parameters.protocolOptions().isEmpty()) {
         writer.writeProtocolVersion(PROTOCOL_VERSION_3_0, parameters.protocolOptions());
       }
-      authenticator.authenticate(parameters.user(), reader, writer);
-      return Optional.of(parameters);
+      return Optional.of(new Login(parameters, logins.admitUser(parameters.user(), connection.getClientAddress(), reader, writer)));
     } finally {
       timeout.cancel(false);
     }
@@ -156,9 +160,10 @@ final class ConnectionHandler {
 
   private void runSession(
       ClientConnection connection,
-      StartupParameters parameters,
+      Login login,
       MessageReader reader,
       MessageWriter writer) {
+    StartupParameters parameters = login.parameters();
     if (!parameters.database().equals(config.database())) {
       throw new MuroException(
           SqlState.INVALID_CATALOG_NAME,
@@ -167,7 +172,8 @@ final class ConnectionHandler {
     SessionDirectory directory = services.engine().getSessionDirectory();
     SessionRegistry.BackendKey key = registry.createKey(directory.allocateProcessId());
     Session session =
-        new Session(services, reader, writer, createSettings(parameters, key.processId()));
+        new Session(services, reader, writer, createSettings(login, key.processId()));
+    services.engine().getAuditLog().recordEvent("login", Map.of("user", parameters.user(), "client", connection.getClientAddress().getHostAddress(), "pid", Integer.toString(key.processId())));
     connection.setDisconnectListener(session::handleDisconnect);
     connection.setBacklogListener(session::requestConnectionCheck);
     registry.addSession(key, session);
@@ -182,14 +188,15 @@ final class ConnectionHandler {
     }
   }
 
-  private Settings createSettings(StartupParameters parameters, int processId) {
+  private Settings createSettings(Login login, int processId) {
+    StartupParameters parameters = login.parameters();
     Map<String, String> overrides = new HashMap<>(config.engineSettings());
-    overrides.put(SessionValues.USER, parameters.user());
+    overrides.putAll(login.identity());
     overrides.put(SessionValues.DATABASE, parameters.database());
     overrides.put(SessionValues.PROCESS_ID, Integer.toString(processId));
     Settings settings = Settings.createDefaults(overrides);
     for (Map.Entry<String, String> setting : parameters.settings().entrySet()) {
-      settings = settings.withValue(setting.getKey(), setting.getValue());
+      settings = setting.getKey().equals(SessionValues.ROLE) ? settings.withRole(setting.getValue(), services.engine()::awaitAccessControl) : settings.withValue(setting.getKey(), setting.getValue());
     }
     return settings;
   }

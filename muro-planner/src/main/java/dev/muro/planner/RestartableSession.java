@@ -48,6 +48,11 @@ record RestartableSession(SessionAccess session) implements SessionAccess {
   }
 
   @Override
+  public @Nullable Integer findUserId(int processId) {
+    return session.findUserId(processId);
+  }
+
+  @Override
   public boolean signalSession(int processId, boolean terminates) {
     throw new EffectException();
   }

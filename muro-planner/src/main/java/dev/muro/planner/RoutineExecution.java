@@ -1,5 +1,10 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.types.CurrentRole;
+import dev.muro.exec.operator.Rows;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
@@ -68,6 +73,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   /** That of the innermost running routine that has one. */
   private @Nullable RoutineSearchPath searchPath;
 
+  /** The owner of the innermost running SECURITY DEFINER routine of this statement. */
+  private @Nullable CurrentRole definer;
+
   /** Null until the statement first uses a sequence. */
   private @Nullable Catalog sequenceCatalog;
 
@@ -127,6 +135,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     boolean wasVolatile = isVolatile;
     RoutineSearchPath callerPath = searchPath;
     RoutineCache callerCache = cache;
+    CurrentRole callerDefiner = definer;
     try {
       if (++callDepth > MAX_CALL_DEPTH) {
         throw SqlErrors.createTooComplex(
@@ -146,6 +155,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       isVolatile = routine.isVolatile();
       RoutineSearchPath ownPath = routine.createSearchPath();
       searchPath = ownPath == null ? callerPath : ownPath;
+      definer = routine.findDefiner(evaluation).orElse(callerDefiner);
       return routine.call(arguments, this);
     } catch (StackOverflowError _) {
       // The limits on calls and on the nesting within each of them multiply.
@@ -155,6 +165,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       isVolatile = wasVolatile;
       searchPath = callerPath;
       cache = callerCache;
+      definer = callerDefiner;
     }
   }
 
@@ -167,6 +178,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   public EvaluationContext createEvaluation(@Nullable Object[] values) {
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
     EvaluationContext context = searchPath == null ? evaluation : evaluation.attach(searchPath);
+    context = definer == null ? context : context.attach(definer);
     return (session == null ? context : session.refreshSettings(context))
         .attach(FetchMode.ON_DEMAND)
         .withParameters(values)
@@ -177,6 +189,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   public Result runStatement(
       EmbeddedStatement statement, @Nullable Object[] values, int maxRowCount) {
     EvaluationContext arguments = createEvaluation(values);
+    statement.checkPrivileges(arguments);
     StatementPlan plan = cache.getPlan(statement, engine, arguments);
     try (ResultCursor cursor = openCursor(plan, arguments)) {
       List<@Nullable Object[]> rows = new ArrayList<>();
@@ -305,7 +318,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       trackerRestorer.run();
       settingsRestorer.run();
       pathRestorer.run();
-      return error;
+      return error instanceof ConstraintViolationException violation
+          ? AccessControl.of(caller.getCatalog()).hideUnreadableValues(violation, CurrentRole.getId(createEvaluation(Rows.EMPTY)))
+          : error;
     } finally {
       if (savepoint != null) {
         savepoint.release();

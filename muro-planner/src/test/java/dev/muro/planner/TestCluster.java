@@ -107,7 +107,7 @@ final class TestCluster implements AutoCloseable {
             : new LocalStorage(store.enableBlocks(blockDirectory), blockDirectory);
     splitAt(List.of());
 
-    SystemViewSource systemViews = _ -> List.of();
+    SystemViewSource systemViews = (_, _) -> List.of();
     for (NodeId node : topology.getNodeIds()) {
       engines.add(
           new QueryEngine(

@@ -1,5 +1,10 @@
 package dev.muro.schema;
 
+import dev.muro.types.CurrentRole;
+import dev.muro.catalog.access.Ownership;
+
+import dev.muro.catalog.access.Authorizer;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -113,6 +118,12 @@ public final class SchemaTransaction {
 
   /** Applies {@code change}, which is bound to {@link #getSchema}. */
   public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
+    Catalog before = current.catalog();
+    editSchema(change, context);
+    setCatalog(Ownership.assignNewObjects(before, current.catalog(), CurrentRole.getId(context.getEvaluationContext()), change instanceof BoundStatement.TableRewrite));
+  }
+
+  private void editSchema(BoundStatement.SchemaChange change, StatementContext context) {
     if (change
             instanceof
             BoundStatement.AlterTable(
@@ -122,11 +133,11 @@ public final class SchemaTransaction {
                 var sequenceEdits,
                 var needsSession)
         && alteration.needsTwoSteps()) {
-      applyChange(
+      editSchema(
           new BoundStatement.AlterTable(
               alteration.withoutForeignKeys(), fillValues, notices, sequenceEdits, needsSession),
           context);
-      applyChange(
+      editSchema(
           new BoundStatement.AlterTable(
               alteration.selectForeignKeys(current.catalog()),
               Map.of(),
@@ -389,7 +400,7 @@ public final class SchemaTransaction {
             backfill
                 .processBatch(
                     transaction,
-                    context.getEvaluationContext().attach(values),
+                    context.getEvaluationContext().attach(values).attach((Authorizer) current::catalog),
                     suffixes,
                     FILL_BATCH_ROWS)
                 .remainder();

@@ -57,6 +57,10 @@ public record DataDirectory(Path root) {
     return root.resolve("spill");
   }
 
+  Path getAuditDirectory() {
+    return root.resolve("audit");
+  }
+
   Path getQuarantineDirectory() {
     return root.resolve("quarantine");
   }

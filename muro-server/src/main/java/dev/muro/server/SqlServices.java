@@ -1,5 +1,7 @@
 package dev.muro.server;
 
+import dev.muro.pgwire.engine.AuditLog;
+
 import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
@@ -50,7 +52,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
       ObservedStore store,
       Disk hintDisk,
       long hintBytes,
-      LocalStorage storage) {}
+      LocalStorage storage, AuditLog auditLog) {}
 
   /**
    * Starts all services, on threads of {@code executor}. The caller must close the query engine.
@@ -169,6 +171,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
                 placements,
                 sequences),
             sessions,
+resources.auditLog(),
             views.listViews());
     batches.complete(BatchService.start(engine, data.jobs(), executor));
     return new SqlServices(engine, refreshTasks);

@@ -3,6 +3,21 @@ package dev.muro.types;
 /** The keys of {@link EvaluationContext#getSettings} that describe the session itself. */
 public final class SessionValues {
   public static final String USER = "session_authorization";
+
+  /** The argument of SET ROLE, or {@link #NO_ROLE}. */
+  public static final String ROLE = "role";
+  public static final String NO_ROLE = "none";
+  public static final String IS_SUPERUSER = "is_superuser";
+
+  /** The identifier of the role that has logged in. */
+  public static final String USER_ID = "muro.user_id";
+
+  /** The identifier of the role whose privileges apply. */
+  public static final String ROLE_ID = "muro.role_id";
+
+  /** The name of the user in the node's configuration. */
+  public static final String BOOTSTRAP_USER = "muro.bootstrap_user";
+
   public static final String DATE_STYLE = "datestyle";
   public static final String DATABASE = "muro.database";
   public static final String PROCESS_ID = "muro.process_id";

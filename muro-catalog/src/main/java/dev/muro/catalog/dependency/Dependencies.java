@@ -1,5 +1,7 @@
 package dev.muro.catalog.dependency;
 
+import dev.muro.catalog.access.Requirements;
+
 import dev.muro.catalog.Catalog;
 import java.util.Collection;
 import java.util.List;
@@ -14,9 +16,15 @@ public final class Dependencies {
   public static final Dependencies NONE = new Dependencies(List.of());
 
   private final List<Dependency> entries;
+  private final Requirements requirements;
   private final int hashCode;
 
   public Dependencies(Collection<Dependency> entries) {
+    this(entries, Requirements.NONE);
+  }
+
+  public Dependencies(Collection<Dependency> entries, Requirements requirements) {
+    this.requirements = requirements;
     this.entries = List.copyOf(entries);
     this.hashCode = this.entries.hashCode();
   }
@@ -29,6 +37,11 @@ public final class Dependencies {
   /** Returns the dependencies in the order of their lookups. */
   public List<Dependency> getEntries() {
     return entries;
+  }
+
+  /** Returns the privileges that the statement needs on them. They are no part of this object's equality. */
+  public Requirements getRequirements() {
+    return requirements;
   }
 
   /** Returns the names that may denote relations. */

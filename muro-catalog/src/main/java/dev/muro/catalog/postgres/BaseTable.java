@@ -10,9 +10,9 @@ import java.util.List;
  */
 public enum BaseTable {
   RELATIONS(
-      "oid oid, relname name, relkind char, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text"),
+      "oid oid, relname name, relkind char, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text, relowner oid, relacl text[]"),
   COLUMNS(
-      "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text"),
+      "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text, attacl text[]"),
   INDEXES(
       "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool"),
   CONSTRAINTS(
@@ -23,8 +23,12 @@ public enum BaseTable {
       "oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool"),
   ENUM_LABELS("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
   ROUTINES(
-      "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, prosecdef bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text"),
+      "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, prosecdef bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text, proowner oid, proacl text[]"),
   COMMENTS("objoid oid, classoid oid, objsubid int4, description text"),
+  ROLES("oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolinherit bool, rolcanlogin bool, rolcreatedb bool, rolreplication bool, rolbypassrls bool, rolvaliduntil timestamptz"),
+  MEMBERS("roleid oid, member oid, admin_option bool"),
+  OWNERS("kind text, owner_oid oid, acl text[]"),
+  GRANTS("kind text, object_name text, attnum int2, grantor oid, grantee oid, privilege text, is_grantable bool"),
   SETTINGS("name text, setting text"),
   KEYWORDS("word text");
 

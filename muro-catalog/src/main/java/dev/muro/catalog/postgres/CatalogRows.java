@@ -1,5 +1,8 @@
 package dev.muro.catalog.postgres;
 
+import dev.muro.catalog.access.Grant;
+import dev.muro.catalog.access.SecuredObject;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
@@ -54,6 +57,7 @@ final class CatalogRows {
   private final Function<ViewDescriptor, String> viewFormatter;
   private final Map<BaseTable, List<SqlArray>> rows = new EnumMap<>(BaseTable.class);
   private final ObjectIdentifiers oids;
+  private final AccessRows access;
   private final Map<String, Long> routineOids = new HashMap<>();
 
   /** By table name and constraint name. */
@@ -66,6 +70,8 @@ final class CatalogRows {
     this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     this.oids = new ObjectIdentifiers(catalog);
+    this.access = new AccessRows(catalog, settings);
+    access.addRows(this::addRow);
     Set<Integer> referencedTableIds =
         catalog.tables().values().stream()
             .flatMap(table -> table.foreignKeys().stream())
@@ -123,7 +129,7 @@ final class CatalogRows {
         table.checks().size(),
         !indexes.isEmpty(),
         isReferenced || !table.foreignKeys().isEmpty(),
-        null);
+        null, access.getOwnerId(SecuredObject.ofTable(table.name())), access.formatAcl(SecuredObject.ofTable(table.name()), Grant.WHOLE_OBJECT));
     for (int index = 0; index < table.columns().size(); index++) {
       ColumnDescriptor column = table.columns().get(index);
       if (!column.hidden()) {
@@ -133,7 +139,7 @@ final class CatalogRows {
             column,
             column.defaultValue() == null
                 ? SequenceDescriptor.Identity.NONE
-                : catalog.getIdentity(table.name(), index));
+                : catalog.getIdentity(table.name(), index), access.formatAcl(SecuredObject.ofTable(table.name()), index));
       }
     }
     indexes.forEach(index -> addIndex(table, index));
@@ -170,7 +176,7 @@ final class CatalogRows {
       long relationOid,
       int columnNumber,
       ColumnDescriptor column,
-      SequenceDescriptor.Identity identity) {
+      SequenceDescriptor.Identity identity, @Nullable SqlArray acl) {
     String identityCode =
         switch (identity) {
           case NONE -> "";
@@ -190,15 +196,15 @@ final class CatalogRows {
         identityCode,
         column.defaultValue() == null || !identityCode.isEmpty()
             ? null
-            : Definitions.formatDefault(column.defaultValue()));
+            : Definitions.formatDefault(column.defaultValue()), acl);
   }
 
-  private void addPlainColumn(long relationOid, int index, String name, SqlType type) {
+  private void addPlainColumn(long relationOid, int index, String name, SqlType type, @Nullable SqlArray acl) {
     addColumn(
         relationOid,
         index + 1,
         new ColumnDescriptor(name, type, false, null, false),
-        SequenceDescriptor.Identity.NONE);
+        SequenceDescriptor.Identity.NONE, acl);
   }
 
   private void addIndex(TableDescriptor table, IndexDescriptor index) {
@@ -214,11 +220,11 @@ final class CatalogRows {
         0,
         false,
         false,
-        Definitions.formatIndex(table, index));
+        Definitions.formatIndex(table, index), access.getOwnerId(SecuredObject.ofTable(table.name())), null);
     for (int position = 0; position < keys.size(); position++) {
       ColumnDescriptor key =
           index.describeKeys(table).get(index.columns().indexOf(keys.get(position)));
-      addPlainColumn(oid, position, key.name(), key.type());
+      addPlainColumn(oid, position, key.name(), key.type(), null);
     }
     addRow(
         BaseTable.INDEXES,
@@ -283,16 +289,16 @@ final class CatalogRows {
         0,
         false,
         false,
-        " " + viewFormatter.apply(view) + ";");
+        " " + viewFormatter.apply(view) + ";", access.getOwnerId(SecuredObject.ofTable(view.name())), access.formatAcl(SecuredObject.ofTable(view.name()), Grant.WHOLE_OBJECT));
     for (int index = 0; index < view.columnNames().size(); index++) {
-      addPlainColumn(oid, index, view.columnNames().get(index), view.columnTypes().get(index));
+      addPlainColumn(oid, index, view.columnNames().get(index), view.columnTypes().get(index), access.formatAcl(SecuredObject.ofTable(view.name()), index));
     }
   }
 
   private void addSequence(SequenceDescriptor sequence) {
     long oid = getRelationOid(sequence.name());
     SequenceDescriptor.Owner owner = sequence.owner();
-    addRow(BaseTable.RELATIONS, oid, sequence.name(), "S", 0, 0, false, false, null);
+    addRow(BaseTable.RELATIONS, oid, sequence.name(), "S", 0, 0, false, false, null, access.getOwnerId(SecuredObject.of(sequence)), access.formatAcl(SecuredObject.of(sequence), Grant.WHOLE_OBJECT));
     addRow(
         BaseTable.SEQUENCES,
         oid,
@@ -337,7 +343,7 @@ final class CatalogRows {
             : toArray(parameters, RoutineDescriptor.Parameter::name),
         routine.body(),
         Definitions.formatArguments(routine),
-        routine.isProcedure() ? null : Definitions.formatResult(routine));
+        routine.isProcedure() ? null : Definitions.formatResult(routine), access.getOwnerId(SecuredObject.of(routine)), access.formatAcl(SecuredObject.of(routine), Grant.WHOLE_OBJECT));
   }
 
   private void addEnum(EnumDescriptor type) {

@@ -1,5 +1,7 @@
 package dev.muro.catalog.postgres;
 
+import java.util.List;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.LongNames;
@@ -95,6 +97,11 @@ public final class PostgresCatalog implements CatalogAccess {
       return index.findObject(oid, outputPath);
     }
     return kind == TypeKind.REGTYPE ? parseWithoutCatalog(kind, text) : null;
+  }
+
+  @Override
+  public @Nullable Boolean hasPrivilege(String functionName, List<Object> arguments, SearchPath path) {
+    return new PrivilegeInquiry(catalog, settings, getRows(), (kind, text) -> findObject(kind, text, path, path)).evaluateCall(functionName, arguments);
   }
 
   /** Parses a number, or the name of a built-in type. */

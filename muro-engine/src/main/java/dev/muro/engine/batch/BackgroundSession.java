@@ -106,6 +106,11 @@ final class BackgroundSession implements StatementContext, SessionAccess {
   }
 
   @Override
+  public @Nullable Integer findUserId(int processId) {
+    return null;
+  }
+
+  @Override
   public boolean signalSession(int processId, boolean terminates) {
     throw new MuroException(
         SqlState.FEATURE_NOT_SUPPORTED, "signalling a session from a batch is not supported");

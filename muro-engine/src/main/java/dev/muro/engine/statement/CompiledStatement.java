@@ -1,5 +1,13 @@
 package dev.muro.engine.statement;
 
+import dev.muro.sql.ast.AccessChange;
+
+import dev.muro.raft.log.Entry;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
+import dev.muro.catalog.access.Requirements;
+import dev.muro.catalog.access.SecuredObject;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;
@@ -225,6 +233,12 @@ public final class CompiledStatement implements PreparedStatement {
     return sources;
   }
 
+  /** Returns the text, without its constants if it can have a password. */
+  public String getTextWithoutSecrets() {
+    return source.syntax() instanceof Statement.ChangeAccess(_, var change) && (change instanceof AccessChange.CreateRole || change instanceof AccessChange.AlterRole)
+        ? source.text().normalized() : source.text().sql();
+  }
+
   public int getTextLength() {
     return source.text().sql().length();
   }
@@ -268,6 +282,17 @@ public final class CompiledStatement implements PreparedStatement {
   /** Returns every name that its binding has looked up. */
   public Dependencies getDependencies() {
     return bound.dependencies();
+  }
+
+  /** Returns the privileges that each execution must check. */
+  public Requirements getRequirements() {
+    if (bound.action() instanceof BoundStatement.SchemaChange) {
+      // The method bindChange checks it, under the catalog's lock.
+      return Requirements.NONE;
+    }
+    return bound.action() instanceof BoundStatement.Call call
+        ? new Requirements(schema.catalog(), List.of(new Requirement(null, new SecuredObject(SecuredObject.Kind.SYSTEM, "muro." + call.procedure().name()), Privilege.EXECUTE, Requirement.ANY_COLUMN)))
+        : bound.dependencies().getRequirements();
   }
 
   /** Returns the dependencies on {@link #getViews}. */

@@ -1,5 +1,13 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.Authorizer;
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.types.CurrentRole;
+import dev.muro.engine.PrivilegeSource;
+import dev.muro.schema.SchemaTransaction;
+
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
@@ -28,7 +36,7 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: a {@link TransactionCatalog}, and the errors that clients get. */
-public abstract sealed class AbstractTransaction implements EngineTransaction, AttemptAccess
+public abstract sealed class AbstractTransaction implements EngineTransaction, AttemptAccess, Authorizer
     permits ReadOnlyTransaction, ReadWriteTransaction {
   /** Pins the catalog for a snapshot that no bound statement opens. It has no dependencies. */
   private static final UnboundStatement EMPTY_QUERY =
@@ -43,8 +51,11 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
   /** A statement that waits for a schema change rolls its transaction back first. */
   boolean isRolledBack;
 
+  final TransactionAudit audit;
+
   AbstractTransaction(EngineServices services, TransactionOptions options) {
     this.services = services;
+    this.audit = new TransactionAudit(services.auditLog());
     // Each attempt has a write buffer, so a chain of replays must not stay reachable.
     this.options = options.withoutPreviousAttempt();
     this.catalog = new TransactionCatalog(services, this.options);
@@ -56,6 +67,23 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
   @Override
   public final void addReplayAction(Runnable action) {
     replayActions.addAction(action);
+  }
+
+  @Override
+  public final Catalog awaitPrivilegeCatalog() {
+    SchemaTransaction changes = catalog.findChanges();
+    return changes != null ? changes.getSchema().catalog() : new PrivilegeSource(services).awaitCatalog(options.maxStaleness().isPositive());
+  }
+
+  @Override
+  public final Optional<AccessControl> findOwnAccessControl() {
+    return Optional.ofNullable(catalog.findChanges()).map(changes -> AccessControl.of(changes.getSchema().catalog()));
+  }
+
+  /** Fails with 42501 unless the session's role may run {@code statement}. Call it with the form that executes. */
+  final void checkPrivileges(CompiledStatement statement, StatementContext context) {
+    audit.recordStatement(statement, context.getEvaluationContext());
+    statement.getRequirements().checkRole(audit.getRoleId(), this);
   }
 
   /** Returns the context in which a query or modification of this attempt runs. */
@@ -109,6 +137,7 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
 
   /** Turns a failure of the key-value layer into one in the terms of SQL. May block. */
   MuroException translateError(MuroException error) {
+    audit.recordError(error);
     GroupUnavailableException catalogFailure = catalog.findReadFailure();
     return switch (error) {
       case StaleSchemaException _ when catalogFailure != null -> nameFragments(catalogFailure);
@@ -125,6 +154,7 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
         yield new RetryTransactionException(String.valueOf(pending.getMessage()));
       }
       case GroupUnavailableException unavailable -> nameFragments(unavailable);
+      case ConstraintViolationException violation -> AccessControl.of(services.catalogStore().getCache().getCatalog()).hideUnreadableValues(violation, audit.getRoleId());
       default -> error;
     };
   }

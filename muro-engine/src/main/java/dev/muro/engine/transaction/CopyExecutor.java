@@ -1,5 +1,7 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.access.Authorizer;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;

@@ -117,6 +117,7 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
     } else if (!isFresh && !usesSnapshot && staleTime.isEmpty() && dependsOnCatalog(statement)) {
       staleTime = findStaleCatalogTime(statement);
     }
+    checkPrivileges(statement, context);
     recordReads(readsTables, false);
     if (staleTime.isPresent()) {
       ProvenAge rowAge = snapshot == null ? ProvenAge.ZERO : snapshot.getProvenAge();

@@ -98,6 +98,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       }
       CompiledStatement bound = bindStatement(prepared);
       CompiledStatement statement = context.isCursor() ? bound.getCursorForm() : bound;
+      checkPrivileges(statement, context);
       if (!statement.isReadOnly()) {
         beginLocking(context);
       }
@@ -129,6 +130,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       if (policy == ReadPolicy.SNAPSHOT
           && (hasUnfencedViews || !plan.getCatalogTables().isEmpty())) {
         statement = catalog.bindToExactCatalog(statement);
+        checkPrivileges(statement, context);
         plan = statement.getPlan(true, context.getEvaluationContext());
       } else if (hasUnfencedViews) {
         catalog.lockViews(statement, current);
@@ -251,6 +253,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     // A COPY cannot be replayed, so rewrites must wait for it.
     catalog.convertToBlock();
     CompiledStatement statement = bindStatement(prepared);
+    checkPrivileges(statement, context);
     catalog.recordExecution(statement, context.getEvaluationContext());
     beginLocking(context);
     if (copies == null) {
@@ -428,6 +431,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
         validateCatalogReads(transaction);
         Futures.await(transaction.commit());
       }
+      audit.recordOutcome("commit");
     } catch (MuroException e) {
       throw translateError(e);
     } finally {
@@ -463,6 +467,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void rollback() {
     isRolledBack = true;
+    audit.recordOutcome("rollback");
     releaseMemory();
     catalog.close();
     Optional.ofNullable(catalog.findChanges()).ifPresent(SchemaTransaction::discardLoadedRows);
@@ -486,7 +491,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     // A value can be rejected by an old type or constraint before any request has met a fence.
     if (isLocking && Stream.of("22", "23").anyMatch(error.getSqlState().getCode()::startsWith)) {
       try {
-        return catalog.isOutdated() ? TransactionCatalog.createOutdatedError() : error;
+        return catalog.isOutdated() ? TransactionCatalog.createOutdatedError() : super.translateError(error);
       } catch (GroupUnavailableException unavailable) {
         return super.translateError(unavailable);
       }

@@ -1,5 +1,11 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.access.AccessControl;
+import java.util.ArrayList;
+import dev.muro.types.CurrentRole;
+import java.util.List;
+import dev.muro.catalog.access.SecuredObject;
+
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
@@ -27,7 +33,7 @@ record SchemaChangeExecutor(
     boolean isSingleStatement = owner.options.singleStatement();
     try {
       if (change instanceof BoundStatement.Maintenance maintenance) {
-        services.statistics().analyzeTables(maintenance.tableNames());
+        services.statistics().analyzeTables(selectOwnTables(maintenance.tableNames()));
       } else if (isSingleStatement && SchemaChanger.canRunOnline(change)) {
         // The change commits in transactions of its own.
         owner.catalog.unpinCatalog();
@@ -42,6 +48,20 @@ record SchemaChangeExecutor(
       services.rewrites().awaitConflictingJob(e.getRewriteId(), isSingleStatement ? change : null);
       throw new RetryTransactionException(e.getMessage());
     }
+  }
+
+  private List<String> selectOwnTables(List<String> tableNames) {
+    AccessControl access = AccessControl.of(statement.getSchema().catalog());
+    int roleId = CurrentRole.getId(context.getEvaluationContext());
+    List<String> ownNames = new ArrayList<>();
+    for (String name : tableNames) {
+      if (access.hasPrivilegesOf(roleId, access.getAcl(SecuredObject.ofTable(name)).ownerId())) {
+        ownNames.add(name);
+      } else {
+        context.reportNotice("01000", "skipping \"" + name + "\": only its owner can analyze it");
+      }
+    }
+    return ownNames;
   }
 
   private BoundStatement.SchemaChange bindChange(StoredCatalog locked) {

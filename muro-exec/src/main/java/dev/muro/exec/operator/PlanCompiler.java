@@ -139,7 +139,7 @@ public final class PlanCompiler {
       case PlanNode.SystemViewScan node ->
           context -> {
             Iterator<@Nullable Object[]> rows =
-                context.systemViews().readRows(node.name()).iterator();
+                context.systemViews().readRows(node.name(), context.evaluation()).iterator();
             return () -> Rows.takeBatch(rows);
           };
       case PlanNode.Filter node -> compileFilter(node);

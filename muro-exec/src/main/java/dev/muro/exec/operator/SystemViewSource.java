@@ -1,5 +1,7 @@
 package dev.muro.exec.operator;
 
+import dev.muro.types.EvaluationContext;
+
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -7,5 +9,5 @@ import org.jspecify.annotations.Nullable;
 @FunctionalInterface
 public interface SystemViewSource {
   /** Returns all rows of the view with {@code qualifiedName}, such as {@code muro.fragments}. */
-  List<@Nullable Object[]> readRows(String qualifiedName);
+  List<@Nullable Object[]> readRows(String qualifiedName, EvaluationContext context);
 }

@@ -1,5 +1,11 @@
 package dev.muro.exec.routine;
 
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.types.CurrentRole;
+import dev.muro.types.EvaluationContext;
+import java.util.Optional;
+import dev.muro.catalog.access.SecuredObject;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.common.MuroException;
@@ -93,6 +99,16 @@ public final class CompiledRoutine {
   public @Nullable RoutineSearchPath createSearchPath() {
     String text = descriptor.searchPath();
     return text == null ? null : new RoutineSearchPath(text, initialPath);
+  }
+
+  /** Returns the owner of a SECURITY DEFINER routine. */
+  public Optional<CurrentRole> findDefiner(EvaluationContext context) {
+    if (!descriptor.isSecurityDefiner()) {
+      return Optional.empty();
+    }
+    AccessControl access = AccessControl.of(catalog);
+    int ownerId = access.getAcl(SecuredObject.of(descriptor)).ownerId();
+    return Optional.of(new CurrentRole(ownerId, access.getRoleName(ownerId, context.getSettings())));
   }
 
   public boolean isVolatile() {

@@ -1,5 +1,7 @@
 package dev.muro.exec.routine;
 
+import dev.muro.types.EvaluationContext;
+
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
@@ -44,6 +46,11 @@ public final class EmbeddedStatement {
 
   public BoundStatement getBound() {
     return bound;
+  }
+
+  /** Fails with 42501 unless the current role of {@code context} may run it. */
+  public void checkPrivileges(EvaluationContext context) {
+    bound.dependencies().getRequirements().checkRole(context);
   }
 
   /** Returns the evaluator of a statement that is one expression, and so needs no plan. */

@@ -506,7 +506,9 @@ final class Interpreter {
   private @Nullable Object evaluate(EmbeddedStatement statement) {
     Evaluator evaluator = statement.getEvaluator();
     if (evaluator != null) {
-      Object value = evaluator.evaluate(Rows.EMPTY, host.createEvaluation(frame.copyValues()));
+      EvaluationContext context = host.createEvaluation(frame.copyValues());
+      statement.checkPrivileges(context);
+      Object value = evaluator.evaluate(Rows.EMPTY, context);
       if (statement.setsRowCount()) {
         lastRowCount = 1;
       }

@@ -283,7 +283,7 @@ class OperatorBenchmark {
     try (MemoryAccount memory =
         new MemoryAccount(new MemoryPool(new MemoryLedger(4L << 30), directory))) {
       TaskContext context =
-          new TaskContext(EvaluationContext.EMPTY, null, _ -> List.of(), memory, host, null);
+          new TaskContext(EvaluationContext.EMPTY, null, (_, _) -> List.of(), memory, host, null);
       return OperatorFixture.readSortedRows(PlanCompiler.compile(plan, 0).createOperator(context));
     }
   }

@@ -73,7 +73,7 @@ class WideRowLookupTest {
         new TaskContext(
             EvaluationContext.EMPTY,
             reader,
-            _ -> List.of(),
+            (_, _) -> List.of(),
             new MemoryAccount(pool),
             () -> {},
             null);

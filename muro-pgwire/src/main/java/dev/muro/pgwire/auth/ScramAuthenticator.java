@@ -1,5 +1,9 @@
 package dev.muro.pgwire.auth;
 
+import java.util.Optional;
+import dev.muro.catalog.access.ScramCredential;
+import java.util.function.Supplier;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.protocol.MessageBody;
@@ -11,7 +15,7 @@ import java.util.Base64;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** Runs SCRAM-SHA-256 exchanges, without channel binding, for the one configured user. */
+/** Runs SCRAM-SHA-256 exchanges, without channel binding, for the configured user and for roles. */
 public final class ScramAuthenticator {
   private static final String MECHANISM = "SCRAM-SHA-256";
   private static final int AUTHENTICATION_OK = 0;
@@ -26,17 +30,18 @@ public final class ScramAuthenticator {
           "(?<signed>c=(?<binding>[^,]*),r=(?<nonce>[^,]*)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
   private final String expectedUser;
-  private final ScramCredential credential;
+  private final ScramCredential configuredCredential;
   private final SecureRandom random;
 
   public ScramAuthenticator(String user, String password, SecureRandom random) {
     this.expectedUser = user;
-    this.credential = new ScramCredential(password, random);
+    this.configuredCredential = new ScramCredential(password, random);
     this.random = random;
   }
 
   /** Authenticates {@code user}. An unknown user fails exactly as a wrong password does: 28P01. */
-  public void authenticate(String user, MessageReader reader, MessageWriter writer) {
+  public void authenticate(String user, Supplier<Optional<ScramCredential>> roleCredential, MessageReader reader, MessageWriter writer) {
+    ScramCredential credential = user.equals(expectedUser) ? configuredCredential : roleCredential.get().orElseGet(() -> configuredCredential.createUnusable(user));
     writer.writeAuthentication(AUTHENTICATION_SASL, MECHANISM + "\0\0");
     writer.flush();
     MessageBody initialResponse = reader.readAuthenticationMessage();
@@ -48,13 +53,7 @@ public final class ScramAuthenticator {
         parseMessage(CLIENT_FIRST, initialResponse.readBytes(initialResponse.readInt()));
 
     String nonce = first.group("nonce") + createNonce();
-    String serverFirst =
-        "r="
-            + nonce
-            + ",s="
-            + credential.getEncodedSalt()
-            + ",i="
-            + ScramCredential.ITERATION_COUNT;
+    String serverFirst = "r=" + nonce + "," + credential.formatParameters();
     writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, serverFirst);
     writer.flush();
 
@@ -67,7 +66,7 @@ public final class ScramAuthenticator {
     }
     String transcript = first.group("bare") + "," + serverFirst + "," + last.group("signed");
     byte[] proof = Base64.getDecoder().decode(last.group("proof"));
-    if (!credential.isValidProof(proof, transcript) || !user.equals(expectedUser)) {
+    if (!credential.isValidProof(proof, transcript)) {
       throw new MuroException(
           SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
     }

@@ -13,12 +13,17 @@ public interface ClientSession {
       int processId,
       String database,
       String user,
+      int userId,
       String applicationName,
       String state,
       long startMicros,
       @Nullable Long transactionStartMicros,
       @Nullable Long queryStartMicros,
-      String query) {}
+      String query) {
+    public Activity hideQuery() {
+      return new Activity(processId, database, user, userId, applicationName, state, startMicros, null, null, "<insufficient privilege>");
+    }
+  }
 
   Activity getActivity();
 

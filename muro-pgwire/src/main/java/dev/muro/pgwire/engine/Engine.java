@@ -1,5 +1,8 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.Catalog;
+
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.Identifiers;
@@ -61,8 +64,17 @@ public interface Engine {
     return null;
   }
 
+  /** Returns the roles for a login or SET ROLE, or fails with 57P03 if they are too old. */
+  default AccessControl awaitAccessControl() {
+    return AccessControl.of(Catalog.EMPTY);
+  }
+
   /** Begins a transaction. The session calls it just before the first statement executes. */
   EngineTransaction begin(TransactionOptions options);
 
   SessionDirectory getSessionDirectory();
+
+  default AuditLog getAuditLog() {
+    return AuditLog.NONE;
+  }
 }

@@ -1,5 +1,8 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.catalog.access.AccessControl;
+
+import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
@@ -26,6 +29,11 @@ public interface EngineTransaction {
    */
   default Optional<PreparedStatement> prepareForOwnSchema(
       SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
+    return Optional.empty();
+  }
+
+  /** Returns the roles with this transaction's changes, or empty if it has changed no schema. */
+  default Optional<AccessControl> findOwnAccessControl() {
     return Optional.empty();
   }
 

@@ -21,6 +21,7 @@ public final class LocalSessionDirectory implements SessionDirectory {
     return processId / PROCESS_IDS_PER_NODE;
   }
 
+  @Override
   public List<ClientSession.Activity> listActivities() {
     return sessions.values().stream().map(ClientSession::getActivity).toList();
   }

@@ -1,5 +1,7 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.types.CurrentRole;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.pgwire.engine.ClientSession;
@@ -54,6 +56,7 @@ final class ActivityTracker {
         Integer.parseInt(settings.getValue(SessionValues.PROCESS_ID)),
         settings.getValue(SessionValues.DATABASE),
         settings.getValue(SessionValues.USER),
+        CurrentRole.parseId(settings.getValues(), SessionValues.USER_ID),
         truncateText(settings.getValue("application_name")),
         last.isActive()
             ? "active"

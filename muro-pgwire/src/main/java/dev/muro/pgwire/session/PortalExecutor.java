@@ -62,7 +62,7 @@ final class PortalExecutor {
     this.objects = objects;
     this.transactions = transactions;
     this.notifier = new ClientNotifier(writer, transactions);
-    this.commands = new SessionCommands(transactions, objects, notifier, batch);
+    this.commands = new SessionCommands(services.engine(), transactions, objects, notifier, batch);
     this.functions =
         new SessionFunctions(
             services.engine().getSessionDirectory(),

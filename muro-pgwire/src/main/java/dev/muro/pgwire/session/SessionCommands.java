@@ -1,5 +1,9 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.pgwire.engine.Engine;
+import java.util.Optional;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.ResultColumn;
@@ -23,15 +27,18 @@ final class SessionCommands {
   private final SessionObjects objects;
   private final ClientNotifier notifier;
   private final Batch batch;
+  private final Engine engine;
 
   /** The values that RESET restores, which include those of the startup message. */
   private final Settings initialSettings;
 
   SessionCommands(
+      Engine engine,
       TransactionController transactions,
       SessionObjects objects,
       ClientNotifier notifier,
       Batch batch) {
+    this.engine = engine;
     this.batch = batch;
     this.transactions = transactions;
     this.objects = objects;
@@ -161,7 +168,7 @@ final class SessionCommands {
   void setVariable(String name, @Nullable String value, boolean local) {
     String newValue = value != null ? value : initialSettings.getValues().getOrDefault(name, "");
     SessionState changed =
-        transactions.getState().withSettings(settings -> settings.withValue(name, newValue), local);
+        transactions.getState().withSettings(settings -> name.equals(SessionValues.ROLE) ? settings.withRole(newValue, this::awaitAccessControl) : settings.withValue(name, newValue), local);
     if (name.equals(Settings.TRANSACTION_READ_ONLY)) {
       setReadOnly(changed.settings().getValue(name).equals("on"));
     } else {
@@ -169,10 +176,15 @@ final class SessionCommands {
     }
   }
 
+  private AccessControl awaitAccessControl() {
+    return (transactions.hasEngineTransaction() ? transactions.getEngineTransaction().findOwnAccessControl() : Optional.<AccessControl>empty())
+        .orElseGet(engine::awaitAccessControl);
+  }
+
   private void resetVariables(@Nullable String name) {
     if (name == null) {
       transactions.setState(
-          transactions.getState().withSettings(initialSettings::withNamesOf, false));
+          transactions.getState().withSettings(settings -> initialSettings.withNamesOf(settings).withRoleOf(settings), false));
     } else if (!name.equals(SessionValues.USER)) {
       setVariable(name, null, false);
     }
@@ -230,7 +242,7 @@ final class SessionCommands {
             SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
       }
       objects.getStatements().clear();
-      resetVariables(null);
+      transactions.setState(transactions.getState().withSettings(initialSettings::withNamesOf, false));
     }
     if (target.equals("ALL") || target.equals("SEQUENCES")) {
       objects.getSequenceValues().clear();

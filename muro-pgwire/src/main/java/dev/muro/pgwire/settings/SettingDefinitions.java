@@ -1,5 +1,7 @@
 package dev.muro.pgwire.settings;
 
+import dev.muro.types.CurrentRole;
+
 import dev.muro.common.MuroException;
 import dev.muro.types.QuerySettings;
 import dev.muro.types.SessionValues;
@@ -26,7 +28,7 @@ final class SettingDefinitions {
           defineReported("in_hot_standby", "off", null),
           defineReported("integer_datetimes", "on", null),
           defineReported("IntervalStyle", "postgres", supportOnly("postgres")),
-          defineReported("is_superuser", "off", null),
+          defineReported(SessionValues.IS_SUPERUSER, "on", null),
           defineReported("server_encoding", "UTF8", null),
           defineReported("server_version", SessionValues.SERVER_VERSION, null),
           defineReported(SessionValues.USER, "", null),
@@ -58,6 +60,11 @@ final class SettingDefinitions {
           define("row_security", "on", SettingValues::normalizeBoolean),
           define("xmloption", "content", permitOnly("content", "document")),
           define(SessionValues.DATABASE, "", null),
+          define(SessionValues.BOOTSTRAP_USER, "", null),
+          // Only Settings.withRole changes these.
+          define(SessionValues.ROLE, SessionValues.NO_ROLE, null),
+          define(SessionValues.ROLE_ID, Integer.toString(CurrentRole.BOOTSTRAP_ID), null),
+          define(SessionValues.USER_ID, Integer.toString(CurrentRole.BOOTSTRAP_ID), null),
           define(Settings.MAX_STALENESS, "0", SettingValues::normalizeDuration),
           define(Settings.CONFIRM_READS, "off", SettingValues::normalizeBoolean),
           defineChoice(QuerySettings.COPY, "leader", "nearest", "cheapest"),

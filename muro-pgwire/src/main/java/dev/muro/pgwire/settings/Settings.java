@@ -1,5 +1,10 @@
 package dev.muro.pgwire.settings;
 
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.Catalog;
+import dev.muro.types.CurrentRole;
+import java.util.function.Supplier;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.SearchPath;
@@ -96,6 +101,32 @@ public final class Settings {
     }
     Map<String, String> newValues = new HashMap<>(values);
     discarded.values.keySet().forEach(key -> newValues.putIfAbsent(key, ""));
+    return new Settings(newValues);
+  }
+
+  /**
+   * Returns a copy after SET ROLE {@code name}, or fails with 22023 or 42501. The bootstrap user's return to
+   * its own role does not call {@code accessSource}.
+   */
+  public Settings withRole(String name, Supplier<AccessControl> accessSource) {
+    int userId = CurrentRole.parseId(values, SessionValues.USER_ID);
+    boolean isReset = name.equals(SessionValues.NO_ROLE);
+    AccessControl access = isReset && userId == CurrentRole.BOOTSTRAP_ID ? AccessControl.of(Catalog.EMPTY) : accessSource.get();
+    int newRoleId = isReset ? userId : access.findRole(name, values)
+        .orElseThrow(() -> new MuroException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist")).id();
+    if (!isReset && !access.isMemberOf(userId, newRoleId)) {
+      throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + name + "\"");
+    }
+    return replaceRole(name, Integer.toString(newRoleId), access.isSuperuser(newRoleId) ? "on" : "off");
+  }
+
+  public Settings withRoleOf(Settings other) {
+    return replaceRole(other.getValue(SessionValues.ROLE), other.getValue(SessionValues.ROLE_ID), other.getValue(SessionValues.IS_SUPERUSER));
+  }
+
+  private Settings replaceRole(String name, String id, String isSuperuser) {
+    Map<String, String> newValues = new HashMap<>(values);
+    newValues.putAll(Map.of(SessionValues.ROLE, name, SessionValues.ROLE_ID, id, SessionValues.IS_SUPERUSER, isSuperuser));
     return new Settings(newValues);
   }
 

@@ -1,5 +1,10 @@
 package dev.muro.server.status;
 
+import dev.muro.catalog.access.Authorizer;
+import dev.muro.types.CurrentRole;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.PrivilegeAccess;
+
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
@@ -96,8 +101,8 @@ public final class SessionService implements SessionDirectory {
             .isSignalled();
   }
 
-  ViewDefinition<ClientSession.Activity> defineActivity() {
-    return new ViewDefinition<>("pg_catalog", "pg_stat_activity", this::listActivities)
+  ViewDefinition<ClientSession.Activity> defineActivity(Authorizer privileges) {
+    return new ViewDefinition<>("pg_catalog", "pg_stat_activity", context -> listVisibleActivities(context, privileges))
         .addColumn("datname", SqlType.TEXT, ClientSession.Activity::database)
         .addColumn("pid", SqlType.INT4, row -> (long) row.processId())
         .addColumn("usename", SqlType.TEXT, ClientSession.Activity::user)
@@ -115,6 +120,14 @@ public final class SessionService implements SessionDirectory {
             row -> findNode(row.processId()).map(NodeInfo::name).orElse(null));
   }
 
+  /** Hides the statements of the sessions that the current role of {@code context} does not control. */
+  private List<ClientSession.Activity> listVisibleActivities(EvaluationContext context, PrivilegeAccess privileges) {
+    int roleId = CurrentRole.getId(context);
+    return listActivities().stream()
+        .map(activity -> roleId == CurrentRole.BOOTSTRAP_ID || privileges.controlsSessionsOf(roleId, activity.userId()) ? activity : activity.hideQuery())
+        .toList();
+  }
+
   private Response handleRequest(Request request) {
     return switch (request) {
       case Request.ListSessions _ -> new Response(local.listActivities(), false);
@@ -123,8 +136,8 @@ public final class SessionService implements SessionDirectory {
     };
   }
 
-  /** Leaves out the nodes that do not answer. */
-  private List<ClientSession.Activity> listActivities() {
+  @Override
+  public List<ClientSession.Activity> listActivities() {
     List<CompletableFuture<Response>> responses =
         topology.getNodeIds().stream()
             .map(

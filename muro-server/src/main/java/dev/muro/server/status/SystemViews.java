@@ -1,5 +1,7 @@
 package dev.muro.server.status;
 
+import dev.muro.types.EvaluationContext;
+
 import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
@@ -37,7 +39,7 @@ public final class SystemViews implements SystemViewSource {
             nodeViews.defineLinks(),
             nodeViews.defineLocalLinks(),
             statements.defineStatements(),
-            sessions.defineActivity()));
+            sessions.defineActivity(() -> catalog.requireKnownCatalog().catalog())));
     views.addAll(LayoutViews.definePolicyViews(moves, placements, topology));
   }
 
@@ -47,11 +49,11 @@ public final class SystemViews implements SystemViewSource {
   }
 
   @Override
-  public List<@Nullable Object[]> readRows(String qualifiedName) {
+  public List<@Nullable Object[]> readRows(String qualifiedName, EvaluationContext context) {
     return views.stream()
         .filter(view -> view.getQualifiedName().equals(qualifiedName))
         .findFirst()
         .orElseThrow()
-        .readRows();
+        .readRows(context);
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.server.status;
 
+import dev.muro.types.EvaluationContext;
+
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.SqlType;
@@ -13,15 +15,15 @@ import org.jspecify.annotations.Nullable;
 final class ViewDefinition<T> {
   private final String schema;
   private final String name;
-  private final Supplier<List<T>> source;
+  private final Function<EvaluationContext, List<T>> source;
   private final List<ResultColumn> columns = new ArrayList<>();
   private final List<Function<T, @Nullable Object>> accessors = new ArrayList<>();
 
   ViewDefinition(String name, Supplier<List<T>> source) {
-    this("muro", name, source);
+    this("muro", name, _ -> source.get());
   }
 
-  ViewDefinition(String schema, String name, Supplier<List<T>> source) {
+  ViewDefinition(String schema, String name, Function<EvaluationContext, List<T>> source) {
     this.schema = schema;
     this.name = name;
     this.source = source;
@@ -42,9 +44,9 @@ final class ViewDefinition<T> {
     return new SystemView(schema, name, List.copyOf(columns));
   }
 
-  List<@Nullable Object[]> readRows() {
+  List<@Nullable Object[]> readRows(EvaluationContext context) {
     List<@Nullable Object[]> rows = new ArrayList<>();
-    for (T element : source.get()) {
+    for (T element : source.apply(context)) {
       rows.add(accessors.stream().map(accessor -> accessor.apply(element)).toArray());
     }
     return rows;

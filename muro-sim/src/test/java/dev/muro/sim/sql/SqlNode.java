@@ -1,5 +1,7 @@
 package dev.muro.sim.sql;
 
+import dev.muro.pgwire.engine.AuditLog;
+
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
@@ -83,7 +85,7 @@ final class SqlNode {
             executor,
             data,
             new SqlServices.Resources(
-                LIMITS, store, environment.disk(), HINT_BYTES, LocalStorage.TEMPORARY));
+                LIMITS, store, environment.disk(), HINT_BYTES, LocalStorage.TEMPORARY, AuditLog.NONE));
     services = sql.engine();
     // Stops the platform threads of distributed queries. No statement here is distributed.
     services.queries().close();

@@ -138,6 +138,9 @@ public sealed interface Statement {
   record Comment(ObjectKind kind, ObjectName name, String member, String text)
       implements SchemaStatement {}
 
+  /** A change of roles, owners or grants. */
+  record ChangeAccess(String commandTag, AccessChange change) implements SchemaStatement {}
+
   /** CALL. */
   record Call(QualifiedName name, List<Expr> arguments) implements Statement {}
 

@@ -1,5 +1,8 @@
 package dev.muro.sql.binder;
 
+import dev.muro.sql.binder.access.AccessContext;
+import dev.muro.sql.binder.access.SchemaPrivileges;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
@@ -121,7 +124,10 @@ public final class Binder {
    */
   public static BoundStatement.SchemaChange bindSchemaChange(
       Statement.SchemaStatement statement, NameResolver resolver, EvaluationContext session) {
-    return bindChange(statement, resolver, List.of(), session);
+    BoundStatement.SchemaChange change = bindChange(statement, resolver, List.of(), session);
+    BindContext context = new BindContext(resolver, List.of(), new TimeLiterals(session));
+    new SchemaPrivileges(new AccessContext(context, session)).checkStatement(statement, change);
+    return change;
   }
 
   private static BoundStatement.SchemaChange bindChange(

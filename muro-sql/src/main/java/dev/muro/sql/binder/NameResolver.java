@@ -1,5 +1,11 @@
 package dev.muro.sql.binder;
 
+import java.util.Collection;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
+import dev.muro.catalog.access.Requirements;
+import dev.muro.catalog.access.SecuredObject;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
@@ -43,12 +49,13 @@ public final class NameResolver {
   private final List<SystemView> systemViews;
   private final SearchPath searchPath;
   private final Set<Dependency> dependencies;
+  private final Set<Requirement> requirements;
 
   /** The view whose text has the names. It sees only the objects that it was created with. */
   private final @Nullable ViewDescriptor view;
 
   public NameResolver(Catalog catalog, List<SystemView> systemViews, SearchPath searchPath) {
-    this(catalog, systemViews, searchPath, new LinkedHashSet<>(), null);
+    this(catalog, systemViews, searchPath, new LinkedHashSet<>(), new LinkedHashSet<>(), null);
   }
 
   private NameResolver(
@@ -56,11 +63,13 @@ public final class NameResolver {
       List<SystemView> systemViews,
       SearchPath searchPath,
       Set<Dependency> dependencies,
+      Set<Requirement> requirements,
       @Nullable ViewDescriptor view) {
     this.catalog = catalog;
     this.systemViews = systemViews;
     this.searchPath = searchPath;
     this.dependencies = dependencies;
+    this.requirements = requirements;
     this.view = view;
   }
 
@@ -79,6 +88,7 @@ public final class NameResolver {
         systemViews,
         path == null ? SearchPath.DEFAULT : SearchPath.parse(path),
         dependencies,
+        requirements,
         referenced);
   }
 
@@ -101,7 +111,23 @@ public final class NameResolver {
 
   /** Returns the lookups so far. */
   public Dependencies getDependencies() {
-    return new Dependencies(dependencies);
+    return new Dependencies(dependencies, new Requirements(catalog, requirements));
+  }
+
+  /** Records that the statement needs {@code privilege}. In a view's text, its owner needs those on relations. */
+  public void requirePrivilege(SecuredObject object, Privilege privilege, int columnIndex) {
+    if (view == null && object.kind() != SecuredObject.Kind.SYSTEM) {
+      requirements.add(new Requirement(null, SecuredObject.PUBLIC_SCHEMA, Privilege.USAGE, Requirement.ANY_COLUMN));
+    }
+    String viewName = view != null && privilege != Privilege.EXECUTE && view.equals(catalog.views().get(view.name())) ? view.name() : null;
+    requirements.add(new Requirement(viewName, object, privilege, columnIndex));
+  }
+
+  /** As above, for each of {@code columnIndexes}, or for any column if there is none. */
+  public void requireTablePrivilege(String relationName, Privilege privilege, Collection<Integer> columnIndexes) {
+    SecuredObject relation = SecuredObject.ofTable(relationName);
+    requirePrivilege(relation, privilege, Requirement.ANY_COLUMN);
+    columnIndexes.forEach(index -> requirePrivilege(relation, privilege, index));
   }
 
   public void addDependency(Dependency dependency) {

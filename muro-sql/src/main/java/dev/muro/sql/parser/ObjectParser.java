@@ -71,7 +71,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     if (tokens.accept("comment", "on")) {
       return parseComment();
     }
-    return tokens.accept("do") ? parseDo() : null;
+    return tokens.accept("do") ? parseDo() : new AccessParser(tokens, this).parseIfPresent();
   }
 
   static VariableType parseVariableType(TokenStream tokens) {
@@ -146,7 +146,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
         kind, name, member, tokens.accept("null") ? "" : tokens.expectKind(Kind.STRING));
   }
 
-  private Statement.ObjectName parseObjectName(ObjectKind kind) {
+  Statement.ObjectName parseObjectName(ObjectKind kind) {
     return new Statement.ObjectName(
         tokens.parseQualifiedName(),
         (kind == ObjectKind.FUNCTION || kind == ObjectKind.PROCEDURE) && tokens.isAt("(")

@@ -1,5 +1,7 @@
 package dev.muro.sql.parser;
 
+import dev.muro.types.SessionValues;
+
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
@@ -87,8 +89,12 @@ final class SessionParser {
     tokens.rejectUnsupported("session", "authorization");
     boolean local = !tokens.accept("session") && tokens.accept("local");
     tokens.rejectUnsupported("transaction", "snapshot");
-    if (tokens.isAt("role") || tokens.isAt("constraints")) {
-      throw SqlErrors.createUnsupported("SET " + tokens.peek().text().toUpperCase(Locale.ROOT));
+    if (tokens.isAt("constraints")) {
+      throw SqlErrors.createUnsupported("SET CONSTRAINTS");
+    }
+    if (!tokens.peek(1).is(".") && tokens.accept("role")) {
+      tokens.acceptAny("to", "=");
+      return new Statement.SetVariable(SessionValues.ROLE, parseValues(), local);
     }
     if (tokens.accept("transaction")) {
       return new Statement.SetTransaction(parseTransactionModes(), false);

@@ -187,6 +187,7 @@ public final class FunctionRegistry {
     PlanFunctions.register(functions);
     GatewayFunctions.register(functions);
     CatalogFunctions.register(functions);
+    PrivilegeFunctions.register(functions);
     CollectedFunctions.register(functions);
     StatisticsFunctions.register(functions);
     SetFunctions.register(functions);

@@ -1,5 +1,9 @@
 package dev.muro.types.function;
 
+import dev.muro.types.CurrentRole;
+import dev.muro.types.PrivilegeAccess;
+import dev.muro.types.SessionValues;
+
 import static dev.muro.types.TypeKind.ANY;
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT8;
@@ -86,14 +90,7 @@ public final class GatewayFunctions {
         "currval",
         List.of(TEXT),
         INT8,
-        (values, context) ->
-            requireDefined(
-                getSequenceValues(context)
-                    .findCurrentValue(
-                        context
-                            .getAttachment(SequenceAccess.class)
-                            .getSequenceId(parseRelationName((String) values[0]))),
-                "currval of sequence " + values[0]));
+        GatewayFunctions::getCurrentValue);
     functions.addVolatile(
         "lastval",
         List.of(),
@@ -167,7 +164,7 @@ public final class GatewayFunctions {
   }
 
   public static boolean isGatewayFunction(String name) {
-    return SEQUENCE_FUNCTION_NAMES.contains(name) || OTHER_NAMES.contains(name);
+    return SEQUENCE_FUNCTION_NAMES.contains(name) || OTHER_NAMES.contains(name) || PrivilegeFunctions.NAMES.contains(name);
   }
 
   public static boolean callsGatewayFunction(Expression expression) {
@@ -311,8 +308,23 @@ public final class GatewayFunctions {
             node instanceof Expression.Call call && call.signature().startsWith(signaturePrefix));
   }
 
-  private static Object takeNextValue(Object[] values, EvaluationContext context) {
+  /** Returns the name of the sequence in {@code values}, or fails with 42501. */
+  private static String authorizeSequence(String functionName, Object[] values, EvaluationContext context) {
     String name = parseRelationName((String) values[0]);
+    int roleId = CurrentRole.getId(context);
+    if (roleId != CurrentRole.BOOTSTRAP_ID) {
+      context.getAttachment(PrivilegeAccess.class).checkSequenceCall(roleId, functionName, context.getAttachment(SequenceAccess.class).getSequenceId(name));
+    }
+    return name;
+  }
+
+  private static Object getCurrentValue(Object[] values, EvaluationContext context) {
+    long sequenceId = context.getAttachment(SequenceAccess.class).getSequenceId(authorizeSequence("currval", values, context));
+    return requireDefined(getSequenceValues(context).findCurrentValue(sequenceId), "currval of sequence " + values[0]);
+  }
+
+  private static Object takeNextValue(Object[] values, EvaluationContext context) {
+    String name = authorizeSequence("nextval", values, context);
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
     SequenceValues sessionValues = getWritableValues(context);
     AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
@@ -326,7 +338,7 @@ public final class GatewayFunctions {
   }
 
   private static Object setSequenceValue(Object[] values, EvaluationContext context) {
-    String name = parseRelationName((String) values[0]);
+    String name = authorizeSequence("setval", values, context);
     boolean isCalled = values.length == 2 || (Boolean) values[2];
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
     SequenceValues sessionValues = getWritableValues(context);
@@ -350,6 +362,9 @@ public final class GatewayFunctions {
   private static Object setConfig(@Nullable Object[] values, EvaluationContext context) {
     if (!(values[0] instanceof String name)) {
       throw new MuroException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
+    }
+    if (name.equalsIgnoreCase(SessionValues.ROLE) && context.findAttachment(CurrentRole.class) != null) {
+      throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "cannot set parameter \"role\" within security-definer function");
     }
     RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
     if (routinePath != null
@@ -396,8 +411,13 @@ public final class GatewayFunctions {
   private static boolean signalSession(
       long processId, boolean terminates, EvaluationContext context) {
     SessionAccess session = context.getAttachment(SessionAccess.class);
+    int roleId = CurrentRole.getId(context);
+    Integer userId = roleId == CurrentRole.BOOTSTRAP_ID ? Integer.valueOf(roleId) : session.findUserId((int) processId);
+    if (userId != null && roleId != userId && !context.getAttachment(PrivilegeAccess.class).controlsSessionsOf(roleId, userId)) {
+      throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to signal PID " + processId);
+    }
     prepareIrreversibleEffect(context);
-    boolean exists = session.signalSession((int) processId, terminates);
+    boolean exists = userId != null && session.signalSession((int) processId, terminates);
     if (!exists) {
       session.sendNotice("WARNING", "01000", "PID " + processId + " is not a backend process");
     }

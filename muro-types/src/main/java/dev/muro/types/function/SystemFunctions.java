@@ -1,5 +1,7 @@
 package dev.muro.types.function;
 
+import dev.muro.types.CurrentRole;
+
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.NAME;
@@ -43,9 +45,9 @@ final class SystemFunctions {
           SearchPath path = getSearchPath(context);
           return SqlArray.of((Boolean) values[0] ? path.listSearchedSchemas() : path.schemas());
         });
-    for (String name : List.of("current_user", "session_user", "current_role", "user")) {
-      functions.addStable(
-          name, List.of(), NAME, (_, context) -> getSetting(SessionValues.USER, context));
+    functions.addStable("session_user", List.of(), NAME, (_, context) -> getSetting(SessionValues.USER, context));
+    for (String name : List.of("current_user", "current_role", "user")) {
+      functions.addStable(name, List.of(), NAME, (_, context) -> getCurrentUser(context));
     }
     for (String name : List.of("current_database", "current_catalog")) {
       functions.addStable(
@@ -81,6 +83,12 @@ final class SystemFunctions {
             "least", List.of(kind), kind, (values, _) -> findExtremum(values, -1));
       }
     }
+  }
+
+  private static String getCurrentUser(EvaluationContext context) {
+    CurrentRole definer = context.findAttachment(CurrentRole.class);
+    String role = definer != null ? definer.name() : findSetting(SessionValues.ROLE, context);
+    return role == null || role.equals(SessionValues.NO_ROLE) ? getSetting(SessionValues.USER, context) : role;
   }
 
   private static SearchPath getSearchPath(EvaluationContext context) {

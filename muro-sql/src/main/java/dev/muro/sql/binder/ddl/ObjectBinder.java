@@ -314,13 +314,15 @@ public record ObjectBinder(BindContext context) {
     }
   }
 
+  /** Finds a function or a procedure. */
+  public Optional<RoutineDescriptor> findAnyRoutine(Catalog catalog, Statement.ObjectName objectName) {
+    return new TargetResolver(createNameResolver(catalog))
+        .findRoutine(objectName.name(), objectName.parameters() == null ? null : bindParameters(objectName.parameters()));
+  }
+
   private Optional<RoutineDescriptor> findRoutine(
       Catalog catalog, ObjectKind kind, Statement.ObjectName objectName) {
-    Optional<RoutineDescriptor> routine =
-        new TargetResolver(createNameResolver(catalog))
-            .findRoutine(
-                objectName.name(),
-                objectName.parameters() == null ? null : bindParameters(objectName.parameters()));
+    Optional<RoutineDescriptor> routine = findAnyRoutine(catalog, objectName);
     if (routine.isPresent() && routine.get().isProcedure() != (kind == ObjectKind.PROCEDURE)) {
       throw new MuroException(
           SqlState.WRONG_OBJECT_TYPE,

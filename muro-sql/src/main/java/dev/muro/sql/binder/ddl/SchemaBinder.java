@@ -1,5 +1,7 @@
 package dev.muro.sql.binder.ddl;
 
+import dev.muro.sql.binder.access.AccessContext;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
@@ -96,6 +98,7 @@ public final class SchemaBinder {
       case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
       case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);
       case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);
+      case Statement.ChangeAccess change -> AccessContext.bindChange(change, context);
       case Statement.Comment comment -> new ObjectBinder(context).bindComment(comment);
       case Statement.CreateIndex create ->
           new BoundStatement.CreateIndex(

@@ -1,5 +1,8 @@
 package dev.muro.sql.binder.dml;
 
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.SecuredObject;
+
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
@@ -151,6 +154,7 @@ public final class ModificationBinder {
   /** Returns a value for every column of {@code table}: from {@code values}, or its default. */
   private List<Expression> completeRow(
       TableDescriptor table, List<Integer> targets, List<? extends Expression> values) {
+    context.getNames().requireTablePrivilege(table.name(), Privilege.INSERT, targets);
     return IntStream.range(0, table.columns().size())
         .mapToObj(i -> targets.contains(i) ? values.get(targets.indexOf(i)) : getDefault(table, i))
         .toList();
@@ -208,6 +212,7 @@ public final class ModificationBinder {
             "multiple assignments to same column \"" + assignment.column() + "\"");
       }
     }
+    targets.forEach(target -> context.getNames().requirePrivilege(SecuredObject.ofTable(table.name()), Privilege.UPDATE, target));
     List<Integer> indexes = List.copyOf(targets);
     List<Expression> values =
         bindColumnValues(
@@ -219,6 +224,7 @@ public final class ModificationBinder {
 
   BoundStatement bindDelete(Statement.Delete delete, Scope scope) {
     TableDescriptor table = context.getNames().resolveTable(delete.table().name());
+    context.getNames().requireTablePrivilege(table.name(), Privilege.DELETE, List.of());
     TargetRows source =
         bindTargetRows(table, delete.table(), delete.using(), delete.where(), scope);
     Returning returning = bindReturning(delete.returning(), source.scope());
@@ -262,6 +268,7 @@ public final class ModificationBinder {
     TableDescriptor table = context.getNames().resolveUtilityTarget(copy.table());
     context.getNamedRelations().add(table.name());
     List<Integer> targets = resolveColumns(table, copy.columns());
+    context.getNames().requireTablePrivilege(table.name(), Privilege.INSERT, targets);
     List<Assignment> defaults =
         IntStream.range(0, table.columns().size())
             .filter(i -> !targets.contains(i) && table.columns().get(i).defaultValue() != null)

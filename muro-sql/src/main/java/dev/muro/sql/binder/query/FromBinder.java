@@ -1,5 +1,11 @@
 package dev.muro.sql.binder.query;
 
+import java.util.stream.IntStream;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
+import dev.muro.types.SearchPath;
+import dev.muro.catalog.access.SecuredObject;
+
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -115,6 +121,9 @@ public final class FromBinder {
     context.getUnsupportedColumns().recordRelation(name);
     SystemView view = context.getNames().findSystemView(name);
     if (view != null) {
+      if (!view.schema().equals(SearchPath.SYSTEM_SCHEMA)) {
+        context.getNames().requirePrivilege(new SecuredObject(SecuredObject.Kind.SYSTEM, name.toString()), Privilege.SELECT, Requirement.ANY_COLUMN);
+      }
       List<String> names = view.columns().stream().map(ResultColumn::name).toList();
       return createSource(
           context.createRelation(new LogicalPlan.SystemViewScan(view)), alias, names);
@@ -127,15 +136,17 @@ public final class FromBinder {
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
       context.recordRowLocking(lock.exclusive());
+      context.getNames().requireTablePrivilege(name.name(), Privilege.UPDATE, List.of());
     }
+    context.getNames().requireTablePrivilege(name.name(), Privilege.SELECT, List.of());
     context.getNamedRelations().add(name.name());
     ViewDescriptor userView = context.getNames().findView(name);
     if (userView != null) {
       if (lock != null) {
         throw SqlErrors.createUnsupported("locking clause on a view");
       }
-      return createSource(
-          new ViewBinder(context).bindReference(userView), alias, userView.columnNames());
+      Relation rows = new ViewBinder(context).bindReference(userView);
+      return requireSelectOnUse(createSource(rows, alias, userView.columnNames()), alias, userView.name(), IntStream.range(0, userView.columnNames().size()).boxed().toList());
     }
     if (NameResolver.isUserObject(name)
         && context.getNames().getCatalog().findSequence(name.name()).isPresent()) {
@@ -164,17 +175,33 @@ public final class FromBinder {
     context.getColumnSources().addRelation(table.name(), scan.columns());
     List<ColumnReference> columns = new ArrayList<>();
     List<String> names = new ArrayList<>();
+    List<Integer> columnIndexes = new ArrayList<>();
     List<String> columnNames = context.listColumnNames(table);
     for (int i = 0; i < columnNames.size(); i++) {
       if (!columnNames.get(i).isEmpty()) {
         columns.add(scan.columns().get(i));
         names.add(columnNames.get(i));
+        columnIndexes.add(i);
         context.recordColumnSource(columns.getLast(), table, i);
       }
     }
     List<ColumnReference> primaryKey =
         table.primaryKey().stream().map(scan.columns()::get).toList();
-    return new Source(scan, createScope(alias, names, columns, primaryKey));
+    return requireSelectOnUse(new Source(scan, createScope(alias, names, columns, primaryKey)), alias, table.name(), columnIndexes);
+  }
+
+  /** Returns {@code source} with a scope in which naming a column requires SELECT on it. */
+  private Source requireSelectOnUse(Source source, FromItem.Alias alias, String relationName, List<Integer> columnIndexes) {
+    NameResolver resolver = context.getNames();
+    List<NamedValue> values = new ArrayList<>();
+    for (NamedValue column : source.scope().columns()) {
+      int columnIndex = columnIndexes.get(values.size());
+      values.add(new NamedValue(column.name(), column.value(), () -> {
+        column.useListener().run();
+        resolver.requirePrivilege(SecuredObject.ofTable(relationName), Privilege.SELECT, columnIndex);
+      }));
+    }
+    return new Source(source.relation(), outer.createChild(alias.name(), List.copyOf(values)));
   }
 
   private Source bindSubquery(FromItem.Subquery item, Scope scope) {

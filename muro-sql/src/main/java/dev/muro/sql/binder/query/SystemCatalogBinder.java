@@ -1,5 +1,8 @@
 package dev.muro.sql.binder.query;
 
+import dev.muro.types.function.PrivilegeFunctions;
+import java.util.stream.Stream;
+
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -79,6 +82,7 @@ public record SystemCatalogBinder(BindContext context) {
   public static boolean isCatalogName(String word) {
     return VIEWS.containsKey("pg_catalog." + word)
         || FUNCTIONS.containsKey(word)
+        || PrivilegeFunctions.NAMES.contains(word)
         || word.equals("information_schema")
         || word.equals("to_regclass")
         || word.equals("to_regtype");
@@ -139,6 +143,8 @@ public record SystemCatalogBinder(BindContext context) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
     } else if (call.name().equals("to_regtype")) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.TYPES);
+    } else if (PrivilegeFunctions.NAMES.contains(call.name())) {
+      Stream.of(BaseTable.RELATIONS, BaseTable.ROLES, BaseTable.MEMBERS, BaseTable.GRANTS).forEach(context.getRoutineUsage()::recordCatalogRead);
     } else if (call.name().equals("pg_get_serial_sequence")) {
       context.getRoutineUsage().recordCatalogRead();
     }

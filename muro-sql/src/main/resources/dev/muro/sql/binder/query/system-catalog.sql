@@ -2,22 +2,22 @@
 -- The binder inlines these views and functions.
 
 CREATE VIEW pg_catalog.pg_namespace (oid, nspname, nspowner, nspacl) AS
-  SELECT column1::oid, column2::name, 10::oid, NULL::text[]
-  FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) v;
+  SELECT column1::oid, column2::name, CASE column1 WHEN 2200 THEN owner_oid ELSE 10::oid END, CASE column1 WHEN 2200 THEN acl END
+  FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) v, muro_catalog.owners WHERE kind = 'SCHEMA';
 
 CREATE VIEW pg_catalog.pg_class AS
-  SELECT oid, relname, 2200::oid relnamespace, 0::oid reltype, 0::oid reloftype, 10::oid relowner,
+  SELECT oid, relname, 2200::oid relnamespace, 0::oid reltype, 0::oid reloftype, relowner,
     CASE relkind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END::oid relam, 0::oid reltablespace, 0 relpages,
     '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, 'p'::"char" relpersistence, relkind, relnatts,
     relchecks, false relhasrules, relhastriggers, false relhassubclass, false relrowsecurity, false relforcerowsecurity,
-    'd'::"char" relreplident, false relispartition, NULL::text[] relacl, NULL::text[] reloptions, NULL::text relpartbound
+    'd'::"char" relreplident, false relispartition, relacl, NULL::text[] reloptions, NULL::text relpartbound
   FROM muro_catalog.relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
   SELECT attrelid, attname, atttypid, -1 attstattarget, attlen, attnum, atttypmod,
     CASE attlen WHEN -1 THEN 'x' ELSE 'p' END::"char" attstorage, ''::"char" attcompression, attnotnull,
     default_text IS NOT NULL atthasdef, attidentity, ''::"char" attgenerated, false attisdropped, true attislocal,
-    0 attinhcount, 0::oid attcollation, NULL::text[] attacl, NULL::text[] attoptions
+    0 attinhcount, 0::oid attcollation, attacl, NULL::text[] attoptions
   FROM muro_catalog.columns;
 
 CREATE VIEW pg_catalog.pg_attrdef (adrelid, adnum, adbin) AS
@@ -59,9 +59,9 @@ CREATE VIEW pg_catalog.pg_depend AS
 CREATE VIEW pg_catalog.pg_language (oid, lanname) AS VALUES (14::oid, 'sql'::name), (13001::oid, 'plpgsql'::name);
 
 CREATE VIEW pg_catalog.pg_proc AS
-  SELECT r.oid, proname, 2200::oid pronamespace, 10::oid proowner, l.oid prolang, prokind, prosecdef, proisstrict, proretset,
+  SELECT r.oid, proname, 2200::oid pronamespace, proowner, l.oid prolang, prokind, prosecdef, proisstrict, proretset,
     provolatile, 'u'::"char" proparallel, cardinality(input_types)::int2 pronargs, prorettype,
-    array_to_string(input_types, ' ')::oidvector proargtypes, proallargtypes, proargmodes, proargnames, prosrc, NULL::text[] proacl
+    array_to_string(input_types, ' ')::oidvector proargtypes, proallargtypes, proargmodes, proargnames, prosrc, proacl
   FROM muro_catalog.routines r JOIN pg_catalog.pg_language l USING (lanname);
 
 CREATE VIEW pg_catalog.pg_description AS TABLE muro_catalog.comments;
@@ -73,19 +73,28 @@ CREATE VIEW pg_catalog.pg_am (oid, amname, amtype) AS VALUES (2::oid, 'heap'::na
 CREATE VIEW pg_catalog.pg_tablespace (oid, spcname) AS VALUES (1663::oid, 'pg_default'::name), (1664::oid, 'pg_global'::name);
 
 CREATE VIEW pg_catalog.pg_database AS
-  SELECT 13002::oid oid, current_database() datname, 10::oid datdba, 6 AS encoding, 'c'::"char" datlocprovider, false datistemplate,
-    true datallowconn, -1 datconnlimit, 'C.UTF-8' datcollate, 'C.UTF-8' datctype, NULL::text daticulocale, NULL::text[] datacl;
+  SELECT 13002::oid oid, current_database() datname, owner_oid datdba, 6 AS encoding, 'c'::"char" datlocprovider, false datistemplate,
+    true datallowconn, -1 datconnlimit, 'C.UTF-8' datcollate, 'C.UTF-8' datctype, NULL::text daticulocale, acl datacl
+  FROM muro_catalog.owners WHERE kind = 'DATABASE';
 
 CREATE VIEW pg_catalog.pg_roles AS
-  SELECT 10::oid oid, current_user rolname, false rolsuper, true rolinherit, false rolcreaterole, false rolcreatedb, true rolcanlogin,
-    false rolreplication, -1 rolconnlimit, NULL::timestamptz rolvaliduntil, false rolbypassrls;
+  SELECT rolname, rolsuper, rolinherit, rolcreaterole, rolcreatedb, rolcanlogin, rolreplication, -1 rolconnlimit, '********' rolpassword,
+    rolvaliduntil, rolbypassrls, NULL::text[] rolconfig, oid
+  FROM muro_catalog.roles;
+
+CREATE VIEW pg_catalog.pg_user AS
+  SELECT rolname usename, oid usesysid, rolcreatedb usecreatedb, rolsuper usesuper, rolreplication userepl, rolbypassrls usebypassrls,
+    '********' passwd, rolvaliduntil valuntil, NULL::text[] useconfig
+  FROM muro_catalog.roles WHERE rolcanlogin;
+
+CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, admin_option FROM muro_catalog.members;
 
 CREATE VIEW pg_catalog.pg_tables AS
-  SELECT 'public'::name schemaname, relname tablename, current_user tableowner, NULL::name tablespace, relhasindex hasindexes
+  SELECT 'public'::name schemaname, relname tablename, pg_get_userbyid(relowner) tableowner, NULL::name tablespace, relhasindex hasindexes
   FROM muro_catalog.relations WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
-  SELECT 'public'::name schemaname, relname viewname, current_user viewowner, definition FROM muro_catalog.relations WHERE relkind = 'v';
+  SELECT 'public'::name schemaname, relname viewname, pg_get_userbyid(relowner) viewowner, definition FROM muro_catalog.relations WHERE relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_indexes AS
   SELECT 'public'::name schemaname, t.relname tablename, i.relname indexname, NULL::name tablespace, i.definition indexdef
@@ -97,7 +106,6 @@ CREATE VIEW pg_catalog.pg_extension AS
 
 -- The catalogs of features that Muro lacks are empty.
 
-CREATE VIEW pg_catalog.pg_auth_members AS SELECT 0::oid roleid, 0::oid member WHERE false;
 CREATE VIEW pg_catalog.pg_collation AS SELECT 0::oid oid, ''::name collname, 0::oid collnamespace WHERE false;
 CREATE VIEW pg_catalog.pg_inherits AS SELECT 0::oid inhrelid, 0::oid inhparent, 0 inhseqno, false inhdetachpending WHERE false;
 CREATE VIEW pg_catalog.pg_opclass AS SELECT 0::oid oid, ''::name opcname, true opcdefault WHERE false;
@@ -115,12 +123,23 @@ CREATE VIEW pg_catalog.pg_trigger AS
   SELECT 0::oid oid, 0::oid tgrelid, 0::oid tgparentid, ''::name tgname, ''::"char" tgenabled, false tgisinternal WHERE false;
 
 CREATE VIEW information_schema.schemata AS
-  SELECT current_database() catalog_name, nspname schema_name, current_user schema_owner FROM pg_catalog.pg_namespace;
+  SELECT current_database() catalog_name, nspname schema_name, pg_get_userbyid(nspowner) schema_owner FROM pg_catalog.pg_namespace;
 
 CREATE VIEW information_schema.tables AS
   SELECT current_database() table_catalog, 'public'::name table_schema, relname table_name,
     CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar table_type
   FROM muro_catalog.relations WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.table_privileges AS
+  SELECT pg_get_userbyid(grantor) grantor, coalesce(pg_get_userbyid(grantee), 'PUBLIC') grantee, current_database() table_catalog,
+    'public'::name table_schema, object_name::name table_name, privilege::varchar privilege_type,
+    CASE WHEN is_grantable THEN 'YES' ELSE 'NO' END::varchar(3) is_grantable,
+    CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END::varchar(3) with_hierarchy
+  FROM muro_catalog.grants
+  WHERE kind = 'TABLE' AND attnum = 0 AND (grantee = 0 OR pg_has_role(grantor, 'USAGE') OR pg_has_role(grantee, 'USAGE'));
+
+CREATE VIEW information_schema.role_table_grants AS
+  SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');
 
 CREATE VIEW information_schema.views AS
   SELECT current_database() table_catalog, schemaname table_schema, viewname table_name, definition::varchar view_definition
@@ -183,7 +202,7 @@ CREATE FUNCTION pg_get_constraintdef(_oid oid, _pretty bool = false) RETURNS tex
     '^CHECK \(\((.*)\)\)$', CASE WHEN _pretty THEN 'CHECK (\1)' ELSE 'CHECK ((\1))' END);
 CREATE FUNCTION pg_get_function_arguments(_oid oid) RETURNS text RETURN (SELECT arguments FROM muro_catalog.routines WHERE oid = _oid);
 CREATE FUNCTION pg_get_function_result(_oid oid) RETURNS text RETURN (SELECT result FROM muro_catalog.routines WHERE oid = _oid);
-CREATE FUNCTION pg_get_userbyid(_oid oid) RETURNS name RETURN CASE _oid WHEN 10 THEN current_user END;
+CREATE FUNCTION pg_get_userbyid(_oid oid) RETURNS name RETURN (SELECT rolname FROM muro_catalog.roles WHERE oid = _oid);
 CREATE FUNCTION pg_encoding_to_char(_encoding int) RETURNS name RETURN CASE _encoding WHEN 6 THEN 'UTF8' END;
 CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_catalog.keywords));
 

@@ -1,4 +1,9 @@
-package dev.muro.pgwire.auth;
+package dev.muro.catalog.access;
+
+import java.util.regex.Pattern;
+import java.util.regex.Matcher;
+import java.util.Arrays;
+import java.util.Optional;
 
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
@@ -14,29 +19,61 @@ import javax.crypto.spec.SecretKeySpec;
 
 /** The salted keys that SCRAM-SHA-256 (RFC 5802, RFC 7677) keeps instead of a password. */
 public final class ScramCredential {
-  static final int ITERATION_COUNT = 4096;
+  private static final int ITERATION_COUNT = 4096;
+  private static final Pattern VERIFIER =
+      Pattern.compile("SCRAM-SHA-256\\$([1-9][0-9]{0,8}):((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
 
   private static final int SALT_BYTES = 16;
   private static final int KEY_BITS = 256;
   private static final String MAC_ALGORITHM = "HmacSHA256";
 
-  private final byte[] salt = new byte[SALT_BYTES];
+  private final int iterationCount;
+  private final byte[] salt;
   private final byte[] storedKey;
   private final byte[] serverKey;
 
   /** Derives the keys from {@code password} and a new salt. */
   public ScramCredential(String password, SecureRandom random) {
+    iterationCount = ITERATION_COUNT;
+    salt = new byte[SALT_BYTES];
     random.nextBytes(salt);
     byte[] saltedPassword = derivePassword(password, salt);
     storedKey = computeSha256(computeHmac(saltedPassword, "Client Key"));
     serverKey = computeHmac(saltedPassword, "Server Key");
   }
 
-  String getEncodedSalt() {
-    return Base64.getEncoder().encodeToString(salt);
+  private ScramCredential(int iterationCount, byte[] salt, byte[] storedKey, byte[] serverKey) {
+    this.iterationCount = iterationCount;
+    this.salt = salt;
+    this.storedKey = storedKey;
+    this.serverKey = serverKey;
   }
 
-  boolean isValidProof(byte[] proof, String authenticationMessage) {
+  /** Parses a verifier in PostgreSQL's format. Returns empty for any other text. */
+  public static Optional<ScramCredential> parseVerifier(String text) {
+    Matcher parts = VERIFIER.matcher(text);
+    Base64.Decoder decoder = Base64.getDecoder();
+    return parts.matches()
+        ? Optional.of(new ScramCredential(Integer.parseInt(parts.group(1)), decoder.decode(parts.group(2)), decoder.decode(parts.group(3)), decoder.decode(parts.group(4))))
+        : Optional.empty();
+  }
+
+  public String formatVerifier() {
+    Base64.Encoder encoder = Base64.getEncoder();
+    return "SCRAM-SHA-256$%d:%s$%s:%s".formatted(iterationCount, encoder.encodeToString(salt), encoder.encodeToString(storedKey), encoder.encodeToString(serverKey));
+  }
+
+  /** Returns a credential that accepts no proof, and whose salt does not show that {@code user} is unknown. */
+  public ScramCredential createUnusable(String user) {
+    return new ScramCredential(ITERATION_COUNT, Arrays.copyOf(computeHmac(serverKey, user), SALT_BYTES), new byte[storedKey.length], serverKey);
+  }
+
+  /** Returns the salt and the iteration count, as attributes of the server's first message. */
+  public String formatParameters() {
+    return "s=" + Base64.getEncoder().encodeToString(salt) + ",i=" + iterationCount;
+  }
+
+  public boolean isValidProof(byte[] proof, String authenticationMessage) {
     byte[] clientKey = computeHmac(storedKey, authenticationMessage);
     if (proof.length != clientKey.length) {
       return false;
@@ -47,7 +84,7 @@ public final class ScramCredential {
     return MessageDigest.isEqual(computeSha256(clientKey), storedKey);
   }
 
-  byte[] computeServerSignature(String authenticationMessage) {
+  public byte[] computeServerSignature(String authenticationMessage) {
     return computeHmac(serverKey, authenticationMessage);
   }
 

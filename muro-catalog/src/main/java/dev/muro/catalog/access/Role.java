@@ -1,0 +1,35 @@
+package dev.muro.catalog.access;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A user or a group. Identifiers are never reused.
+ *
+ * @param verifier the result of {@link ScramCredential#formatVerifier}, or empty without a password
+ * @param validUntilMicros when the password expires
+ * @param memberships for each role of which this is a direct member, whether it has the admin option
+ */
+public record Role(int id, String name, List<Attribute> attributes, String verifier, @Nullable Long validUntilMicros, Map<Integer, Boolean> memberships) {
+  /** The last three permit nothing that Muro has. */
+  public enum Attribute { SUPERUSER, CREATEROLE, INHERIT, LOGIN, CREATEDB, REPLICATION, BYPASSRLS }
+
+  public boolean hasAttribute(Attribute attribute) {
+    return attributes.contains(attribute);
+  }
+
+  /** Ends the membership in {@code groupId} if {@code adminOption} is null. */
+  public Role withMembership(int groupId, @Nullable Boolean adminOption) {
+    Map<Integer, Boolean> changed = new LinkedHashMap<>(memberships);
+    changed.compute(groupId, (_, _) -> adminOption);
+    return new Role(id, name, attributes, verifier, validUntilMicros, changed);
+  }
+
+  /** Omits the verifier. */
+  @Override
+  public String toString() {
+    return "role " + name;
+  }
+}

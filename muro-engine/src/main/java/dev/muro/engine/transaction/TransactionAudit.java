@@ -1,0 +1,57 @@
+package dev.muro.engine.transaction;
+
+import dev.muro.pgwire.engine.AuditLog;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.types.CurrentRole;
+import dev.muro.types.EvaluationContext;
+import java.util.Map;
+import dev.muro.common.MuroException;
+import org.jspecify.annotations.Nullable;
+import dev.muro.types.SessionValues;
+import dev.muro.common.SqlState;
+
+/** Reports one attempt's schema changes, administrative calls and refused statements, and then its outcome. */
+final class TransactionAudit {
+  private final AuditLog log;
+  private Map<String, String> settings = Map.of();
+  private @Nullable CompiledStatement statement;
+  private boolean needsOutcome;
+
+  TransactionAudit(AuditLog log) {
+    this.log = log;
+  }
+
+  void recordStatement(CompiledStatement started, EvaluationContext context) {
+    statement = started;
+    settings = context.getSettings();
+    if (started.getAction() instanceof BoundStatement.SchemaChange || started.getAction() instanceof BoundStatement.Call) {
+      needsOutcome = true;
+      log.recordEvent("statement", describeSession());
+    }
+  }
+
+  /** Returns the role of the last statement. */
+  int getRoleId() {
+    return CurrentRole.parseId(settings, SessionValues.ROLE_ID);
+  }
+
+  void recordError(MuroException error) {
+    if (needsOutcome || error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+      log.recordFailure("failure", describeSession(), error);
+    }
+  }
+
+  void recordOutcome(String event) {
+    statement = null;
+    if (needsOutcome) {
+      needsOutcome = false;
+      log.recordEvent(event, describeSession());
+    }
+  }
+
+  private Map<String, String> describeSession() {
+    return Map.of("user", settings.getOrDefault(SessionValues.USER, ""), "role", settings.getOrDefault(SessionValues.ROLE, ""),
+        "pid", settings.getOrDefault(SessionValues.PROCESS_ID, ""), "sql", statement == null ? "" : statement.getTextWithoutSecrets());
+  }
+}
