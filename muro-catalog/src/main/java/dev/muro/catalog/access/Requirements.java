@@ -18,6 +18,7 @@ public final class Requirements {
 
   private final AccessControl boundAccess;
   private final List<Requirement> entries;
+  private final boolean hasOnlyBootstrapViews;
 
   /** The roles that have passed under the last grants, so that a repeated execution costs one lookup. */
   private volatile @Nullable Approval approval;
@@ -25,6 +26,8 @@ public final class Requirements {
   public Requirements(Catalog boundCatalog, Collection<Requirement> entries) {
     this.boundAccess = AccessControl.of(boundCatalog);
     this.entries = List.copyOf(entries);
+    this.hasOnlyBootstrapViews = entries.stream().flatMap(entry -> Stream.ofNullable(entry.viewName()))
+        .allMatch(name -> boundAccess.getAcl(SecuredObject.ofTable(name)).ownerId() == CurrentRole.BOOTSTRAP_ID);
   }
 
   /** Fails with 42501 unless the current role of {@code context}, which has an {@link Authorizer}, meets them all. May block. */
@@ -34,10 +37,10 @@ public final class Requirements {
     }
   }
 
-  /** Fails with 42501 unless {@code roleId} meets them all. The bootstrap user never waits for {@code authorizer}. */
+  /** Fails with 42501 unless {@code roleId} meets them all. The bootstrap user waits for {@code authorizer} only for another role's view. */
   @SuppressWarnings("ReferenceEquality") // Each catalog has one instance.
   public void checkRole(int roleId, Authorizer authorizer) {
-    if (entries.isEmpty() || roleId == CurrentRole.BOOTSTRAP_ID) {
+    if (entries.isEmpty() || (roleId == CurrentRole.BOOTSTRAP_ID && hasOnlyBootstrapViews)) {
       return;
     }
     Catalog catalog = authorizer.awaitPrivilegeCatalog();

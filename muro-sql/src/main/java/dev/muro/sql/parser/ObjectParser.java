@@ -34,6 +34,11 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
 
   /** Returns null, and consumes nothing, if the next statement is of another kind. */
   @Nullable Statement parseIfPresent() {
+    Statement access = new AccessParser(tokens, this).parseIfPresent();
+    return access != null ? access : parseDefinition();
+  }
+
+  private @Nullable Statement parseDefinition() {
     for (ObjectKind kind :
         List.of(ObjectKind.SEQUENCE, ObjectKind.FUNCTION, ObjectKind.PROCEDURE, ObjectKind.TYPE)) {
       if (tokens.accept("drop", kind.name().toLowerCase(Locale.ROOT))) {
@@ -59,7 +64,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     if (tokens.accept("alter", "sequence")) {
       tokens.rejectUnsupported("if", "exists");
       QualifiedName name = tokens.parseQualifiedName();
-      List.of("rename", "owner", "set").forEach(tokens::rejectUnsupported);
+      List.of("rename", "set").forEach(tokens::rejectUnsupported);
       return new Statement.AlterSequence(name, new SequenceParser(tokens).parseOptions());
     }
     if (tokens.accept("create", "type")) {
@@ -71,7 +76,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     if (tokens.accept("comment", "on")) {
       return parseComment();
     }
-    return tokens.accept("do") ? parseDo() : new AccessParser(tokens, this).parseIfPresent();
+    return tokens.accept("do") ? parseDo() : null;
   }
 
   static VariableType parseVariableType(TokenStream tokens) {

@@ -34,7 +34,9 @@ public record SchemaPrivileges(AccessContext context) {
     switch (statement) {
       case Statement.CreateTable create -> {
         checkCreate();
-        checkReferences(create.constraints());
+        if (!context.getCatalog().containsSettledName(create.name().name())) {
+ checkReferences(create.constraints());
+}
       }
       case Statement.CreateSequence create -> {
         checkCreate();
