@@ -30,6 +30,7 @@
     <module>muro-pgwire</module>
     <module>muro-jobs</module>
     <module>muro-schema</module>
+    <module>muro-backup</module>
     <module>muro-engine</module>
     <module>muro-server</module>
     <module>muro-wan</module>
@@ -79,6 +80,16 @@
         <groupId>com.github.luben</groupId>
         <artifactId>zstd-jni</artifactId>
         <version>1.5.7-28</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>s3</artifactId>
+        <version>2.59.7</version>
+      </dependency>
+      <dependency>
+        <groupId>software.amazon.awssdk</groupId>
+        <artifactId>url-connection-client</artifactId>
+        <version>2.59.7</version>
       </dependency>
       <dependency>
         <groupId>it.unimi.dsi</groupId>
@@ -236,6 +247,11 @@
       <dependency>
         <groupId>dev.muro</groupId>
         <artifactId>muro-schema</artifactId>
+        <version>${project.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>dev.muro</groupId>
+        <artifactId>muro-backup</artifactId>
         <version>${project.version}</version>
       </dependency>
       <dependency>

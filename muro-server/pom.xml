@@ -13,6 +13,10 @@
   <dependencies>
     <dependency>
       <groupId>dev.muro</groupId>
+      <artifactId>muro-backup</artifactId>
+    </dependency>
+    <dependency>
+      <groupId>dev.muro</groupId>
       <artifactId>muro-engine</artifactId>
     </dependency>
     <dependency>

@@ -1,5 +1,7 @@
 package dev.muro.catalog;
 
+import dev.muro.common.Span;
+
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
@@ -35,6 +37,8 @@ public record SequenceDescriptor(
   public static final int FIRST_KEY_SPACE = 0x7000_0000;
 
   private static final int KEY_SPACE_COUNT = 1 << 27;
+
+  public static final Span COUNTER_KEYS = new Span(StorageKeys.createKey(FIRST_KEY_SPACE, Bytes.EMPTY), StorageKeys.createKey(FIRST_KEY_SPACE + KEY_SPACE_COUNT, Bytes.EMPTY));
 
   public SequenceDescriptor {
     cacheSize = Math.max(1, cacheSize);

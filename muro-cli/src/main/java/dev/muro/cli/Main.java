@@ -1,5 +1,7 @@
 package dev.muro.cli;
 
+import dev.muro.common.MuroException;
+
 import dev.muro.bench.BenchCommand;
 import dev.muro.bench.plans.PlansCommand;
 import dev.muro.bench.skew.SkewCommand;
@@ -29,6 +31,9 @@ import picocli.CommandLine.ParseResult;
       TpccCommand.class,
       CheckCommand.class,
       NodeCommand.class,
+      BackupCommand.class,
+      BackupsCommand.class,
+      RestoreCommand.class,
       RecoverCommand.class,
       WanCommand.class
     })
@@ -64,6 +69,7 @@ public final class Main {
     if (!isUsageError
         && !(failure instanceof IOException
             || failure instanceof UncheckedIOException
+            || failure instanceof MuroException
             || failure instanceof SQLException)) {
       throw failure;
     }

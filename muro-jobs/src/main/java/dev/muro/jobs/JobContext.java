@@ -65,6 +65,12 @@ public final class JobContext {
     reportProgress();
   }
 
+  /** Logs {@code error}, which the job retries by itself, and shows it in the record until the next checkpoint. */
+  public void saveError(MuroException error) {
+    recordFailure(error);
+    updateOwnedJob((stored, _) -> stored.withError(JobError.of(error)));
+  }
+
   /** Declares that an earlier 57P03 no longer blocks this owner. A checkpoint implies it. */
   public void reportProgress() {
     blockingError = null;

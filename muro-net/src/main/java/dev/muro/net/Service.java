@@ -24,5 +24,6 @@ public enum Service {
   JOBS,
   SPAN_PASS,
   SCRUB,
+  BACKUP,
   CATALOG_CONFIRMATION
 }

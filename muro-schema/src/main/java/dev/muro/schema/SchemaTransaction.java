@@ -4,6 +4,8 @@ import dev.muro.types.CurrentRole;
 import dev.muro.catalog.access.Ownership;
 
 import dev.muro.catalog.access.Authorizer;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
@@ -94,6 +96,9 @@ public final class SchemaTransaction {
     this.transaction = transaction;
     this.tableSizes = tableSizes;
     original = store.lockCatalog(transaction);
+    if (original.catalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE) {
+      throw new MuroException(SqlState.OBJECT_IN_USE, "the schema cannot change during a restore");
+    }
     // The lock can be lost without notice, so the fences of a concurrent change must still apply.
     transaction.setSchemaVersion(original.catalog().version());
     current = original;

@@ -1,5 +1,10 @@
 package dev.muro.server;
 
+import dev.muro.backup.BackupContext;
+import dev.muro.backup.BackupService;
+import dev.muro.backup.ChangeTracker;
+import dev.muro.storage.mvcc.ObservedStore;
+
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.AllocatorDependencies;
 import dev.muro.allocator.AllocatorNode;
@@ -36,7 +41,8 @@ public record DataServices(
     CatalogStore catalogStore,
     CatalogLeases leases,
     JobService jobs,
-    RewriteService rewrites) {
+    RewriteService rewrites,
+    BackupService backups) {
 
   /**
    * Recovers the stored replicas and starts all services, whose blocking work runs on {@code
@@ -46,12 +52,14 @@ public record DataServices(
       Environment environment,
       ClusterTopology topology,
       Transport transport,
-      Store store,
+      Store nodeStore,
       CatalogCache catalog,
       Supplier<NodeResources> resources,
       Executor executor,
       int backfillBatchRows,
       StagingLimits stagingLimits) {
+    ChangeTracker changes = new ChangeTracker();
+    Store store = new ObservedStore(nodeStore, changes);
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     AllocatorNode allocator = new AllocatorNode(environment, topology, transport);
     TxnNode transactions =
@@ -111,6 +119,7 @@ public record DataServices(
         catalogStore,
         leases,
         jobs,
-        rewrites);
+        rewrites,
+        new BackupService(new BackupContext(environment, transport, catalogStore, replicas.getDirectory(), replicas.getAdmin(), jobs), changes));
   }
 }

@@ -168,6 +168,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
                 catalogStore,
                 data.jobs(),
                 batches::resultNow,
+                data.backups(),
                 placements,
                 sequences),
             sessions,

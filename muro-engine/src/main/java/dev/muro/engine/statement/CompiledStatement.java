@@ -235,8 +235,12 @@ public final class CompiledStatement implements PreparedStatement {
 
   /** Returns the text, without its constants if it can have a password. */
   public String getTextWithoutSecrets() {
-    return source.syntax() instanceof Statement.ChangeAccess(_, var change) && (change instanceof AccessChange.CreateRole || change instanceof AccessChange.AlterRole)
-        ? source.text().normalized() : source.text().sql();
+    boolean mayHaveSecrets = switch (source.syntax()) {
+      case Statement.ChangeAccess(_, var change) -> change instanceof AccessChange.CreateRole || change instanceof AccessChange.AlterRole;
+      case Statement.Call call -> List.of("backup", "restore").contains(call.name().name());
+      default -> false;
+    };
+    return mayHaveSecrets ? source.text().normalized() : source.text().sql();
   }
 
   public int getTextLength() {

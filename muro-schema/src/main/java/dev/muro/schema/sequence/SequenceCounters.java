@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The stored counters of sequences. Thread-safe; every method blocks. */
 record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
-  private static final Codec<Counter> COUNTER_CODEC = Codec.ofStored(Counter.class);
+  static final Codec<Counter> COUNTER_CODEC = Codec.ofStored(Counter.class);
 
   /** Asks the holder of a lease to end it. */
   @FunctionalInterface

@@ -1,5 +1,8 @@
 package dev.muro.schema.store;
 
+import dev.muro.common.BytesReader;
+import dev.muro.txn.api.ReadResult;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.Rewrites;
@@ -94,11 +97,15 @@ public final class DroppedSpanCollector {
     return isCleared;
   }
 
-  /** Clears {@code dropped}, or returns false if a snapshot at a reachable node may read it. */
+  /** Clears {@code dropped}, or returns false if a backup, or a snapshot at a reachable node, may read it. */
   public boolean tryClearSpans(DroppedSpans dropped) {
     DroppedSpans unused = selectUnusedSpans(dropped);
     if (unused.spans().isEmpty()) {
       return true;
+    }
+    ReadResult holds = context.store().readFresh(new ReadRequest.Scan(SystemKeys.CLEARING_HOLDS, false, MAX_RECORDS_PER_ROUND, MAX_BYTES_PER_ROUND)).value();
+    if (holds.resumeSpan() != null || holds.rows().stream().anyMatch(hold -> new BytesReader(hold.value()).readLong() < dropped.version())) {
+      return false;
     }
     CountTransactions request =
         new CountTransactions(0, unused.version(), List.of(), unused.spans());

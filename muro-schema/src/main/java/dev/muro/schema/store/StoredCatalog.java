@@ -50,7 +50,7 @@ public record StoredCatalog(
   private static final int RELEASE_0_4_FORMAT_VERSION = 3;
   private static final Codec<StoredCatalog> CODEC = Codec.ofStored(StoredCatalog.class);
 
-  static StoredCatalog decode(Bytes bytes) {
+  public static StoredCatalog decode(Bytes bytes) {
     BytesReader reader = new BytesReader(bytes);
     int formatVersion = reader.readVarInt();
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {

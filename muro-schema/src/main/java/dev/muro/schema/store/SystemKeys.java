@@ -1,5 +1,8 @@
 package dev.muro.schema.store;
 
+import dev.muro.common.BytesWriter;
+import java.util.List;
+
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
@@ -18,20 +21,35 @@ public final class SystemKeys {
   public static final Bytes MEMBERSHIP = StorageKeys.createKey(1, Bytes.ofUtf8("membership"));
 
   /** The catalog's version alone, which is cheap to poll. */
-  static final Bytes CATALOG_VERSION = StorageKeys.createKey(1, Bytes.ofUtf8("version"));
+  public static final Bytes CATALOG_VERSION = StorageKeys.createKey(1, Bytes.ofUtf8("version"));
 
   /** The next key space that a bulk load can reserve. */
-  static final Bytes RESERVED_KEY_SPACES = StorageKeys.createKey(1, Bytes.ofUtf8("reserved"));
+  public static final Bytes RESERVED_KEY_SPACES = StorageKeys.createKey(1, Bytes.ofUtf8("reserved"));
 
   /** The records of {@link DroppedSpanCollector}, in the order of their versions. */
-  static final Span DROPPED_SPANS =
+  public static final Span DROPPED_SPANS =
       new Span(createDroppedSpansKey(0), createDroppedSpansKey(Long.MAX_VALUE));
 
   /** The keys of {@link #createJoinTokenKey}. */
   public static final Span JOIN_TOKENS =
       new Span(createJoinTokenKey(Bytes.EMPTY), StorageKeys.createKey(1, Bytes.ofUtf8("join!")));
 
+  /** By job, a catalog version whose key spaces must not be cleared. */
+  static final Span CLEARING_HOLDS = Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("hold ")));
+
+  /** Where a restore keeps the backup's {@link #CATALOG} until all rows are written. */
+  public static final Bytes RESTORED_CATALOG = StorageKeys.createKey(1, Bytes.ofUtf8("restored catalog"));
+
+  /** The keys that belong to the database, and not to the cluster that stores it. */
+  public static final List<Span> DATABASE_SPANS = List.of(Span.ofKey(CATALOG), Span.ofKey(RESERVED_KEY_SPACES), Span.ofPrefix(createBatchKey("")),
+      Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("sequence "))));
+
   private SystemKeys() {}
+
+  /** Returns the key in {@link #CLEARING_HOLDS} of a job. */
+  public static Bytes createHoldKey(long jobId) {
+    return new BytesWriter().writeRaw(CLEARING_HOLDS.start()).writeLong(jobId).toBytes();
+  }
 
   /** Returns the key of the spans that the catalog of {@code version} has dropped. */
   public static Bytes createDroppedSpansKey(long version) {

@@ -1,5 +1,7 @@
 package dev.muro.server.admin;
 
+import dev.muro.backup.BackupService;
+
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -35,6 +37,7 @@ public final class SystemProcedures implements ProcedureExecutor {
       CatalogStore catalogStore,
       JobService jobs,
       Supplier<BatchService> batches,
+      BackupService backups,
       PlacementStore placements,
       SequenceAllocator sequences) {
     Supplier<Catalog> catalog =
@@ -44,6 +47,7 @@ public final class SystemProcedures implements ProcedureExecutor {
         };
     Stream.of(
             JobProcedures.defineProcedures(jobs, batches),
+            BackupProcedures.defineProcedures(backups),
             new PolicyProcedures(topology, control, placements).defineProcedures(),
             new RecoveryProcedures(catalogStore, sequences, catalog).defineProcedures(),
             new DryRunProcedures(topology, control, catalog).defineProcedures(),

@@ -94,6 +94,16 @@ final class VersionChain {
     return value;
   }
 
+  /** Returns when the version of {@code stored} that a read at {@code timestamp} sees was written, or 0 for its oldest. */
+  static long findVersionTimestamp(Bytes stored, long timestamp) {
+    for (int offset = LINKS_OFFSET; offset < getValueOffset(stored); offset = getLinkEnd(stored, offset)) {
+      if (VersionCodec.readLong(stored, offset) <= timestamp) {
+        return VersionCodec.readLong(stored, offset);
+      }
+    }
+    return 0;
+  }
+
   /** Returns where the user value starts. It ends with {@code stored}. */
   static int getValueOffset(Bytes stored) {
     return isChain(stored) ? LINKS_OFFSET + (stored.get(HEADER_LENGTH) & 0xFF) : HEADER_LENGTH;

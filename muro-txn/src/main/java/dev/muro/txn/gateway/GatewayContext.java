@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.api.SnapshotTooOldException;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -112,10 +114,7 @@ record GatewayContext(
               SqlState.SERIALIZATION_FAILURE,
               "could not serialize access: group " + group.value() + " kept refusing the commit");
       case Response.Uncertain _ -> new UnprovenAgeException(group);
-      case Response.SnapshotTooOld _ ->
-          new MuroException(
-              SqlState.SERIALIZATION_FAILURE,
-              "snapshot too old: group " + group.value() + " has collected its versions");
+      case Response.SnapshotTooOld _ -> new SnapshotTooOldException(group);
       case Response.TooLarge(String message) ->
           new MuroException(SqlState.PROGRAM_LIMIT_EXCEEDED, message);
       case Response.OutOfMemory _ ->

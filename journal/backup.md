@@ -1,0 +1,13 @@
+# Backups read versions at followers, and add nothing to the log
+
+**Problem.** A wrong `DELETE` could not be undone. A restore needs a snapshot and every later version, although groups split, merge and move, and versions live for 60 s.
+
+| Decision | Rejected | Chosen |
+|---|---|---|
+| Finding changes | Archiving the Raft log: it has prepares and deltas, and needs each group's history of splits. An archiver in each group's state machine: it adds replicated state to every split and merge. | A round exports all versions between two timestamps, by span. A follower remembers the changed keys of the spans that it exported last. That is only an index: without it, the same round scans. |
+| Incremental snapshots | Versions since the last snapshot: their tombstones are long collected, so deletions would be missed. | Files end at keys that a hash selects, and are named by content. Every snapshot is complete, and expiry is mark and sweep. |
+| Keeping versions | A replicated threshold per group | The job's owner keeps a snapshot open. Each export proves afterwards that the threshold had not passed; otherwise the job takes a new snapshot. |
+| Dropped tables | Reading with the snapshot's schema version: every rewrite would restart the backup. | Clearing is not versioned, so a key in the system group postpones it until the archive has passed the drop. |
+| Restoring | Installing the catalog first: clients and rewrites would see partial tables. | Ordinary commits, with the catalog last. A fence between stages rejects the delayed writes of an earlier stage or owner. |
+
+A restore does not use the file transfer of moves: its files are compressed, encrypted and independent of the store's format, and must fit a cluster of another shape.

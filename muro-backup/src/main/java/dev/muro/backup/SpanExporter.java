@@ -1,0 +1,174 @@
+package dev.muro.backup;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import dev.muro.backup.repository.BackupRepository;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
+import dev.muro.backup.repository.DataFile;
+import java.time.Duration;
+import dev.muro.common.Futures;
+import dev.muro.storage.mvcc.KeyVersion;
+import dev.muro.txn.api.KvSnapshot;
+import java.util.List;
+import dev.muro.txn.api.LocalView;
+import dev.muro.txn.api.SnapshotTooOldException;
+import dev.muro.common.Span;
+import dev.muro.storage.StoreView;
+import dev.muro.storage.mvcc.VersionCursor;
+
+/** Runs one {@link BackupTask.Export}. */
+final class SpanExporter {
+  private static final long STEP_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final int MIN_FILE_BYTES = 1 << 20;
+  private static final int MEAN_CUT_DISTANCE_BYTES = 3 << 20;
+  private static final int MAX_FILE_BYTES = 12 << 20;
+  private static final int KEYS_PER_CHARGE = 4096;
+  private static final long HASH_MULTIPLIER = 0x9e3779b97f4a7c15L;
+
+  private final BackupContext context;
+  private final BackupRepository repository;
+  private final BackupTask.Export task;
+  private final ChangeTracker tracker;
+  private final long endNanos;
+  private final List<DataFile> files = new ArrayList<>();
+  private final BytesWriter content = new BytesWriter();
+  private Bytes firstKey = Bytes.EMPTY;
+  private Bytes lastKey = Bytes.EMPTY;
+  private long workStartNanos;
+
+  SpanExporter(BackupContext context, BackupRepository repository, BackupTask.Export task, ChangeTracker nodeTracker) {
+    this.context = context;
+    this.repository = repository;
+    this.task = task;
+    tracker = task.tracksChanges() ? nodeTracker : new ChangeTracker();
+    endNanos = context.getNowNanos() + STEP_NANOS;
+  }
+
+  BackupTask.Result exportSpans() {
+    tracker.enterRound(task.afterTimestamp(), task.timestamp());
+    List<Span> exportedSpans = new ArrayList<>();
+    try (KvSnapshot snapshot = context.openSnapshot(task.timestamp())) {
+      snapshot.prepareLocalViews(task.spans());
+      for (Span span : task.spans()) {
+        if (exportedSpans.isEmpty() || context.getNowNanos() < endNanos) {
+          Bytes end = exportPrefix(snapshot, span);
+          if (!end.equals(span.start())) {
+            exportedSpans.add(new Span(span.start(), end));
+          }
+        }
+      }
+    } catch (SnapshotTooOldException _) {
+      return new BackupTask.Result(List.of(), List.of(), true);
+    }
+    finishFile();
+    return new BackupTask.Result(files, exportedSpans, false);
+  }
+
+  /** Returns the end of the exported prefix of {@code span}. */
+  private Bytes exportPrefix(KvSnapshot snapshot, Span span) {
+    Bytes end = span.start();
+    tracker.beginSpan(span);
+    try {
+      if (Futures.await(snapshot.openLocalView(span, span.start())) instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
+        try (view) {
+          if (hasOlderVersions(ownedSpan)) {
+            end = exportKeys(view, ownedSpan);
+          }
+        }
+      }
+      return end;
+    } finally {
+      if (!end.equals(span.end())) {
+        tracker.abandonSpan(new Span(end, span.end()));
+      }
+    }
+  }
+
+  /** The collection threshold only rises, so a later view at {@code afterTimestamp} proves that for the open one. */
+  private boolean hasOlderVersions(Span span) {
+    if (task.afterTimestamp() == 0) {
+      return true;
+    }
+    try (KvSnapshot older = context.openSnapshot(task.afterTimestamp())) {
+      if (Futures.await(older.openLocalView(span, span.start())) instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
+        view.close();
+        return ownedSpan.equals(span);
+      }
+      return false;
+    }
+  }
+
+  private Bytes exportKeys(StoreView view, Span span) {
+    List<Bytes> changedKeys = task.afterTimestamp() == 0 ? null : tracker.findChangedKeys(span);
+    if (changedKeys != null) {
+      changedKeys.forEach(key -> addChanges(view, key));
+      return span.end();
+    }
+    workStartNanos = context.getNowNanos();
+    Bytes end = scanKeys(view, span);
+    if (task.afterTimestamp() == 0) {
+      finishFile();
+    }
+    return end;
+  }
+
+  /** A snapshot's step ends only between files, so that the next snapshot cuts the same ones. */
+  private Bytes scanKeys(StoreView view, Span span) {
+    try (VersionCursor cursor = new VersionCursor(view, span, task.timestamp())) {
+      for (int keyCount = 1; cursor.next(); keyCount++) {
+        int fileCount = files.size();
+        visitKey(view, cursor);
+        if (keyCount % KEYS_PER_CHARGE == 0 || files.size() > fileCount) {
+          context.chargeWork(context.getNowNanos() - workStartNanos);
+          workStartNanos = context.getNowNanos();
+          if (workStartNanos > endNanos && (task.afterTimestamp() > 0 || content.size() == 0)) {
+            return cursor.copyKey().successor();
+          }
+        }
+      }
+    }
+    return span.end();
+  }
+
+  private void visitKey(StoreView view, VersionCursor cursor) {
+    if (task.afterTimestamp() == 0) {
+      BytesReader value = cursor.openValue();
+      if (value != null) {
+        addVersion(new KeyVersion(cursor.copyKey(), 0, value.readRaw(value.remaining())));
+      }
+      if (cursor.getNewestTimestamp() > task.timestamp() && task.tracksChanges()) {
+        tracker.recordNewestTimestamp(cursor.copyKey(), cursor.getNewestTimestamp());
+      }
+    } else if (cursor.getNewestTimestamp() > task.afterTimestamp()) {
+      addChanges(view, cursor.copyKey());
+    }
+  }
+
+  private void addChanges(StoreView view, Bytes key) {
+    List<KeyVersion> versions = KeyVersion.listVersions(view, key, task.afterTimestamp());
+    tracker.recordNewestTimestamp(key, versions.isEmpty() ? 0 : versions.getFirst().timestamp());
+    versions.stream().filter(version -> version.timestamp() <= task.timestamp()).forEach(this::addVersion);
+  }
+
+  /** A file ends after a key whose hash selects it, so a changed row changes only the files around it. */
+  private void addVersion(KeyVersion version) {
+    int previousSize = content.size();
+    firstKey = previousSize == 0 ? version.key() : firstKey;
+    lastKey = version.key();
+    DataFile.writeVersion(content, version);
+    long hash = (Arrays.hashCode(lastKey.unwrap()) * HASH_MULTIPLIER) >>> Integer.SIZE;
+    if (content.size() >= MAX_FILE_BYTES || (content.size() >= MIN_FILE_BYTES && hash % MEAN_CUT_DISTANCE_BYTES < content.size() - previousSize)) {
+      finishFile();
+    }
+  }
+
+  private void finishFile() {
+    if (content.size() > 0) {
+      String name = task.afterTimestamp() == 0 ? repository.writeSharedObject(content.toBytes()) : repository.writeVersions(content.toBytes(), task.timestamp());
+      files.add(new DataFile(name, new Span(firstKey, lastKey.successor()), content.size()));
+      content.clear();
+    }
+  }
+}

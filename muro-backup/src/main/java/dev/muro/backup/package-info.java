@@ -1,0 +1,5 @@
+/** Owns the jobs that take snapshots, archive changes and restore them; see docs/backup.md. */
+@NullMarked
+package dev.muro.backup;
+
+import org.jspecify.annotations.NullMarked;
