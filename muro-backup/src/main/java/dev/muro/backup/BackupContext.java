@@ -1,26 +1,33 @@
 package dev.muro.backup;
 
-import dev.muro.common.resource.BackgroundClass;
-import dev.muro.schema.store.CatalogStore;
-import java.time.Duration;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
-import dev.muro.replica.GroupAdmin;
-import dev.muro.replica.GroupDirectory;
-import dev.muro.jobs.JobService;
-import dev.muro.txn.api.KvClient;
-import dev.muro.txn.api.KvSnapshot;
-import java.util.List;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import dev.muro.schema.store.SystemKeys;
+import dev.muro.common.resource.BackgroundClass;
+import dev.muro.jobs.JobService;
 import dev.muro.jobs.Timers;
 import dev.muro.net.Transport;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.schema.store.CatalogStore;
+import dev.muro.schema.store.SystemKeys;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
+import java.time.Duration;
+import java.util.List;
 
 /** The parts of a node that backups and restores use. */
-public record BackupContext(Environment environment, Transport transport, CatalogStore catalogs, GroupDirectory directory, GroupAdmin admin, JobService jobs) {
+public record BackupContext(
+    Environment environment,
+    Transport transport,
+    CatalogStore catalogs,
+    GroupDirectory directory,
+    GroupAdmin admin,
+    JobService jobs) {
   /** The keys that a backup contains. */
-  static final List<Span> SPANS = SpanSets.union(SpanSets.normalize(SystemKeys.DATABASE_SPANS), List.of(Span.USER));
+  static final List<Span> SPANS =
+      SpanSets.union(SpanSets.normalize(SystemKeys.DATABASE_SPANS), List.of(Span.USER));
 
   KvClient getClient() {
     return catalogs.getClient();
@@ -36,7 +43,8 @@ public record BackupContext(Environment environment, Transport transport, Catalo
 
   /** Returns a timestamp that has every acknowledged commit, or fails with 57P03. Blocks. */
   long findFreshTimestamp() {
-    try (KvSnapshot snapshot = Futures.await(getClient().beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, SPANS))) {
+    try (KvSnapshot snapshot =
+        Futures.await(getClient().beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, SPANS))) {
       snapshot.requireConfirmed(SPANS);
       return snapshot.getTimestamp();
     }
@@ -49,6 +57,9 @@ public record BackupContext(Environment environment, Transport transport, Catalo
 
   /** Sleeps as the node's background budget demands for {@code workNanos}. */
   void chargeWork(long workNanos) {
-    Timers.sleepFor(environment, Duration.ofNanos(environment.controls().background().chargeWork(BackgroundClass.JOBS, workNanos)));
+    Timers.sleepFor(
+        environment,
+        Duration.ofNanos(
+            environment.controls().background().chargeWork(BackgroundClass.JOBS, workNanos)));
   }
 }

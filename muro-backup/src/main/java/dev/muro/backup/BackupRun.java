@@ -1,30 +1,30 @@
 package dev.muro.backup;
 
-import java.util.ArrayList;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
+import dev.muro.backup.repository.DataFile;
+import dev.muro.backup.repository.Manifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
-import dev.muro.backup.repository.DataFile;
-import java.time.Duration;
 import dev.muro.common.Futures;
-import dev.muro.jobs.JobContext;
-import dev.muro.jobs.JobError;
-import dev.muro.txn.api.KvSnapshot;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.muro.backup.repository.Manifest;
 import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
-import dev.muro.txn.api.ReadRequest;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
-import java.util.stream.Stream;
-import dev.muro.schema.store.SystemKeys;
+import dev.muro.jobs.JobContext;
+import dev.muro.jobs.JobError;
 import dev.muro.jobs.Timers;
+import dev.muro.schema.store.SystemKeys;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ReadRequest;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One attempt of a {@link BackupJob}. */
 final class BackupRun {
@@ -38,11 +38,13 @@ final class BackupRun {
   /**
    * The progress of a job.
    *
-   * @param timestamp that of the snapshot, and once that is complete, the end of the archived changes
+   * @param timestamp that of the snapshot, and once that is complete, the end of the archived
+   *     changes
    * @param remainingSpans what the snapshot lacks
    * @param fileLists the snapshot's files so far
    */
-  record Checkpoint(long timestamp, boolean hasSnapshot, List<Span> remainingSpans, List<String> fileLists) {
+  record Checkpoint(
+      long timestamp, boolean hasSnapshot, List<Span> remainingSpans, List<String> fileLists) {
     static final Codec<Checkpoint> CODEC = Codec.ofStored(Checkpoint.class);
   }
 
@@ -60,7 +62,13 @@ final class BackupRun {
 
   private final List<DataFile> roundFiles = new ArrayList<>();
 
-  BackupRun(BackupContext node, JobContext job, BackupRepository repository, ExportScheduler scheduler, BackupLocation location, boolean isContinuous) {
+  BackupRun(
+      BackupContext node,
+      JobContext job,
+      BackupRepository repository,
+      ExportScheduler scheduler,
+      BackupLocation location,
+      boolean isContinuous) {
     this.node = node;
     this.job = job;
     this.repository = repository;
@@ -80,7 +88,8 @@ final class BackupRun {
     while (isContinuous || !checkpoint.hasSnapshot()) {
       try (KvSnapshot _ = node.openSnapshot(checkpoint.timestamp())) {
         long pinnedTimestamp = checkpoint.timestamp();
-        while (checkpoint.timestamp() == pinnedTimestamp && (isContinuous || !checkpoint.hasSnapshot())) {
+        while (checkpoint.timestamp() == pinnedTimestamp
+            && (isContinuous || !checkpoint.hasSnapshot())) {
           tryStep();
         }
       }
@@ -102,18 +111,25 @@ final class BackupRun {
       round = null;
     } catch (MuroException e) {
       // A client waits for the snapshot, and should learn of a wrong location.
-      if (!JobError.isTransient(e) && !(checkpoint.hasSnapshot() && e.getSqlState() == SqlState.IO_ERROR)) {
+      if (!JobError.isTransient(e)
+          && !(checkpoint.hasSnapshot() && e.getSqlState() == SqlState.IO_ERROR)) {
         throw e;
       }
       Timers.sleepFor(node.environment(), RETRY_INTERVAL);
       job.saveError(e);
     }
     if (node.getNowNanos() - progressNanos > MAX_STALL.toNanos()) {
-      throw new MuroException(SqlState.IO_ERROR, "the backup to %s has made no progress for %d minutes".formatted(location, MAX_STALL.toMinutes()));
+      throw new MuroException(
+          SqlState.IO_ERROR,
+          "the backup to %s has made no progress for %d minutes"
+              .formatted(location, MAX_STALL.toMinutes()));
     }
   }
 
-  /** The hold precedes the timestamp, so no key space that the snapshot's catalog uses can be cleared. */
+  /**
+   * The hold precedes the timestamp, so no key space that the snapshot's catalog uses can be
+   * cleared.
+   */
   private void beginSnapshot() {
     repository.acquireLock(BackupJob.formatLockName(node, job));
     saveCheckpoint(checkpoint, node.catalogs().getCache().getCatalog().version());
@@ -122,16 +138,34 @@ final class BackupRun {
 
   private void continueSnapshot() {
     if (checkpoint.remainingSpans().isEmpty()) {
-      repository.writeManifest(new Manifest(node.getClusterId(), 0, checkpoint.timestamp(), List.of(), checkpoint.fileLists(), new GroupPlacer(node).describeGroups()));
+      repository.writeManifest(
+          new Manifest(
+              node.getClusterId(),
+              0,
+              checkpoint.timestamp(),
+              List.of(),
+              checkpoint.fileLists(),
+              new GroupPlacer(node).describeGroups()));
       repository.releaseLock(BackupJob.formatLockName(node, job));
       saveCheckpoint(new Checkpoint(checkpoint.timestamp(), true, List.of(), List.of()), 0);
       return;
     }
     List<DataFile> files = new ArrayList<>();
-    List<Span> remainingSpans = scheduler.exportStep(new BackupTask.Export(location, 0, checkpoint.timestamp(), isContinuous, checkpoint.remainingSpans()), files);
+    List<Span> remainingSpans =
+        scheduler.exportStep(
+            new BackupTask.Export(
+                location, 0, checkpoint.timestamp(), isContinuous, checkpoint.remainingSpans()),
+            files);
     if (!remainingSpans.equals(checkpoint.remainingSpans())) {
-      saveCheckpoint(new Checkpoint(checkpoint.timestamp(), false, remainingSpans,
-          Stream.concat(checkpoint.fileLists().stream(), Stream.of(repository.writeFileList(files))).toList()), 0);
+      saveCheckpoint(
+          new Checkpoint(
+              checkpoint.timestamp(),
+              false,
+              remainingSpans,
+              Stream.concat(
+                      checkpoint.fileLists().stream(), Stream.of(repository.writeFileList(files)))
+                  .toList()),
+          0);
     }
   }
 
@@ -139,7 +173,13 @@ final class BackupRun {
     BackupTask.Export current = round;
     if (current == null) {
       Timers.sleepFor(node.environment(), ROUND_INTERVAL);
-      current = new BackupTask.Export(location, checkpoint.timestamp(), Math.max(checkpoint.timestamp() + 1, node.findFreshTimestamp()), true, BackupContext.SPANS);
+      current =
+          new BackupTask.Export(
+              location,
+              checkpoint.timestamp(),
+              Math.max(checkpoint.timestamp() + 1, node.findFreshTimestamp()),
+              true,
+              BackupContext.SPANS);
       roundFiles.clear();
       round = current;
     }
@@ -147,24 +187,43 @@ final class BackupRun {
       round = current.withSpans(scheduler.exportStep(current, roundFiles));
       return;
     }
-    repository.writeManifest(new Manifest(node.getClusterId(), current.afterTimestamp(), current.timestamp(), roundFiles, List.of(), List.of()));
-    saveCheckpoint(new Checkpoint(current.timestamp(), true, List.of(), List.of()), readCatalogVersion(current.timestamp()));
+    repository.writeManifest(
+        new Manifest(
+            node.getClusterId(),
+            current.afterTimestamp(),
+            current.timestamp(),
+            roundFiles,
+            List.of(),
+            List.of()));
+    saveCheckpoint(
+        new Checkpoint(current.timestamp(), true, List.of(), List.of()),
+        readCatalogVersion(current.timestamp()));
     round = null;
   }
 
   private long readCatalogVersion(long timestamp) {
     try (KvSnapshot snapshot = node.openSnapshot(timestamp)) {
-      Bytes version = Futures.await(snapshot.read(List.of(new ReadRequest.Get(SystemKeys.CATALOG_VERSION)))).getFirst().getValue();
+      Bytes version =
+          Futures.await(snapshot.read(List.of(new ReadRequest.Get(SystemKeys.CATALOG_VERSION))))
+              .getFirst()
+              .getValue();
       return version == null ? 0 : new BytesReader(version).readLong();
     }
   }
 
-  /** Also keeps the key spaces of {@code heldVersion} and later catalogs from being cleared, unless that is 0. */
+  /**
+   * Also keeps the key spaces of {@code heldVersion} and later catalogs from being cleared, unless
+   * that is 0.
+   */
   private void saveCheckpoint(Checkpoint next, long heldVersion) {
-    job.saveCheckpoint(Checkpoint.CODEC.encode(next), 1 - (double) countSegments(next.remainingSpans()) / countSegments(BackupContext.SPANS),
+    job.saveCheckpoint(
+        Checkpoint.CODEC.encode(next),
+        1 - (double) countSegments(next.remainingSpans()) / countSegments(BackupContext.SPANS),
         transaction -> {
           if (heldVersion > 0) {
-            transaction.put(SystemKeys.createHoldKey(job.getJob().id()), new BytesWriter().writeLong(heldVersion).toBytes());
+            transaction.put(
+                SystemKeys.createHoldKey(job.getJob().id()),
+                new BytesWriter().writeLong(heldVersion).toBytes());
           }
         });
     checkpoint = next;
@@ -172,6 +231,8 @@ final class BackupRun {
   }
 
   private int countSegments(List<Span> spans) {
-    return spans.stream().mapToInt(span -> node.directory().getLayout().partitionSpan(span).size()).sum();
+    return spans.stream()
+        .mapToInt(span -> node.directory().getLayout().partitionSpan(span).size())
+        .sum();
   }
 }

@@ -3,17 +3,17 @@ package dev.muro.backup;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.jobs.JobRecord;
+import dev.muro.jobs.JobService;
+import dev.muro.jobs.Timers;
 import dev.muro.schema.lease.CatalogLease;
 import java.time.Duration;
 import java.time.Instant;
-import dev.muro.jobs.JobRecord;
-import dev.muro.jobs.JobService;
-import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.muro.common.SqlState;
 import java.util.concurrent.TimeUnit;
-import dev.muro.jobs.Timers;
+import org.jspecify.annotations.Nullable;
 
 /** Starts backups and restores, and waits for them. Thread-safe; every method blocks. */
 public final class BackupService {
@@ -35,10 +35,15 @@ public final class BackupService {
     jobs.registerType(RESTORE_KIND, new RestoreJob(node, tasks));
   }
 
-  /** Returns once {@code location} has a snapshot with every commit that was acknowledged before this call. */
+  /**
+   * Returns once {@code location} has a snapshot with every commit that was acknowledged before
+   * this call.
+   */
   public void takeSnapshot(BackupLocation location) {
-    findUnfinishedJob(SNAPSHOT_KIND, location.path()).ifPresent(earlier -> jobs.awaitJob(earlier.id()));
-    jobs.awaitJob(jobs.startJob(SNAPSHOT_KIND, location.path(), BackupJob.PAYLOAD_CODEC.encode(location)));
+    findUnfinishedJob(SNAPSHOT_KIND, location.path())
+        .ifPresent(earlier -> jobs.awaitJob(earlier.id()));
+    jobs.awaitJob(
+        jobs.startJob(SNAPSHOT_KIND, location.path(), BackupJob.PAYLOAD_CODEC.encode(location)));
   }
 
   /** As {@link #takeSnapshot}, and leaves the cluster's one archiving job running. */
@@ -46,7 +51,11 @@ public final class BackupService {
     Optional<JobRecord> running = findUnfinishedJob(ARCHIVE_KIND, ARCHIVE_KIND);
     if (running.isPresent()) {
       if (!BackupJob.PAYLOAD_CODEC.decode(running.get().payload()).equals(location)) {
-        throw new MuroException(SqlState.OBJECT_IN_USE, "job " + running.get().id() + " archives with another location or other secrets; cancel it first");
+        throw new MuroException(
+            SqlState.OBJECT_IN_USE,
+            "job "
+                + running.get().id()
+                + " archives with another location or other secrets; cancel it first");
       }
       takeSnapshot(location);
       return;
@@ -68,30 +77,50 @@ public final class BackupService {
     return !checkpoint.isEmpty() && BackupRun.Checkpoint.CODEC.decode(checkpoint).hasSnapshot();
   }
 
-  /** Restores the state at {@code time}, or the newest one if that is null. Returns the restored time. */
+  /**
+   * Restores the state at {@code time}, or the newest one if that is null. Returns the restored
+   * time.
+   */
   public Instant restoreBackup(BackupLocation location, @Nullable Instant time) {
     long timestamp;
     try (BackupRepository repository = new BackupRepository(location)) {
-      timestamp = time != null
-          ? TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))
-          : repository.listChains().stream().mapToLong(chain -> chain.getLast().timestamp()).max().orElse(0);
+      timestamp =
+          time != null
+              ? TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))
+              : repository.listChains().stream()
+                  .mapToLong(chain -> chain.getLast().timestamp())
+                  .max()
+                  .orElse(0);
     }
-    jobs.awaitJob(startOwnJob(RESTORE_KIND, RestoreJob.Request.CODEC.encode(new RestoreJob.Request(location, timestamp))));
+    jobs.awaitJob(
+        startOwnJob(
+            RESTORE_KIND,
+            RestoreJob.Request.CODEC.encode(new RestoreJob.Request(location, timestamp))));
     // A node may still hold a lease on the empty catalog.
     Timers.sleepFor(node.environment(), CatalogLease.EXPIRY_DELAY);
     return Instant.EPOCH.plusNanos(timestamp);
   }
 
-  /** Starts or joins the cluster's only job of {@code kind}. Fails with 55006 if that has another payload. */
+  /**
+   * Starts or joins the cluster's only job of {@code kind}. Fails with 55006 if that has another
+   * payload.
+   */
   private long startOwnJob(String kind, Bytes payload) {
     long jobId = jobs.startJob(kind, kind, payload);
-    if (jobs.findJob(jobId).filter(job -> !job.state().isFinished() && !job.payload().equals(payload)).isPresent()) {
-      throw new MuroException(SqlState.OBJECT_IN_USE, "%s job %d is running with other arguments".formatted(kind, jobId));
+    if (jobs.findJob(jobId)
+        .filter(job -> !job.state().isFinished() && !job.payload().equals(payload))
+        .isPresent()) {
+      throw new MuroException(
+          SqlState.OBJECT_IN_USE,
+          "%s job %d is running with other arguments".formatted(kind, jobId));
     }
     return jobId;
   }
 
   private Optional<JobRecord> findUnfinishedJob(String kind, String name) {
-    return jobs.listJobs().stream().filter(job -> job.kind().equals(kind) && job.name().equals(name) && !job.state().isFinished()).findFirst();
+    return jobs.listJobs().stream()
+        .filter(
+            job -> job.kind().equals(kind) && job.name().equals(name) && !job.state().isFinished())
+        .findFirst();
   }
 }

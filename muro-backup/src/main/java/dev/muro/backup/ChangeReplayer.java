@@ -1,10 +1,10 @@
 package dev.muro.backup;
 
 import dev.muro.backup.repository.BackupRepository;
-import dev.muro.common.Bytes;
-import java.util.Comparator;
 import dev.muro.backup.repository.DataFile;
+import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.KeyVersion;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -13,20 +13,27 @@ import java.util.TreeMap;
 /** Writes the net effect of archived versions. */
 record ChangeReplayer(BackupRepository repository, VersionWriter writer) {
   /**
-   * Writes each key's newest version above {@code afterTimestamp}, up to {@code timestamp}. Only overlapping files are
-   * in memory together, so a round that contains a large load needs no more than a small one.
+   * Writes each key's newest version above {@code afterTimestamp}, up to {@code timestamp}. Only
+   * overlapping files are in memory together, so a round that contains a large load needs no more
+   * than a small one.
    */
   void replayFiles(List<DataFile> files, long afterTimestamp, long timestamp) {
     NavigableMap<Bytes, KeyVersion> newestVersions = new TreeMap<>();
-    for (DataFile file : files.stream().sorted(Comparator.comparing(each -> each.span().start())).toList()) {
+    for (DataFile file :
+        files.stream().sorted(Comparator.comparing(each -> each.span().start())).toList()) {
       Map<Bytes, KeyVersion> finalVersions = newestVersions.headMap(file.span().start());
       finalVersions.values().forEach(writer::addVersion);
       finalVersions.clear();
-      repository.readVersions(file, version -> {
-        if (version.timestamp() > afterTimestamp && version.timestamp() <= timestamp) {
-          newestVersions.merge(version.key(), version, (first, second) -> first.timestamp() > second.timestamp() ? first : second);
-        }
-      });
+      repository.readVersions(
+          file,
+          version -> {
+            if (version.timestamp() > afterTimestamp && version.timestamp() <= timestamp) {
+              newestVersions.merge(
+                  version.key(),
+                  version,
+                  (first, second) -> first.timestamp() > second.timestamp() ? first : second);
+            }
+          });
     }
     newestVersions.values().forEach(writer::addVersion);
     writer.awaitCommits();

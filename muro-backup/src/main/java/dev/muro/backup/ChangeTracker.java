@@ -1,21 +1,20 @@
 package dev.muro.backup;
 
-import java.util.concurrent.atomic.AtomicLong;
 import dev.muro.common.Bytes;
-import java.util.List;
-import java.util.NavigableMap;
-import org.jspecify.annotations.Nullable;
-import java.util.Queue;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.storage.mvcc.StoreListener;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.TreeMap;
-
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Knows the changed keys of the spans that this node has exported in the previous round, so that the next round needs no
- * scan. A restart, an import or an overflow only causes a scan.
+ * Knows the changed keys of the spans that this node has exported in the previous round, so that
+ * the next round needs no scan. A restart, an import or an overflow only causes a scan.
  *
  * <p>The node loop calls the listener's methods. One exporting thread at a time calls the others.
  */
@@ -31,7 +30,10 @@ public final class ChangeTracker implements StoreListener {
   private final AtomicLong usedBytes = new AtomicLong();
   private volatile boolean isListening;
 
-  /** With the queues, it has every key of {@link #coveredSpans} with a version above {@link #afterTimestamp}. */
+  /**
+   * With the queues, it has every key of {@link #coveredSpans} with a version above {@link
+   * #afterTimestamp}.
+   */
   private final NavigableMap<Bytes, Long> newestTimestamps = new TreeMap<>();
 
   private List<Span> coveredSpans = List.of();
@@ -48,7 +50,7 @@ public final class ChangeTracker implements StoreListener {
   }
 
   @Override
-  public void recordWrite(Bytes key) {
+  public void recordWrite(Bytes key, Bytes versions) {
     if (tryReserve(key)) {
       writtenKeys.add(key);
     }
@@ -72,7 +74,10 @@ public final class ChangeTracker implements StoreListener {
     usedBytes.addAndGet(-ENTRY_BYTES - key.length());
   }
 
-  /** Starts or continues the round for the versions above {@code newAfterTimestamp}, up to {@code newTimestamp}. */
+  /**
+   * Starts or continues the round for the versions above {@code newAfterTimestamp}, up to {@code
+   * newTimestamp}.
+   */
   void enterRound(long newAfterTimestamp, long newTimestamp) {
     if (!isListening || newAfterTimestamp < afterTimestamp) {
       coveredSpans = List.of();
@@ -86,23 +91,31 @@ public final class ChangeTracker implements StoreListener {
     if (newTimestamp != timestamp) {
       coveredSpans = newAfterTimestamp >= timestamp ? visitedSpans : coveredSpans;
       visitedSpans = List.of();
-      newestTimestamps.entrySet().removeIf(entry -> {
-        boolean isObsolete = entry.getValue() <= newAfterTimestamp || !isTracked(entry.getKey());
-        if (isObsolete) {
-          releaseBytes(entry.getKey());
-        }
-        return isObsolete;
-      });
+      newestTimestamps
+          .entrySet()
+          .removeIf(
+              entry -> {
+                boolean isObsolete =
+                    entry.getValue() <= newAfterTimestamp || !isTracked(entry.getKey());
+                if (isObsolete) {
+                  releaseBytes(entry.getKey());
+                }
+                return isObsolete;
+              });
     }
     afterTimestamp = newAfterTimestamp;
     timestamp = newTimestamp;
   }
 
   private boolean isTracked(Bytes key) {
-    return SpanSets.findContaining(coveredSpans, key) != null || SpanSets.findContaining(visitedSpans, key) != null;
+    return SpanSets.findContaining(coveredSpans, key) != null
+        || SpanSets.findContaining(visitedSpans, key) != null;
   }
 
-  /** Takes in the writes so far. Call it before opening the view of {@code span}, and {@link #abandonSpan} for what is not exported. */
+  /**
+   * Takes in the writes so far. Call it before opening the view of {@code span}, and {@link
+   * #abandonSpan} for what is not exported.
+   */
   void beginSpan(Span span) {
     applyReplacements();
     for (Bytes key = writtenKeys.poll(); key != null; key = writtenKeys.poll()) {
@@ -113,7 +126,10 @@ public final class ChangeTracker implements StoreListener {
     visitedSpans = SpanSets.union(visitedSpans, List.of(span));
   }
 
-  /** Returns the keys of {@code span} that may have versions of this round, or null if it must be scanned. Call it after opening the view. */
+  /**
+   * Returns the keys of {@code span} that may have versions of this round, or null if it must be
+   * scanned. Call it after opening the view.
+   */
   @Nullable List<Bytes> findChangedKeys(Span span) {
     applyReplacements();
     return isListening && SpanSets.subtract(List.of(span), coveredSpans).isEmpty()

@@ -1,27 +1,28 @@
 package dev.muro.backup;
 
-import java.util.ArrayList;
-import dev.muro.common.Bytes;
-import java.util.concurrent.CompletableFuture;
 import dev.muro.backup.repository.DataFile;
-import java.time.Duration;
-import dev.muro.replica.GroupRoute;
-import dev.muro.replica.Layout;
-import java.util.LinkedHashMap;
-import java.util.List;
-import java.util.Map;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
-import java.util.NavigableMap;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.Timers;
+import dev.muro.replica.GroupRoute;
+import dev.muro.replica.Layout;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Has followers export spans in parallel. Unlike a {@code SpanPass}, a node gets all its spans in one task, and so writes
- * one file per round of changes. A span stays with its node, whose {@link ChangeTracker} covers it.
+ * Has followers export spans in parallel. Unlike a {@code SpanPass}, a node gets all its spans in
+ * one task, and so writes one file per round of changes. A span stays with its node, whose {@link
+ * ChangeTracker} covers it.
  */
 final class ExportScheduler {
   private static final Duration RETRY_INTERVAL = Duration.ofMillis(300);
@@ -29,7 +30,9 @@ final class ExportScheduler {
   /** The versions that an export needs are gone. */
   static final class VersionsCollectedException extends MuroException {
     VersionsCollectedException() {
-      super(SqlState.SERIALIZATION_FAILURE, "the versions that the backup needs were collected, so it takes a new snapshot");
+      super(
+          SqlState.SERIALIZATION_FAILURE,
+          "the versions that the backup needs were collected, so it takes a new snapshot");
     }
   }
 
@@ -47,17 +50,23 @@ final class ExportScheduler {
     this.tasks = tasks;
   }
 
-  /** Runs one task at each node for the spans of {@code export}. Adds to {@code files}, and returns the spans that remain. */
+  /**
+   * Runs one task at each node for the spans of {@code export}. Adds to {@code files}, and returns
+   * the spans that remain.
+   */
   List<Span> exportStep(BackupTask.Export export, List<DataFile> files) {
     Layout layout = context.directory().getLayout();
     Map<NodeId, List<Span>> spansByNode = new LinkedHashMap<>();
     for (Span span : export.spans()) {
       for (Layout.Segment segment : layout.partitionSpan(span)) {
-        spansByNode.computeIfAbsent(chooseNode(segment), _ -> new ArrayList<>()).add(segment.span());
+        spansByNode
+            .computeIfAbsent(chooseNode(segment), _ -> new ArrayList<>())
+            .add(segment.span());
       }
     }
     Map<NodeId, CompletableFuture<BackupTask.Result>> calls = new LinkedHashMap<>();
-    spansByNode.forEach((node, spans) -> calls.put(node, tasks.sendTask(node, export.withSpans(spans))));
+    spansByNode.forEach(
+        (node, spans) -> calls.put(node, tasks.sendTask(node, export.withSpans(spans))));
     List<Span> exportedSpans = new ArrayList<>();
     MuroException lastError = null;
     for (Map.Entry<NodeId, CompletableFuture<BackupTask.Result>> call : calls.entrySet()) {
@@ -96,12 +105,15 @@ final class ExportScheduler {
 
   private NodeId chooseNode(Layout.Segment segment) {
     GroupRoute route = segment.route();
-    List<NodeId> voters = route.descriptor().voters().stream().filter(context.transport()::isReachable).toList();
+    List<NodeId> voters =
+        route.descriptor().voters().stream().filter(context.transport()::isReachable).toList();
     Map.Entry<Bytes, NodeId> previous = exporters.floorEntry(segment.span().start());
     if (previous != null && voters.contains(previous.getValue())) {
       return previous.getValue();
     }
     List<NodeId> followers = voters.stream().filter(node -> !node.equals(route.leader())).toList();
-    return followers.isEmpty() ? route.leader() : followers.get(Math.floorMod(route.getGroupId().value() + failureCount, followers.size()));
+    return followers.isEmpty()
+        ? route.leader()
+        : followers.get(Math.floorMod(route.getGroupId().value() + failureCount, followers.size()));
   }
 }

@@ -1,43 +1,44 @@
 package dev.muro.backup;
 
-import java.util.ArrayList;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
-import dev.muro.catalog.Catalog;
-import dev.muro.common.Codec;
-import java.util.Comparator;
-import java.util.concurrent.CompletableFuture;
 import dev.muro.backup.repository.DataFile;
-import dev.muro.common.Futures;
-import java.util.Iterator;
-import dev.muro.jobs.JobContext;
-import dev.muro.jobs.JobType;
-import dev.muro.txn.api.KvTransaction;
-import java.util.LinkedHashMap;
-import java.util.List;
 import dev.muro.backup.repository.Manifest;
 import dev.muro.backup.repository.ManifestName;
-import java.util.Map;
-import dev.muro.common.MuroException;
-import dev.muro.common.NodeId;
-import java.util.Optional;
-import dev.muro.txn.api.ReadRequest;
-import dev.muro.txn.api.ReadResult;
 import dev.muro.backup.repository.RestoreChain;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
-import dev.muro.schema.rewrite.RewriteSteps;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.TablePlacement;
+import dev.muro.common.Codec;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
+import dev.muro.jobs.JobContext;
+import dev.muro.jobs.JobType;
+import dev.muro.schema.rewrite.RewriteSteps;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
-import dev.muro.catalog.TablePlacement;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /**
- * Writes a snapshot and its changes into an empty cluster, and installs their catalog last, so that clients see all or
- * nothing. A fence precedes each stage, which keeps a delayed write from replacing a later stage's.
+ * Writes a snapshot and its changes into an empty cluster, and installs their catalog last, so that
+ * clients see all or nothing. A fence precedes each stage, which keeps a delayed write from
+ * replacing a later stage's.
  */
 record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /** The changes that are merged in memory, unless a single round has more. */
@@ -47,7 +48,10 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     static final Codec<Request> CODEC = Codec.ofStored(Request.class);
   }
 
-  /** The first {@code fileCount} files of {@code snapshot}, and all changes up to {@code timestamp}, are written. */
+  /**
+   * The first {@code fileCount} files of {@code snapshot}, and all changes up to {@code timestamp},
+   * are written.
+   */
   record Checkpoint(ManifestName snapshot, int fileCount, long timestamp) {
     static final Codec<Checkpoint> CODEC = Codec.ofStored(Checkpoint.class);
   }
@@ -57,9 +61,15 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     Request request = Request.CODEC.decode(job.getJob().payload());
     try (BackupRepository repository = new BackupRepository(request.location())) {
       Optional<Checkpoint> saved = job.findCheckpoint(Checkpoint.CODEC);
-      RestoreChain chain = RestoreChain.chooseChain(
-          repository.listChains().stream().filter(candidate -> saved.stream().allMatch(start -> start.snapshot().equals(candidate.snapshot()))).toList(),
-          request.timestamp());
+      RestoreChain chain =
+          RestoreChain.chooseChain(
+              repository.listChains().stream()
+                  .filter(
+                      candidate ->
+                          saved.stream()
+                              .allMatch(start -> start.snapshot().equals(candidate.snapshot())))
+                  .toList(),
+              request.timestamp());
       Manifest snapshot = repository.readManifest(chain.snapshot());
       repository.checkPresent(snapshot);
       Checkpoint start = saved.orElseGet(() -> claimCluster(job, chain.snapshot()));
@@ -74,12 +84,18 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       for (ManifestName change : chain.changes()) {
         if (change.timestamp() > writtenTimestamp && writtenTimestamp < request.timestamp()) {
           window.addAll(repository.readManifest(change).files());
-          if (change.timestamp() >= request.timestamp() || window.stream().mapToLong(DataFile::byteCount).sum() >= WINDOW_BYTES) {
+          if (change.timestamp() >= request.timestamp()
+              || window.stream().mapToLong(DataFile::byteCount).sum() >= WINDOW_BYTES) {
             long endTimestamp = Math.min(change.timestamp(), request.timestamp());
-            new ChangeReplayer(repository, new VersionWriter(node.getClient(), fenceEarlierWrites())).replayFiles(window, writtenTimestamp, endTimestamp);
+            new ChangeReplayer(
+                    repository, new VersionWriter(node.getClient(), fenceEarlierWrites()))
+                .replayFiles(window, writtenTimestamp, endTimestamp);
             window.clear();
             writtenTimestamp = endTimestamp;
-            job.saveCheckpoint(Checkpoint.CODEC.encode(new Checkpoint(start.snapshot(), files.size(), writtenTimestamp)), 0);
+            job.saveCheckpoint(
+                Checkpoint.CODEC.encode(
+                    new Checkpoint(start.snapshot(), files.size(), writtenTimestamp)),
+                0);
           }
         }
       }
@@ -89,39 +105,75 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   private Checkpoint claimCluster(JobContext job, ManifestName snapshot) {
     Checkpoint start = new Checkpoint(snapshot, 0, snapshot.timestamp());
-    job.saveCheckpoint(Checkpoint.CODEC.encode(start), 0, transaction -> {
-      StoredCatalog stored = node.catalogs().lockCatalog(transaction);
-      checkEmpty(stored.catalog());
-      if (!Futures.await(transaction.read(List.of(new ReadRequest.Scan(SystemKeys.DROPPED_SPANS, false, 1, Integer.MAX_VALUE)))).getFirst().rows().isEmpty()) {
-        throw new MuroException(SqlState.SERIALIZATION_FAILURE, "the restore waits until the dropped tables are cleared");
-      }
-      node.catalogs().writeCatalog(transaction, stored.withCatalog(stored.catalog().raiseNextKeySpaceId(Catalog.RESTORING_KEY_SPACE).incrementVersion()));
-    });
+    job.saveCheckpoint(
+        Checkpoint.CODEC.encode(start),
+        0,
+        transaction -> {
+          StoredCatalog stored = node.catalogs().lockCatalog(transaction);
+          checkEmpty(stored.catalog());
+          if (!Futures.await(
+                  transaction.read(
+                      List.of(
+                          new ReadRequest.Scan(
+                              SystemKeys.DROPPED_SPANS, false, 1, Integer.MAX_VALUE))))
+              .getFirst()
+              .rows()
+              .isEmpty()) {
+            throw new MuroException(
+                SqlState.SERIALIZATION_FAILURE,
+                "the restore waits until the dropped tables are cleared");
+          }
+          node.catalogs()
+              .writeCatalog(
+                  transaction,
+                  stored.withCatalog(
+                      stored
+                          .catalog()
+                          .raiseNextKeySpaceId(Catalog.RESTORING_KEY_SPACE)
+                          .incrementVersion()));
+        });
     return start;
   }
 
   private void checkEmpty(Catalog catalog) {
     if (!catalog.tables().isEmpty() || !catalog.views().isEmpty() || !catalog.objects().isEmpty()) {
-      throw new MuroException(SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "a restore needs a cluster without tables, roles and other objects");
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "a restore needs a cluster without tables, roles and other objects");
     }
-    // An archive would not record the clearing after a failed restore, whose key spaces are used again.
-    if (node.jobs().listJobs().stream().anyMatch(job -> job.kind().equals(BackupService.ARCHIVE_KIND) && !job.state().isFinished())) {
-      throw new MuroException(SqlState.OBJECT_IN_USE, "a restore cannot start while the cluster archives its changes");
+    // An archive would not record the clearing after a failed restore, whose key spaces are used
+    // again.
+    if (node.jobs().listJobs().stream()
+        .anyMatch(
+            job -> job.kind().equals(BackupService.ARCHIVE_KIND) && !job.state().isFinished())) {
+      throw new MuroException(
+          SqlState.OBJECT_IN_USE, "a restore cannot start while the cluster archives its changes");
     }
   }
 
   /** Returns the new schema version, with which the next stage writes. */
   private long fenceEarlierWrites() {
-    long version = node.catalogs().changeCatalog(stored -> stored.withCatalog(stored.catalog().incrementVersion())).catalog().version();
-    List<Span> spans = new ArrayList<>(SpanSets.subtract(BackupContext.SPANS, List.of(Span.ofKey(SystemKeys.CATALOG))));
+    long version =
+        node.catalogs()
+            .changeCatalog(stored -> stored.withCatalog(stored.catalog().incrementVersion()))
+            .catalog()
+            .version();
+    List<Span> spans =
+        new ArrayList<>(
+            SpanSets.subtract(BackupContext.SPANS, List.of(Span.ofKey(SystemKeys.CATALOG))));
     spans.add(Span.ofKey(SystemKeys.RESTORED_CATALOG));
     Futures.await(node.getClient().fence(SpanSets.normalize(spans), version));
     return version;
   }
 
-  /** Sends each file to the leader of its keys. The order of their digests spreads consecutive files over the leaders. */
-  private void importFiles(JobContext job, BackupLocation location, List<DataFile> unsortedFiles, Checkpoint start) {
-    List<DataFile> files = unsortedFiles.stream().sorted(Comparator.comparing(DataFile::name)).toList();
+  /**
+   * Sends each file to the leader of its keys. The order of their digests spreads consecutive files
+   * over the leaders.
+   */
+  private void importFiles(
+      JobContext job, BackupLocation location, List<DataFile> unsortedFiles, Checkpoint start) {
+    List<DataFile> files =
+        unsortedFiles.stream().sorted(Comparator.comparing(DataFile::name)).toList();
     long version = fenceEarlierWrites();
     int batchSize = 8 * node.catalogs().getNodeCount();
     for (int firstIndex = start.fileCount(); firstIndex < files.size(); firstIndex += batchSize) {
@@ -133,40 +185,71 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
           DataFile file = pending.next();
           NodeId leader = node.directory().getLayout().locateKey(file.span().start()).leader();
           if (!calls.containsKey(leader)) {
-            calls.put(leader, tasks.sendTask(leader, new BackupTask.Import(location, file, version)));
+            calls.put(
+                leader, tasks.sendTask(leader, new BackupTask.Import(location, file, version)));
             pending.remove();
           }
         }
         calls.forEach(tasks::awaitResult);
       }
-      job.saveCheckpoint(Checkpoint.CODEC.encode(new Checkpoint(start.snapshot(), endIndex, start.timestamp())), endIndex / (files.size() + 1.0));
+      job.saveCheckpoint(
+          Checkpoint.CODEC.encode(new Checkpoint(start.snapshot(), endIndex, start.timestamp())),
+          endIndex / (files.size() + 1.0));
     }
   }
 
   private void installCatalog(JobContext job) {
     var _ = fenceEarlierWrites();
-    StoredCatalog restored = adaptCatalog(node.catalogs().readFresh(SystemKeys.RESTORED_CATALOG).value().map(StoredCatalog::decode).orElse(StoredCatalog.EMPTY));
+    StoredCatalog restored =
+        adaptCatalog(
+            node.catalogs()
+                .readFresh(SystemKeys.RESTORED_CATALOG)
+                .value()
+                .map(StoredCatalog::decode)
+                .orElse(StoredCatalog.EMPTY));
     // The archive has no record of the clearing of dropped key spaces.
-    Futures.await(node.getClient().clearSpans(SpanSets.subtract(
-        List.of(new Span(Span.USER.start(), SequenceDescriptor.COUNTER_KEYS.start())),
-        SpanSets.normalize(restored.catalog().tables().values().stream().flatMap(table -> table.listSpans().stream()).toList()))));
+    Futures.await(
+        node.getClient()
+            .clearSpans(
+                SpanSets.subtract(
+                    List.of(new Span(Span.USER.start(), SequenceDescriptor.COUNTER_KEYS.start())),
+                    SpanSets.normalize(
+                        restored.catalog().tables().values().stream()
+                            .flatMap(table -> table.listSpans().stream())
+                            .toList()))));
     long timestamp = node.findFreshTimestamp();
     node.getClient().observeTimestamp(timestamp);
-    node.catalogs().changeCatalogAndKeys((stored, transaction) -> {
-      transaction.delete(SystemKeys.RESTORED_CATALOG);
-      job.finishJob(transaction, null);
-      long version = 1 + Math.max(stored.catalog().version(), restored.catalog().version());
-      return new StoredCatalog(restored.catalog().withVersion(version), timestamp, restored.rewrites(), restored.handledLosses());
-    });
+    node.catalogs()
+        .changeCatalogAndKeys(
+            (stored, transaction) -> {
+              transaction.delete(SystemKeys.RESTORED_CATALOG);
+              job.finishJob(transaction, null);
+              long version = 1 + Math.max(stored.catalog().version(), restored.catalog().version());
+              return new StoredCatalog(
+                  restored.catalog().withVersion(version),
+                  timestamp,
+                  restored.rewrites(),
+                  restored.handledLosses());
+            });
   }
 
-  /** Undoes the rewrites that have not switched, and removes the constraints, which name the old cluster's sites. */
+  /**
+   * Undoes the rewrites that have not switched, and removes the constraints, which name the old
+   * cluster's sites.
+   */
   private static StoredCatalog adaptCatalog(StoredCatalog original) {
     StoredCatalog result = original;
     for (RewriteJob rewrite : original.rewrites()) {
-      result = RewriteSteps.cancelJob(result, rewrite, new RewriteJob.Failure(SqlState.QUERY_CANCELED, "the rewrite was cancelled by a restore", null));
+      result =
+          RewriteSteps.cancelJob(
+              result,
+              rewrite,
+              new RewriteJob.Failure(
+                  SqlState.QUERY_CANCELED, "the rewrite was cancelled by a restore", null));
     }
-    return result.withCatalog(SchemaObjects.replaceObjects(result.catalog(), TablePlacement.class::isInstance, List.of()));
+    return result.withCatalog(
+        SchemaObjects.replaceObjects(
+            result.catalog(), TablePlacement.class::isInstance, List.of()));
   }
 
   /** Removes what was written, so that another restore can follow. */
@@ -179,19 +262,27 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     // Only the current owner may go on to clear.
     job.saveCheckpoint(job.getJob().progress().checkpoint(), 0);
     Futures.await(node.getClient().clearSpans(List.of(Span.USER)));
-    node.catalogs().changeCatalogAndKeys((stored, transaction) -> {
-      for (Span span : SpanSets.subtract(BackupContext.SPANS, List.of(Span.ofKey(SystemKeys.CATALOG), Span.USER))) {
-        deleteKeys(transaction, span);
-      }
-      transaction.delete(SystemKeys.RESTORED_CATALOG);
-      job.finishJob(transaction, job.getJob().progress().error());
-      return stored.withCatalog(Catalog.EMPTY.withVersion(stored.catalog().version() + 1));
-    });
+    node.catalogs()
+        .changeCatalogAndKeys(
+            (stored, transaction) -> {
+              for (Span span :
+                  SpanSets.subtract(
+                      BackupContext.SPANS, List.of(Span.ofKey(SystemKeys.CATALOG), Span.USER))) {
+                deleteKeys(transaction, span);
+              }
+              transaction.delete(SystemKeys.RESTORED_CATALOG);
+              job.finishJob(transaction, job.getJob().progress().error());
+              return stored.withCatalog(Catalog.EMPTY.withVersion(stored.catalog().version() + 1));
+            });
   }
 
   private static void deleteKeys(KvTransaction transaction, Span span) {
     for (Span remainder = span; remainder != null; ) {
-      ReadResult page = Futures.await(transaction.readForUpdate(List.of(new ReadRequest.Scan(remainder, false, 1024, 1 << 20)))).getFirst();
+      ReadResult page =
+          Futures.await(
+                  transaction.readForUpdate(
+                      List.of(new ReadRequest.Scan(remainder, false, 1024, 1 << 20))))
+              .getFirst();
       page.rows().forEach(row -> transaction.delete(row.key()));
       remainder = page.resumeSpan();
     }

@@ -1,22 +1,22 @@
 package dev.muro.backup;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.muro.backup.repository.BackupRepository;
+import dev.muro.backup.repository.DataFile;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
-import dev.muro.backup.repository.DataFile;
-import java.time.Duration;
 import dev.muro.common.Futures;
-import dev.muro.storage.mvcc.KeyVersion;
-import dev.muro.txn.api.KvSnapshot;
-import java.util.List;
-import dev.muro.txn.api.LocalView;
-import dev.muro.txn.api.SnapshotTooOldException;
 import dev.muro.common.Span;
 import dev.muro.storage.StoreView;
+import dev.muro.storage.mvcc.KeyVersion;
 import dev.muro.storage.mvcc.VersionCursor;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.LocalView;
+import dev.muro.txn.api.SnapshotTooOldException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 
 /** Runs one {@link BackupTask.Export}. */
 final class SpanExporter {
@@ -38,7 +38,11 @@ final class SpanExporter {
   private Bytes lastKey = Bytes.EMPTY;
   private long workStartNanos;
 
-  SpanExporter(BackupContext context, BackupRepository repository, BackupTask.Export task, ChangeTracker nodeTracker) {
+  SpanExporter(
+      BackupContext context,
+      BackupRepository repository,
+      BackupTask.Export task,
+      ChangeTracker nodeTracker) {
     this.context = context;
     this.repository = repository;
     this.task = task;
@@ -71,7 +75,8 @@ final class SpanExporter {
     Bytes end = span.start();
     tracker.beginSpan(span);
     try {
-      if (Futures.await(snapshot.openLocalView(span, span.start())) instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
+      if (Futures.await(snapshot.openLocalView(span, span.start()))
+          instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
         try (view) {
           if (hasOlderVersions(ownedSpan)) {
             end = exportKeys(view, ownedSpan);
@@ -86,13 +91,17 @@ final class SpanExporter {
     }
   }
 
-  /** The collection threshold only rises, so a later view at {@code afterTimestamp} proves that for the open one. */
+  /**
+   * The collection threshold only rises, so a later view at {@code afterTimestamp} proves that for
+   * the open one.
+   */
   private boolean hasOlderVersions(Span span) {
     if (task.afterTimestamp() == 0) {
       return true;
     }
     try (KvSnapshot older = context.openSnapshot(task.afterTimestamp())) {
-      if (Futures.await(older.openLocalView(span, span.start())) instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
+      if (Futures.await(older.openLocalView(span, span.start()))
+          instanceof LocalView.Open(Span ownedSpan, StoreView view)) {
         view.close();
         return ownedSpan.equals(span);
       }
@@ -149,24 +158,34 @@ final class SpanExporter {
   private void addChanges(StoreView view, Bytes key) {
     List<KeyVersion> versions = KeyVersion.listVersions(view, key, task.afterTimestamp());
     tracker.recordNewestTimestamp(key, versions.isEmpty() ? 0 : versions.getFirst().timestamp());
-    versions.stream().filter(version -> version.timestamp() <= task.timestamp()).forEach(this::addVersion);
+    versions.stream()
+        .filter(version -> version.timestamp() <= task.timestamp())
+        .forEach(this::addVersion);
   }
 
-  /** A file ends after a key whose hash selects it, so a changed row changes only the files around it. */
+  /**
+   * A file ends after a key whose hash selects it, so a changed row changes only the files around
+   * it.
+   */
   private void addVersion(KeyVersion version) {
     int previousSize = content.size();
     firstKey = previousSize == 0 ? version.key() : firstKey;
     lastKey = version.key();
     DataFile.writeVersion(content, version);
     long hash = (Arrays.hashCode(lastKey.unwrap()) * HASH_MULTIPLIER) >>> Integer.SIZE;
-    if (content.size() >= MAX_FILE_BYTES || (content.size() >= MIN_FILE_BYTES && hash % MEAN_CUT_DISTANCE_BYTES < content.size() - previousSize)) {
+    if (content.size() >= MAX_FILE_BYTES
+        || (content.size() >= MIN_FILE_BYTES
+            && hash % MEAN_CUT_DISTANCE_BYTES < content.size() - previousSize)) {
       finishFile();
     }
   }
 
   private void finishFile() {
     if (content.size() > 0) {
-      String name = task.afterTimestamp() == 0 ? repository.writeSharedObject(content.toBytes()) : repository.writeVersions(content.toBytes(), task.timestamp());
+      String name =
+          task.afterTimestamp() == 0
+              ? repository.writeSharedObject(content.toBytes())
+              : repository.writeVersions(content.toBytes(), task.timestamp());
       files.add(new DataFile(name, new Span(firstKey, lastKey.successor()), content.size()));
       content.clear();
     }

@@ -1,20 +1,19 @@
 package dev.muro.backup;
 
 import dev.muro.backup.repository.BackupRepository;
-import dev.muro.common.Codec;
-import java.util.concurrent.CompletableFuture;
 import dev.muro.backup.repository.DataFile;
-import java.time.Duration;
-import java.util.concurrent.Executor;
+import dev.muro.common.Codec;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
-import dev.muro.net.Rpc;
-import dev.muro.net.Service;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.Timers;
+import dev.muro.net.Rpc;
+import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
-
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.Semaphore;
 
 /** Sends {@link BackupTask}s, and runs those that this node receives. Thread-safe. */
@@ -23,7 +22,8 @@ final class TaskService {
   private static final Duration REACHABILITY_INTERVAL = Duration.ofMillis(500);
 
   /** Tasks compute and wait for files, which would occupy the few carriers of virtual threads. */
-  private static final Executor THREADS = task -> Thread.ofPlatform().name("backup").daemon().start(task);
+  private static final Executor THREADS =
+      task -> Thread.ofPlatform().name("backup").daemon().start(task);
 
   private final BackupContext context;
   private final ChangeTracker tracker;
@@ -34,7 +34,13 @@ final class TaskService {
   TaskService(BackupContext context, ChangeTracker tracker) {
     this.context = context;
     this.tracker = tracker;
-    rpc = new Rpc<>(context.environment(), context.transport(), Service.BACKUP, Codec.of(BackupTask.class), Codec.of(BackupTask.Result.class));
+    rpc =
+        new Rpc<>(
+            context.environment(),
+            context.transport(),
+            Service.BACKUP,
+            Codec.of(BackupTask.class),
+            Codec.of(BackupTask.Result.class));
     rpc.serve((_, task) -> CompletableFuture.supplyAsync(() -> runTask(task), THREADS));
   }
 
@@ -44,7 +50,8 @@ final class TaskService {
 
   /** Returns the result of {@code call}, or fails with 57P03 once {@code node} is unreachable. */
   BackupTask.Result awaitResult(NodeId node, CompletableFuture<BackupTask.Result> call) {
-    while (!Timers.awaitSuccess(context.environment(), call.handle((_, _) -> true), REACHABILITY_INTERVAL)) {
+    while (!Timers.awaitSuccess(
+        context.environment(), call.handle((_, _) -> true), REACHABILITY_INTERVAL)) {
       if (!context.transport().isReachable(node)) {
         throw new MuroException(SqlState.CANNOT_CONNECT_NOW, "node " + node + " is unreachable");
       }
@@ -53,13 +60,18 @@ final class TaskService {
   }
 
   private BackupTask.Result runTask(BackupTask task) {
-    Semaphore permits = task instanceof BackupTask.Export export && export.tracksChanges() ? trackerPermit : otherPermits;
+    Semaphore permits =
+        task instanceof BackupTask.Export export && export.tracksChanges()
+            ? trackerPermit
+            : otherPermits;
     if (!permits.tryAcquire()) {
-      throw new MuroException(SqlState.INSUFFICIENT_RESOURCES, "the node still runs an earlier backup task");
+      throw new MuroException(
+          SqlState.INSUFFICIENT_RESOURCES, "the node still runs an earlier backup task");
     }
     try (BackupRepository repository = new BackupRepository(task.location())) {
       return switch (task) {
-        case BackupTask.Export export -> new SpanExporter(context, repository, export, tracker).exportSpans();
+        case BackupTask.Export export ->
+            new SpanExporter(context, repository, export, tracker).exportSpans();
         case BackupTask.Import(_, DataFile file, long schemaVersion) -> {
           VersionWriter writer = new VersionWriter(context.getClient(), schemaVersion);
           repository.readVersions(file, writer::addVersion);

@@ -1,21 +1,23 @@
 package dev.muro.backup;
 
-import java.util.ArrayDeque;
-import java.util.ArrayList;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Bytes;
-import java.util.concurrent.CompletableFuture;
 import dev.muro.common.Futures;
+import dev.muro.schema.sequence.SequenceAllocator;
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.storage.mvcc.KeyVersion;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import java.util.Queue;
-import dev.muro.schema.sequence.SequenceAllocator;
-import dev.muro.catalog.SequenceDescriptor;
-import dev.muro.schema.store.SystemKeys;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Commits restored versions of distinct keys, several transactions at a time. Its methods block. */
+/**
+ * Commits restored versions of distinct keys, several transactions at a time. Its methods block.
+ */
 final class VersionWriter {
   private static final int TRANSACTION_BYTES = 1 << 20;
   private static final int TRANSACTION_KEYS = 4096;
@@ -34,7 +36,8 @@ final class VersionWriter {
 
   void addVersion(KeyVersion version) {
     pendingVersions.add(version);
-    pendingBytes += version.key().length() + (version.value() == null ? 0 : version.value().length());
+    pendingBytes +=
+        version.key().length() + (version.value() == null ? 0 : version.value().length());
     if (pendingBytes >= TRANSACTION_BYTES || pendingVersions.size() == TRANSACTION_KEYS) {
       startCommit();
     }
@@ -66,7 +69,11 @@ final class VersionWriter {
     } else if (key.equals(SystemKeys.CATALOG)) {
       transaction.put(SystemKeys.RESTORED_CATALOG, value);
     } else {
-      transaction.put(key, SequenceDescriptor.COUNTER_KEYS.contains(key) ? SequenceAllocator.detachCounter(value) : value);
+      transaction.put(
+          key,
+          SequenceDescriptor.COUNTER_KEYS.contains(key)
+              ? SequenceAllocator.detachCounter(value)
+              : value);
     }
   }
 }

@@ -39,7 +39,9 @@ public record Catalog(
    */
   public static final int FIRST_RESERVED_KEY_SPACE = 1 << 30;
 
-  /** The {@code nextKeySpaceId} of a cluster that is being restored, which admits no schema change. */
+  /**
+   * The {@code nextKeySpaceId} of a cluster that is being restored, which admits no schema change.
+   */
   public static final int RESTORING_KEY_SPACE = FIRST_RESERVED_KEY_SPACE / 2;
 
   /** Returns the table called {@code name}. */

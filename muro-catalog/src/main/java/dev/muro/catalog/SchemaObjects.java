@@ -1,8 +1,6 @@
 package dev.muro.catalog;
 
-import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Ownership;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.aggregate.AggregateBuilder;
@@ -148,7 +146,8 @@ public final class SchemaObjects {
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _ -> before.tables().values();
-              case SchemaObject.Access _, ObjectComment _,
+              case SchemaObject.Access _,
+                  ObjectComment _,
                   RelationOid _,
                   RowRewrite _,
                   SuspendedCounter _,
@@ -181,7 +180,8 @@ public final class SchemaObjects {
             ObjectComment.Kind.RELATION, ObjectComment.Kind.COLUMN, ObjectComment.Kind.CONSTRAINT);
     return mapObjects(
         replaceObjects(
-            TablePlacement.renameTable(Ownership.renameTable(catalog, oldName, newName), oldName, newName),
+            TablePlacement.renameTable(
+                Ownership.renameTable(catalog, oldName, newName), oldName, newName),
             object -> object instanceof RelationOid stored && stored.relationName().equals(oldName),
             List.of(
                 new RelationOid(newName, new ObjectIdentifiers(catalog).getRelationOid(oldName)))),

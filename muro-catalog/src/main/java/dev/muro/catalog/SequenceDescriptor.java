@@ -1,10 +1,9 @@
 package dev.muro.catalog;
 
-import dev.muro.common.Span;
-
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Span;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
 import java.util.concurrent.ThreadLocalRandom;
@@ -38,7 +37,10 @@ public record SequenceDescriptor(
 
   private static final int KEY_SPACE_COUNT = 1 << 27;
 
-  public static final Span COUNTER_KEYS = new Span(StorageKeys.createKey(FIRST_KEY_SPACE, Bytes.EMPTY), StorageKeys.createKey(FIRST_KEY_SPACE + KEY_SPACE_COUNT, Bytes.EMPTY));
+  public static final Span COUNTER_KEYS =
+      new Span(
+          StorageKeys.createKey(FIRST_KEY_SPACE, Bytes.EMPTY),
+          StorageKeys.createKey(FIRST_KEY_SPACE + KEY_SPACE_COUNT, Bytes.EMPTY));
 
   public SequenceDescriptor {
     cacheSize = Math.max(1, cacheSize);

@@ -2,18 +2,16 @@ package dev.muro.cli;
 
 import java.io.IOException;
 import java.sql.SQLException;
-
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ArgGroup;
-import java.util.concurrent.Callable;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.time.OffsetDateTime;
 
-@Command(name = "backup", description = "Write one consistent snapshot, online. It uploads only what the location lacks.")
+@Command(
+    name = "backup",
+    description = "Write one consistent snapshot, online. It uploads only what the location lacks.")
 final class BackupCommand implements Callable<Integer> {
   @Mixin HelpOption help = new HelpOption();
   @Mixin BackupSecrets secrets = new BackupSecrets();
@@ -21,7 +19,11 @@ final class BackupCommand implements Callable<Integer> {
   @ArgGroup(multiplicity = "1")
   ClusterOption cluster = new ClusterOption();
 
-  @Option(names = "--to", required = true, paramLabel = "PATH", description = "A directory that all nodes share, or an s3:// URL.")
+  @Option(
+      names = "--to",
+      required = true,
+      paramLabel = "PATH",
+      description = "A directory that all nodes share, or an s3:// URL.")
   String path = "";
 
   @Option(names = "--continuous", description = "Have the cluster go on archiving its changes.")
@@ -30,7 +32,11 @@ final class BackupCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, SQLException {
     var _ = secrets.callProcedure(cluster.readDescription(), "backup", path, isContinuous);
-    System.out.println("The snapshot in " + path + " is complete." + (isContinuous ? " The cluster archives its changes there." : ""));
+    System.out.println(
+        "The snapshot in "
+            + path
+            + " is complete."
+            + (isContinuous ? " The cluster archives its changes there." : ""));
     return ExitCode.OK;
   }
 }

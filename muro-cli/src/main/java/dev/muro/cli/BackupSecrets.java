@@ -1,40 +1,37 @@
 package dev.muro.cli;
 
-import java.util.ArrayList;
-import java.util.Arrays;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.cli.cluster.ClusterDescription;
-import java.sql.Connection;
-import java.time.Duration;
-import java.nio.file.Files;
+import dev.muro.cli.cluster.SqlProbe;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import dev.muro.cli.cluster.SqlProbe;
-import java.nio.charset.StandardCharsets;
-
-import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
-import picocli.CommandLine.Mixin;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ArgGroup;
-import java.util.concurrent.Callable;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.time.OffsetDateTime;
 
-/** The key and the S3 credentials of a backup location, and the calls that pass them to a cluster. */
+/**
+ * The key and the S3 credentials of a backup location, and the calls that pass them to a cluster.
+ */
 final class BackupSecrets {
   private static final int MAX_KEY_FILE_BYTES = 4096;
 
-  @Option(names = "--key-file", paramLabel = "FILE", description = "Encryption key: 32 or more random characters, as from `openssl rand -hex 32`.")
+  @Option(
+      names = "--key-file",
+      paramLabel = "FILE",
+      description = "Encryption key: 32 or more random characters, as from `openssl rand -hex 32`.")
   @Nullable Path keyFile;
 
   BackupLocation resolveLocation(String path) throws IOException {
@@ -46,7 +43,8 @@ final class BackupSecrets {
       return new BackupLocation(Path.of(path).toAbsolutePath().normalize().toString(), options);
     }
     for (String name : BackupLocation.S3_OPTIONS) {
-      Optional.ofNullable(System.getenv(name.toUpperCase(Locale.ROOT))).ifPresent(value -> options.put(name, value));
+      Optional.ofNullable(System.getenv(name.toUpperCase(Locale.ROOT)))
+          .ifPresent(value -> options.put(name, value));
     }
     return new BackupLocation(path, options);
   }
@@ -54,23 +52,41 @@ final class BackupSecrets {
   /** Ignores a byte order mark and the line end that an editor adds. */
   private static String readKey(Path file) throws IOException {
     try (InputStream input = Files.newInputStream(file)) {
-      String key = new String(input.readNBytes(MAX_KEY_FILE_BYTES), StandardCharsets.UTF_8).replace("\uFEFF", "").strip();
+      String key =
+          new String(input.readNBytes(MAX_KEY_FILE_BYTES), StandardCharsets.UTF_8)
+              .replace("\uFEFF", "")
+              .strip();
       if (input.read() >= 0 || !key.matches("[ -~]*")) {
-        throw new IllegalArgumentException("key file " + file + " must be one line of at most " + MAX_KEY_FILE_BYTES + " ASCII characters");
+        throw new IllegalArgumentException(
+            "key file "
+                + file
+                + " must be one line of at most "
+                + MAX_KEY_FILE_BYTES
+                + " ASCII characters");
       }
       return key;
     }
   }
 
-  /** Calls {@code muro.backup} or {@code muro.restore}, and returns its result, if it has one. Another node takes over the wait for a lost one. */
-  String callProcedure(ClusterDescription cluster, String name, String path, @Nullable Object argument) throws IOException, SQLException {
+  /**
+   * Calls {@code muro.backup} or {@code muro.restore}, and returns its result, if it has one.
+   * Another node takes over the wait for a lost one.
+   */
+  String callProcedure(
+      ClusterDescription cluster, String name, String path, @Nullable Object argument)
+      throws IOException, SQLException {
     BackupLocation location = resolveLocation(path);
-    List<@Nullable Object> values = new ArrayList<>(Arrays.asList(location.path(), argument, location.options().get(BackupLocation.KEY_OPTION)));
+    List<@Nullable Object> values =
+        new ArrayList<>(
+            Arrays.asList(
+                location.path(), argument, location.options().get(BackupLocation.KEY_OPTION)));
     BackupLocation.S3_OPTIONS.forEach(option -> values.add(location.options().get(option)));
     SQLException lastFailure = new SQLException("the cluster has no nodes");
     for (ClusterDescription.Node node : cluster.listNodes()) {
       try (Connection connection = SqlProbe.openConnection(cluster, node, Duration.ZERO);
-          PreparedStatement call = connection.prepareStatement("CALL muro." + name + "(?" + ", ?".repeat(values.size() - 1) + ")")) {
+          PreparedStatement call =
+              connection.prepareStatement(
+                  "CALL muro." + name + "(?" + ", ?".repeat(values.size() - 1) + ")")) {
         for (int index = 0; index < values.size(); index++) {
           call.setObject(index + 1, values.get(index));
         }

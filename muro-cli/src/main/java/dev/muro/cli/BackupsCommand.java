@@ -2,24 +2,20 @@ package dev.muro.cli;
 
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
-import java.time.Duration;
-import java.io.IOException;
-import java.time.Instant;
-import java.util.Locale;
 import dev.muro.backup.repository.RestoreChain;
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.OffsetDateTime;
+import java.util.Locale;
 import java.util.concurrent.TimeUnit;
-
 import picocli.CommandLine.Command;
-import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.ArgGroup;
-import java.util.concurrent.Callable;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
-import java.time.OffsetDateTime;
 
-@Command(name = "backups", description = "List, verify or expire the backups of a location. Needs no cluster.")
+@Command(
+    name = "backups",
+    description = "List, verify or expire the backups of a location. Needs no cluster.")
 final class BackupsCommand {
   @Mixin HelpOption help = new HelpOption();
 
@@ -28,7 +24,11 @@ final class BackupsCommand {
     @Mixin HelpOption help = new HelpOption();
     @Mixin BackupSecrets secrets = new BackupSecrets();
 
-    @Option(names = "--from", required = true, paramLabel = "PATH", description = "A directory or an s3:// URL.")
+    @Option(
+        names = "--from",
+        required = true,
+        paramLabel = "PATH",
+        description = "A directory or an s3:// URL.")
     String path = "";
 
     BackupRepository openRepository() throws IOException {
@@ -45,8 +45,14 @@ final class BackupsCommand {
   void listBackups(@Mixin Source source) throws IOException {
     try (BackupRepository repository = source.openRepository()) {
       for (RestoreChain chain : repository.listChains()) {
-        System.out.printf(Locale.ROOT, "%s: cluster %016x, %,d bytes%n", chain, chain.snapshot().clusterId(),
-            repository.listFiles(repository.readManifest(chain.snapshot())).stream().mapToLong(DataFile::byteCount).sum());
+        System.out.printf(
+            Locale.ROOT,
+            "%s: cluster %016x, %,d bytes%n",
+            chain,
+            chain.snapshot().clusterId(),
+            repository.listFiles(repository.readManifest(chain.snapshot())).stream()
+                .mapToLong(DataFile::byteCount)
+                .sum());
       }
     }
   }
@@ -59,10 +65,21 @@ final class BackupsCommand {
   }
 
   @Command(name = "expire", description = "Delete what only restores to earlier times need.")
-  void expireBackups(@Mixin Source source,
-      @Option(names = "--before", required = true, paramLabel = "TIMESTAMP", description = "ISO 8601 with an offset.") OffsetDateTime time) throws IOException {
+  void expireBackups(
+      @Mixin Source source,
+      @Option(
+              names = "--before",
+              required = true,
+              paramLabel = "TIMESTAMP",
+              description = "ISO 8601 with an offset.")
+          OffsetDateTime time)
+      throws IOException {
     try (BackupRepository repository = source.openRepository()) {
-      System.out.println("Deleted " + repository.expireBackups(TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))) + " snapshots.");
+      System.out.println(
+          "Deleted "
+              + repository.expireBackups(
+                  TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time)))
+              + " snapshots.");
     }
   }
 }

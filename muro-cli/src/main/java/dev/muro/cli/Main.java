@@ -1,12 +1,11 @@
 package dev.muro.cli;
 
-import dev.muro.common.MuroException;
-
 import dev.muro.bench.BenchCommand;
 import dev.muro.bench.plans.PlansCommand;
 import dev.muro.bench.skew.SkewCommand;
 import dev.muro.bench.tpcc.TpccCommand;
 import dev.muro.cli.cluster.LocalCluster;
+import dev.muro.common.MuroException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;

@@ -1,9 +1,8 @@
 package dev.muro.engine;
 
-import dev.muro.pgwire.engine.AuditLog;
-
 import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.planner.QueryEngine;
 import dev.muro.planner.statistics.StatisticsService;

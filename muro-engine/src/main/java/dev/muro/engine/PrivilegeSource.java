@@ -1,28 +1,36 @@
 package dev.muro.engine;
 
-import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.Catalog;
-import dev.muro.schema.store.CatalogCache;
-import dev.muro.schema.lease.CatalogLease;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
-import java.util.concurrent.Future;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.Futures;
+import dev.muro.schema.lease.CatalogLease;
+import dev.muro.schema.store.CatalogCache;
 import dev.muro.txn.api.GroupUnavailableException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /** Decides whether the cached catalog's roles and grants may be used. */
 public record PrivilegeSource(EngineServices services) {
   /**
-   * Returns a catalog with every change that has returned, or fails with 57P03. Blocks only without the catalog lease.
+   * Returns a catalog with every change that has returned, or fails with 57P03. Blocks only without
+   * the catalog lease.
    *
-   * @param acceptsOldGrants whether one within {@code muro.max_privilege_age} will do while the system group is unavailable
+   * @param acceptsOldGrants whether one within {@code muro.max_privilege_age} will do while the
+   *     system group is unavailable
    */
   public Catalog awaitCatalog(boolean acceptsOldGrants) {
     CatalogLease lease = services.leases().catalog();
     CatalogCache cache = services.catalogStore().getCache();
     CompletableFuture<Long> version = lease.findRequiredVersion();
     if (version.state() != Future.State.SUCCESS) {
-      boolean isUsable = acceptsOldGrants && lease.findCacheTimestamp(Duration.ofMillis(AccessControl.of(cache.getCatalog()).maxPrivilegeAgeMillis())).isPresent();
+      boolean isUsable =
+          acceptsOldGrants
+              && lease
+                  .findCacheTimestamp(
+                      Duration.ofMillis(
+                          AccessControl.of(cache.getCatalog()).maxPrivilegeAgeMillis()))
+                  .isPresent();
       try {
         if (!isUsable || !lease.isSystemGroupUnavailable()) {
           Futures.await(services.client().applyDeadline(version));

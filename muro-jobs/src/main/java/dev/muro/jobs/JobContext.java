@@ -65,7 +65,10 @@ public final class JobContext {
     reportProgress();
   }
 
-  /** Logs {@code error}, which the job retries by itself, and shows it in the record until the next checkpoint. */
+  /**
+   * Logs {@code error}, which the job retries by itself, and shows it in the record until the next
+   * checkpoint.
+   */
   public void saveError(MuroException error) {
     recordFailure(error);
     updateOwnedJob((stored, _) -> stored.withError(JobError.of(error)));

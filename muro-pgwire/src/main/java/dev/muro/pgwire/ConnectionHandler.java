@@ -1,9 +1,8 @@
 package dev.muro.pgwire;
 
-import dev.muro.pgwire.auth.LoginHandler;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.auth.LoginHandler;
 import dev.muro.pgwire.auth.ScramAuthenticator;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.protocol.ClientConnection;
@@ -54,7 +53,12 @@ final class ConnectionHandler {
     this.config = config;
     this.services = services;
     this.registry = registry;
-    this.logins = new LoginHandler(config.user(), new ScramAuthenticator(config.user(), config.password(), random), services.engine(), config.clock());
+    this.logins =
+        new LoginHandler(
+            config.user(),
+            new ScramAuthenticator(config.user(), config.password(), random),
+            services.engine(),
+            config.clock());
   }
 
   /** Serves {@code socket} until it ends. The caller closes it. */
@@ -136,7 +140,10 @@ final class ConnectionHandler {
       if (code != PROTOCOL_VERSION_3_0 || !parameters.protocolOptions().isEmpty()) {
         writer.writeProtocolVersion(PROTOCOL_VERSION_3_0, parameters.protocolOptions());
       }
-      return Optional.of(new Login(parameters, logins.admitUser(parameters.user(), connection.getClientAddress(), reader, writer)));
+      return Optional.of(
+          new Login(
+              parameters,
+              logins.admitUser(parameters.user(), connection.getClientAddress(), reader, writer)));
     } finally {
       timeout.cancel(false);
     }
@@ -159,10 +166,7 @@ final class ConnectionHandler {
   }
 
   private void runSession(
-      ClientConnection connection,
-      Login login,
-      MessageReader reader,
-      MessageWriter writer) {
+      ClientConnection connection, Login login, MessageReader reader, MessageWriter writer) {
     StartupParameters parameters = login.parameters();
     if (!parameters.database().equals(config.database())) {
       throw new MuroException(
@@ -171,9 +175,19 @@ final class ConnectionHandler {
     }
     SessionDirectory directory = services.engine().getSessionDirectory();
     SessionRegistry.BackendKey key = registry.createKey(directory.allocateProcessId());
-    Session session =
-        new Session(services, reader, writer, createSettings(login, key.processId()));
-    services.engine().getAuditLog().recordEvent("login", Map.of("user", parameters.user(), "client", connection.getClientAddress().getHostAddress(), "pid", Integer.toString(key.processId())));
+    Session session = new Session(services, reader, writer, createSettings(login, key.processId()));
+    services
+        .engine()
+        .getAuditLog()
+        .recordEvent(
+            "login",
+            Map.of(
+                "user",
+                parameters.user(),
+                "client",
+                connection.getClientAddress().getHostAddress(),
+                "pid",
+                Integer.toString(key.processId())));
     connection.setDisconnectListener(session::handleDisconnect);
     connection.setBacklogListener(session::requestConnectionCheck);
     registry.addSession(key, session);
@@ -196,7 +210,10 @@ final class ConnectionHandler {
     overrides.put(SessionValues.PROCESS_ID, Integer.toString(processId));
     Settings settings = Settings.createDefaults(overrides);
     for (Map.Entry<String, String> setting : parameters.settings().entrySet()) {
-      settings = setting.getKey().equals(SessionValues.ROLE) ? settings.withRole(setting.getValue(), services.engine()::awaitAccessControl) : settings.withValue(setting.getKey(), setting.getValue());
+      settings =
+          setting.getKey().equals(SessionValues.ROLE)
+              ? settings.withRole(setting.getValue(), services.engine()::awaitAccessControl)
+              : settings.withValue(setting.getKey(), setting.getValue());
     }
     return settings;
   }

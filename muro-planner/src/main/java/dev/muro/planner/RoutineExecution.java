@@ -1,17 +1,15 @@
 package dev.muro.planner;
 
-import dev.muro.catalog.access.AccessControl;
-import dev.muro.catalog.ConstraintViolationException;
-import dev.muro.types.CurrentRole;
-import dev.muro.exec.operator.Rows;
-
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.routine.CompiledRoutine;
 import dev.muro.exec.routine.EmbeddedStatement;
@@ -24,6 +22,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.AttemptAccess;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.FetchMode;
 import dev.muro.types.RoutineAccess;
@@ -319,7 +318,8 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       settingsRestorer.run();
       pathRestorer.run();
       return error instanceof ConstraintViolationException violation
-          ? AccessControl.of(caller.getCatalog()).hideUnreadableValues(violation, CurrentRole.getId(createEvaluation(Rows.EMPTY)))
+          ? AccessControl.of(caller.getCatalog())
+              .hideUnreadableValues(violation, CurrentRole.getId(createEvaluation(Rows.EMPTY)))
           : error;
     } finally {
       if (savepoint != null) {

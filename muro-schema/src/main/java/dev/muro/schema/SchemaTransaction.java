@@ -1,12 +1,5 @@
 package dev.muro.schema;
 
-import dev.muro.types.CurrentRole;
-import dev.muro.catalog.access.Ownership;
-
-import dev.muro.catalog.access.Authorizer;
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -20,10 +13,14 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
+import dev.muro.catalog.access.Authorizer;
+import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.schema.lease.ViewLocks;
 import dev.muro.schema.rewrite.AllowedSitePlacer;
@@ -43,6 +40,7 @@ import dev.muro.table.read.TableScan;
 import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.types.CurrentRole;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -125,7 +123,12 @@ public final class SchemaTransaction {
   public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
     Catalog before = current.catalog();
     editSchema(change, context);
-    setCatalog(Ownership.assignNewObjects(before, current.catalog(), CurrentRole.getId(context.getEvaluationContext()), change instanceof BoundStatement.TableRewrite));
+    setCatalog(
+        Ownership.assignNewObjects(
+            before,
+            current.catalog(),
+            CurrentRole.getId(context.getEvaluationContext()),
+            change instanceof BoundStatement.TableRewrite));
   }
 
   private void editSchema(BoundStatement.SchemaChange change, StatementContext context) {
@@ -405,7 +408,10 @@ public final class SchemaTransaction {
             backfill
                 .processBatch(
                     transaction,
-                    context.getEvaluationContext().attach(values).attach((Authorizer) current::catalog),
+                    context
+                        .getEvaluationContext()
+                        .attach(values)
+                        .attach((Authorizer) current::catalog),
                     suffixes,
                     FILL_BATCH_ROWS)
                 .remainder();

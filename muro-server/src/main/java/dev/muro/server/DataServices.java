@@ -1,15 +1,13 @@
 package dev.muro.server;
 
-import dev.muro.backup.BackupContext;
-import dev.muro.backup.BackupService;
-import dev.muro.backup.ChangeTracker;
-import dev.muro.storage.mvcc.ObservedStore;
-
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.AllocatorDependencies;
 import dev.muro.allocator.AllocatorNode;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.allocator.search.NodeResources;
+import dev.muro.backup.BackupContext;
+import dev.muro.backup.BackupService;
+import dev.muro.backup.ChangeTracker;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.jobs.JobService;
@@ -22,6 +20,7 @@ import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.server.status.StatusService;
 import dev.muro.storage.Store;
+import dev.muro.storage.mvcc.ObservedStore;
 import dev.muro.table.delta.RowTransformer;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.CachePolicy;
@@ -120,6 +119,14 @@ public record DataServices(
         leases,
         jobs,
         rewrites,
-        new BackupService(new BackupContext(environment, transport, catalogStore, replicas.getDirectory(), replicas.getAdmin(), jobs), changes));
+        new BackupService(
+            new BackupContext(
+                environment,
+                transport,
+                catalogStore,
+                replicas.getDirectory(),
+                replicas.getAdmin(),
+                jobs),
+            changes));
   }
 }

@@ -361,7 +361,8 @@ public final class MuroNode implements AutoCloseable {
                 new FileDisk(directory.getHintDirectory()),
                 Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR,
                 new LocalStorage(
-                    columns, directory.getSpillDirectory(), SpillExecutor.createThreaded()), register(new AuditFiles(directory.getAuditDirectory()))));
+                    columns, directory.getSpillDirectory(), SpillExecutor.createThreaded()),
+                register(new AuditFiles(directory.getAuditDirectory()))));
     QueryEngine queries = register(services.engine().queries());
     data.allocator()
         .attachPlanner(

@@ -1,7 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.pgwire.engine.AuditLog;
-
 import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
@@ -12,6 +10,7 @@ import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
+import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.planner.QueryEngine;
 import dev.muro.planner.statistics.LoadMeter;
 import dev.muro.planner.statistics.StatisticsService;
@@ -52,7 +51,8 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
       ObservedStore store,
       Disk hintDisk,
       long hintBytes,
-      LocalStorage storage, AuditLog auditLog) {}
+      LocalStorage storage,
+      AuditLog auditLog) {}
 
   /**
    * Starts all services, on threads of {@code executor}. The caller must close the query engine.
@@ -172,7 +172,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
                 placements,
                 sequences),
             sessions,
-resources.auditLog(),
+            resources.auditLog(),
             views.listViews());
     batches.complete(BatchService.start(engine, data.jobs(), executor));
     return new SqlServices(engine, refreshTasks);

@@ -1,30 +1,39 @@
 package dev.muro.server;
 
-import java.util.ArrayList;
-import java.sql.Connection;
-import java.nio.file.Files;
-import java.util.List;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
-import org.junit.jupiter.params.provider.ValueSource;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.DriverManager;
-/** Logins, the reach of REVOKE, what other roles' data shows in views and errors, and the audit log. */
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Logins, the reach of REVOKE, what other roles' data shows in views and errors, and the audit log.
+ */
 @Timeout(120)
 class RoleTest extends ClusterTestBase {
   private static Connection logIn(String user, String password) throws SQLException {
-    return DriverManager.getConnection("jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(2) + "/muro?prepareThreshold=1", user, password);
+    return DriverManager.getConnection(
+        "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(2) + "/muro?prepareThreshold=1",
+        user,
+        password);
   }
 
   private static void assertFailure(String expectedState, ThrowingCallable action) {
-    assertThatThrownBy(action).isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(expectedState));
+    assertThatThrownBy(action)
+        .isInstanceOfSatisfying(
+            SQLException.class,
+            e -> assertThat(e.getSQLState()).as(e.getMessage()).isEqualTo(expectedState));
   }
 
   private static void assertDenied(Connection session, String sql) {
@@ -33,10 +42,16 @@ class RoleTest extends ClusterTestBase {
 
   @Test
   void loginNeedsAValidPasswordAndTheLoginAttribute() throws SQLException {
-    executeSql("CREATE USER clerk PASSWORD 'pässword'; CREATE ROLE team PASSWORD 'x'; CREATE USER expired PASSWORD 'x' VALID UNTIL '2020-01-01'; CREATE USER keyless");
+    executeSql(
+        "CREATE USER clerk PASSWORD 'pässword'; CREATE ROLE team PASSWORD 'x'; CREATE USER expired PASSWORD 'x' VALID UNTIL '2020-01-01'; CREATE USER keyless");
 
     try (Connection session = logIn("clerk", "pässword")) {
-      assertThat(TestCluster.executeSql(session, "ALTER ROLE clerk PASSWORD 'new'", "SELECT session_user, current_setting('is_superuser')")).containsExactly("clerk|off");
+      assertThat(
+              TestCluster.executeSql(
+                  session,
+                  "ALTER ROLE clerk PASSWORD 'new'",
+                  "SELECT session_user, current_setting('is_superuser')"))
+          .containsExactly("clerk|off");
       assertDenied(session, "SET ROLE muro");
       assertDenied(session, "SELECT set_config('role', 'team', false)");
       assertFailure("55P02", () -> TestCluster.executeSql(session, "SET muro.role_id = 10"));
@@ -54,10 +69,14 @@ class RoleTest extends ClusterTestBase {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void revokeReachesPreparedStatementsAndOpenTransactionsAtOtherNodes(boolean autoCommit) throws SQLException {
+  void revokeReachesPreparedStatementsAndOpenTransactionsAtOtherNodes(boolean autoCommit)
+      throws SQLException {
     String name = "revoked_" + autoCommit;
-    executeSql("CREATE USER %1$s PASSWORD 'x'; CREATE TABLE %1$s (id int PRIMARY KEY); INSERT INTO %1$s VALUES (1); GRANT SELECT ON %1$s TO %1$s".formatted(name));
-    try (Connection session = logIn(name, "x"); var query = session.prepareStatement("SELECT id FROM " + name + " WHERE id = ?")) {
+    executeSql(
+        "CREATE USER %1$s PASSWORD 'x'; CREATE TABLE %1$s (id int PRIMARY KEY); INSERT INTO %1$s VALUES (1); GRANT SELECT ON %1$s TO %1$s"
+            .formatted(name));
+    try (Connection session = logIn(name, "x");
+        var query = session.prepareStatement("SELECT id FROM " + name + " WHERE id = ?")) {
       session.setAutoCommit(autoCommit);
       query.setInt(1, 1);
       for (int count = 0; count < 20; count++) {
@@ -72,15 +91,23 @@ class RoleTest extends ClusterTestBase {
 
   @Test
   void grantsFollowRenamesAndRewritesButNotANewObjectOrRole() throws SQLException {
-    executeSql("CREATE USER follower PASSWORD 'x'; CREATE TABLE first (id int PRIMARY KEY, old int, shown int, secret int); GRANT SELECT (old, shown) ON first TO follower",
-        "ALTER TABLE first RENAME TO second", "ALTER TABLE second DROP old", "ALTER TABLE second SET (column_groups = 'shown')", "ALTER TABLE second RENAME shown TO owner",
-        "ALTER TABLE second RENAME owner TO renamed", "TRUNCATE second", "CREATE TABLE first (shown int)");
+    executeSql(
+        "CREATE USER follower PASSWORD 'x'; CREATE TABLE first (id int PRIMARY KEY, old int, shown int, secret int); GRANT SELECT (old, shown) ON first TO follower",
+        "ALTER TABLE first RENAME TO second",
+        "ALTER TABLE second DROP old",
+        "ALTER TABLE second SET (column_groups = 'shown')",
+        "ALTER TABLE second RENAME shown TO owner",
+        "ALTER TABLE second RENAME owner TO renamed",
+        "TRUNCATE second",
+        "CREATE TABLE first (shown int)");
     try (Connection session = logIn("follower", "x")) {
-      assertThat(TestCluster.executeSql(session, "SELECT count(renamed) FROM second")).containsExactly("0");
+      assertThat(TestCluster.executeSql(session, "SELECT count(renamed) FROM second"))
+          .containsExactly("0");
       assertDenied(session, "SELECT secret FROM second");
       assertDenied(session, "TABLE first");
 
-      executeSql("DROP TABLE second; DROP ROLE follower; CREATE USER follower; GRANT SELECT ON first TO follower, PUBLIC");
+      executeSql(
+          "DROP TABLE second; DROP ROLE follower; CREATE USER follower; GRANT SELECT ON first TO follower, PUBLIC");
 
       assertDenied(session, "TABLE first");
     }
@@ -88,14 +115,22 @@ class RoleTest extends ClusterTestBase {
 
   @Test
   void errorsAndActivityHideOtherRolesValues() throws SQLException {
-    executeSql("CREATE USER writer PASSWORD 'x'; CREATE TABLE wages (name text, amount int CHECK (amount > 0)); INSERT INTO wages VALUES ('confidential', 1); GRANT UPDATE (amount) ON wages TO writer");
+    executeSql(
+        "CREATE USER writer PASSWORD 'x'; CREATE TABLE wages (name text, amount int CHECK (amount > 0)); INSERT INTO wages VALUES ('confidential', 1); GRANT UPDATE (amount) ON wages TO writer");
     String processId = executeSql("SELECT pg_backend_pid()").getFirst();
     try (Connection session = logIn("writer", "x")) {
-      for (String sql : List.of("UPDATE wages SET amount = 0",
-          "DO $$ DECLARE text text; BEGIN UPDATE wages SET amount = 0; EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS text = PG_EXCEPTION_DETAIL; RAISE 'violates %', text; END $$")) {
-        assertThatThrownBy(() -> TestCluster.executeSql(session, sql)).hasMessageContaining("violates").hasMessageNotContaining("confidential");
+      for (String sql :
+          List.of(
+              "UPDATE wages SET amount = 0",
+              "DO $$ DECLARE text text; BEGIN UPDATE wages SET amount = 0; EXCEPTION WHEN OTHERS THEN GET STACKED DIAGNOSTICS text = PG_EXCEPTION_DETAIL; RAISE 'violates %', text; END $$")) {
+        assertThatThrownBy(() -> TestCluster.executeSql(session, sql))
+            .hasMessageContaining("violates")
+            .hasMessageNotContaining("confidential");
       }
-      assertThat(TestCluster.executeSql(session, "SELECT query FROM pg_stat_activity WHERE pid = " + processId)).containsExactly("<insufficient privilege>");
+      assertThat(
+              TestCluster.executeSql(
+                  session, "SELECT query FROM pg_stat_activity WHERE pid = " + processId))
+          .containsExactly("<insufficient privilege>");
       assertDenied(session, "SELECT pg_terminate_backend(" + processId + ")");
     }
   }
@@ -119,6 +154,7 @@ class RoleTest extends ClusterTestBase {
     for (String line : Files.readAllLines(file)) {
       events.add(new ObjectMapper().readTree(line).get("event").asText());
     }
-    assertThat(events).containsSequence("statement", "commit", "login_failure", "login", "statement", "failure");
+    assertThat(events)
+        .containsSequence("statement", "commit", "login_failure", "login", "statement", "failure");
   }
 }

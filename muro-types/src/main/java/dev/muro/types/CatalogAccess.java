@@ -1,7 +1,6 @@
 package dev.muro.types;
 
 import java.util.List;
-
 import org.jspecify.annotations.Nullable;
 
 /** A statement's catalog in the terms of PostgreSQL's system catalog. */
@@ -22,7 +21,10 @@ public interface CatalogAccess {
   /** Returns whether {@code public} has a table, view, index or sequence called {@code name}. */
   boolean containsUserRelation(String name);
 
-  /** Evaluates a function such as {@code has_table_privilege}, whose first argument is the role. Null for an unknown OID. */
+  /**
+   * Evaluates a function such as {@code has_table_privilege}, whose first argument is the role.
+   * Null for an unknown OID.
+   */
   @Nullable Boolean hasPrivilege(String functionName, List<Object> arguments, SearchPath path);
 
   /** Returns the result of {@code format_type} under {@code path}. */

@@ -2,9 +2,15 @@ package dev.muro.types;
 
 import java.util.Map;
 
-/** A role whose privileges apply. A SECURITY DEFINER routine attaches its owner to its statements' contexts. */
+/**
+ * A role whose privileges apply. A SECURITY DEFINER routine attaches its owner to its statements'
+ * contexts.
+ */
 public record CurrentRole(int id, String name) {
-  /** The superuser of the nodes' configuration, which the catalog does not store. Internal statements run as it. */
+  /**
+   * The superuser of the nodes' configuration, which the catalog does not store. Internal
+   * statements run as it.
+   */
   public static final int BOOTSTRAP_ID = 10;
 
   /** Returns the identifier of {@code current_user}. */

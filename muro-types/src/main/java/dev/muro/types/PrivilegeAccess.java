@@ -1,6 +1,9 @@
 package dev.muro.types;
 
-/** The checks of privileges on objects that a statement names only while it runs. They fail with 42501, and may block. */
+/**
+ * The checks of privileges on objects that a statement names only while it runs. They fail with
+ * 42501, and may block.
+ */
 public interface PrivilegeAccess {
   /** Checks a call of {@code functionName}, such as nextval, on the sequence {@code sequenceId}. */
   void checkSequenceCall(int roleId, String functionName, long sequenceId);

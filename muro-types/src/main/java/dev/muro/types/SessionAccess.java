@@ -28,7 +28,9 @@ public interface SessionAccess {
 
   SequenceValues getSequenceValues();
 
-  /** Returns the role that has logged in as {@code processId}, or null if no such session is found. */
+  /**
+   * Returns the role that has logged in as {@code processId}, or null if no such session is found.
+   */
   @Nullable Integer findUserId(int processId);
 
   /** Cancels or terminates the session {@code processId}. Returns false if there is none. */

@@ -6,6 +6,7 @@ public final class SessionValues {
 
   /** The argument of SET ROLE, or {@link #NO_ROLE}. */
   public static final String ROLE = "role";
+
   public static final String NO_ROLE = "none";
   public static final String IS_SUPERUSER = "is_superuser";
 

@@ -1,9 +1,9 @@
 package dev.muro.backup.repository;
 
-import java.util.List;
-import java.util.Map;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.util.List;
+import java.util.Map;
 
 /**
  * Where backups are stored, with the secrets that open them.
@@ -15,17 +15,27 @@ public record BackupLocation(String path, Map<String, String> options) {
   public static final String KEY_OPTION = "encryption_key";
 
   /** In lower case, the environment variables of the AWS tools. */
-  public static final List<String> S3_OPTIONS = List.of("aws_endpoint_url", "aws_region", "aws_access_key_id", "aws_secret_access_key", "aws_session_token");
+  public static final List<String> S3_OPTIONS =
+      List.of(
+          "aws_endpoint_url",
+          "aws_region",
+          "aws_access_key_id",
+          "aws_secret_access_key",
+          "aws_session_token");
 
   public static final String S3_PREFIX = "s3://";
   private static final int MIN_KEY_LENGTH = 32;
 
   public BackupLocation {
     if (!path.matches("(s3://[^/\\x00]+|/)[^\\x00]*")) {
-      throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, "backup location \"" + path + "\" is neither an absolute path nor an s3:// URL");
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "backup location \"" + path + "\" is neither an absolute path nor an s3:// URL");
     }
     if (options.containsKey(KEY_OPTION) && options.get(KEY_OPTION).length() < MIN_KEY_LENGTH) {
-      throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, "the encryption key must have at least " + MIN_KEY_LENGTH + " characters");
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "the encryption key must have at least " + MIN_KEY_LENGTH + " characters");
     }
   }
 

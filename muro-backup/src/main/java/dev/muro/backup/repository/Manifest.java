@@ -1,17 +1,24 @@
 package dev.muro.backup.repository;
 
 import dev.muro.common.Codec;
-import java.util.List;
 import dev.muro.common.Span;
+import java.util.List;
 
 /**
- * A complete snapshot at {@code timestamp}, if {@code afterTimestamp} is 0, or else all versions between the two.
+ * A complete snapshot at {@code timestamp}, if {@code afterTimestamp} is 0, or else all versions
+ * between the two.
  *
  * @param clusterId identifies the history. A recovered or restored cluster has another
  * @param fileLists the objects that list further files
  * @param groups of a snapshot, the layout that a restore starts with
  */
-public record Manifest(long clusterId, long afterTimestamp, long timestamp, List<DataFile> files, List<String> fileLists, List<Group> groups) {
+public record Manifest(
+    long clusterId,
+    long afterTimestamp,
+    long timestamp,
+    List<DataFile> files,
+    List<String> fileLists,
+    List<Group> groups) {
   static final Codec<Manifest> CODEC = Codec.ofStored(Manifest.class);
 
   /** The keys of a replica group, and the sites of its voters with the leader's first. */

@@ -1,10 +1,13 @@
 package dev.muro.backup.repository;
 
-import java.util.HexFormat;
 import java.time.Instant;
+import java.util.HexFormat;
 import java.util.Optional;
 
-/** The name of a {@link Manifest}. It suffices to choose a restore's manifests without reading the others. */
+/**
+ * The name of a {@link Manifest}. It suffices to choose a restore's manifests without reading the
+ * others.
+ */
 public record ManifestName(long timestamp, long afterTimestamp, long clusterId) {
   static final String SNAPSHOT_DIRECTORY = "snapshots/";
   static final String CHANGE_DIRECTORY = "changes/";
@@ -13,7 +16,11 @@ public record ManifestName(long timestamp, long afterTimestamp, long clusterId) 
   static Optional<ManifestName> parseName(String name) {
     String[] parts = name.split("[/-]", -1);
     return name.matches("[a-z]+/[0-9a-f]{16}(-[0-9a-f]{16}){2}")
-        ? Optional.of(new ManifestName(HexFormat.fromHexDigitsToLong(parts[1]), HexFormat.fromHexDigitsToLong(parts[2]), HexFormat.fromHexDigitsToLong(parts[3])))
+        ? Optional.of(
+            new ManifestName(
+                HexFormat.fromHexDigitsToLong(parts[1]),
+                HexFormat.fromHexDigitsToLong(parts[2]),
+                HexFormat.fromHexDigitsToLong(parts[3])))
         : Optional.empty();
   }
 
@@ -23,6 +30,11 @@ public record ManifestName(long timestamp, long afterTimestamp, long clusterId) 
 
   @Override
   public String toString() {
-    return "%s%016x-%016x-%016x".formatted(afterTimestamp == 0 ? SNAPSHOT_DIRECTORY : CHANGE_DIRECTORY, timestamp, afterTimestamp, clusterId);
+    return "%s%016x-%016x-%016x"
+        .formatted(
+            afterTimestamp == 0 ? SNAPSHOT_DIRECTORY : CHANGE_DIRECTORY,
+            timestamp,
+            afterTimestamp,
+            clusterId);
   }
 }

@@ -1,27 +1,28 @@
 package dev.muro.backup.repository;
 
-import java.util.Arrays;
-import java.util.HexFormat;
-import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import dev.muro.common.SqlState;
-import java.nio.charset.StandardCharsets;
-
 import com.github.luben.zstd.Zstd;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.SecureRandom;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.Objects;
+import java.util.zip.CRC32C;
 import javax.crypto.Cipher;
 import javax.crypto.Mac;
 import javax.crypto.spec.GCMParameterSpec;
 import javax.crypto.spec.SecretKeySpec;
-import java.nio.ByteBuffer;
-import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Compresses objects, and with a {@code userKey} encrypts them with AES-256-GCM.
  *
- * <pre>format (1), whether it is encrypted (1), nonce (12), Zstandard frame, CRC-32C of the name and these (4)</pre>
+ * <pre>
+ * format (1), whether it is encrypted (1), nonce (12), Zstandard frame, CRC-32C of the name and these (4)
+ * </pre>
  */
 final class ObjectEnvelope {
   private static final byte FORMAT = 1;
@@ -37,7 +38,9 @@ final class ObjectEnvelope {
     this.userKey = userKey;
   }
 
-  /** Returns a name that identifies {@code content}, and reveals nothing about it without the key. */
+  /**
+   * Returns a name that identifies {@code content}, and reveals nothing about it without the key.
+   */
   String computeDigest(byte[] content) {
     return HexFormat.of().formatHex(computeMac("name", content));
   }
@@ -48,23 +51,34 @@ final class ObjectEnvelope {
     header[0] = FORMAT;
     header[1] = (byte) (userKey == null ? 0 : 1);
     byte[] body = applyCipher(Cipher.ENCRYPT_MODE, name, header, Zstd.compress(content, 1));
-    ByteBuffer encoded = ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES).put(header).put(body);
+    ByteBuffer encoded =
+        ByteBuffer.allocate(HEADER_BYTES + body.length + Integer.BYTES).put(header).put(body);
     return encoded.putInt(computeChecksum(name, encoded.array())).array();
   }
 
   /** Fails with XX001 for damage, 28P01 for a wrong key, and 0A000 for a newer format. */
   byte[] decodeObject(String name, byte[] encoded) {
     int bodyEnd = encoded.length - Integer.BYTES;
-    if (bodyEnd < HEADER_BYTES || ByteBuffer.wrap(encoded).getInt(bodyEnd) != computeChecksum(name, encoded)) {
-      throw new MuroException(SqlState.DATA_CORRUPTED, "backup object " + name + " fails its checksum");
+    if (bodyEnd < HEADER_BYTES
+        || ByteBuffer.wrap(encoded).getInt(bodyEnd) != computeChecksum(name, encoded)) {
+      throw new MuroException(
+          SqlState.DATA_CORRUPTED, "backup object " + name + " fails its checksum");
     }
     if (encoded[0] != FORMAT) {
-      throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "backup object " + name + " has the unknown format " + encoded[0]);
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "backup object " + name + " has the unknown format " + encoded[0]);
     }
     if ((encoded[1] == 0) != (userKey == null)) {
-      throw new MuroException(SqlState.INVALID_PASSWORD, userKey == null ? "the backups are encrypted, and no key was given" : "a key was given, but the backups are not encrypted");
+      throw new MuroException(
+          SqlState.INVALID_PASSWORD,
+          userKey == null
+              ? "the backups are encrypted, and no key was given"
+              : "a key was given, but the backups are not encrypted");
     }
-    byte[] frame = applyCipher(Cipher.DECRYPT_MODE, name, encoded, Arrays.copyOfRange(encoded, HEADER_BYTES, bodyEnd));
+    byte[] frame =
+        applyCipher(
+            Cipher.DECRYPT_MODE, name, encoded, Arrays.copyOfRange(encoded, HEADER_BYTES, bodyEnd));
     return Zstd.decompress(frame, Math.toIntExact(Zstd.getFrameContentSize(frame)));
   }
 
@@ -75,17 +89,25 @@ final class ObjectEnvelope {
     }
     try {
       Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-      cipher.init(mode, new SecretKeySpec(computeMac("key", name.getBytes(StandardCharsets.UTF_8)), "AES"), new GCMParameterSpec(TAG_BITS, header, NONCE_OFFSET, NONCE_BYTES));
+      cipher.init(
+          mode,
+          new SecretKeySpec(computeMac("key", name.getBytes(StandardCharsets.UTF_8)), "AES"),
+          new GCMParameterSpec(TAG_BITS, header, NONCE_OFFSET, NONCE_BYTES));
       return cipher.doFinal(input);
     } catch (GeneralSecurityException e) {
-      throw new MuroException(SqlState.INVALID_PASSWORD, "the key does not decrypt backup object " + name, e);
+      throw new MuroException(
+          SqlState.INVALID_PASSWORD, "the key does not decrypt backup object " + name, e);
     }
   }
 
   private byte[] computeMac(String purpose, byte[] content) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec((purpose + " " + Objects.requireNonNullElse(userKey, "")).getBytes(StandardCharsets.UTF_8), mac.getAlgorithm()));
+      mac.init(
+          new SecretKeySpec(
+              (purpose + " " + Objects.requireNonNullElse(userKey, ""))
+                  .getBytes(StandardCharsets.UTF_8),
+              mac.getAlgorithm()));
       return mac.doFinal(content);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK provides no HmacSHA256", e);

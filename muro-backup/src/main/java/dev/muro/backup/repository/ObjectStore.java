@@ -3,7 +3,10 @@ package dev.muro.backup.repository;
 import java.io.IOException;
 import java.util.List;
 
-/** Named byte arrays. A name is a directory, a slash and a file name. Thread-safe; every method blocks. */
+/**
+ * Named byte arrays. A name is a directory, a slash and a file name. Thread-safe; every method
+ * blocks.
+ */
 interface ObjectStore extends AutoCloseable {
   /** Stores {@code content} atomically and durably. */
   void writeObject(String name, byte[] content) throws IOException;

@@ -1,10 +1,10 @@
 package dev.muro.backup.repository;
 
-import java.util.ArrayList;
-import java.time.Instant;
-import java.util.List;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
 
 /** A snapshot, and the manifests of the changes that follow it without a gap. */
 public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
@@ -13,7 +13,9 @@ public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
     List<ManifestName> changes = new ArrayList<>();
     long endTimestamp = snapshot.timestamp();
     for (ManifestName change : allChanges) {
-      if (change.clusterId() == snapshot.clusterId() && change.afterTimestamp() <= endTimestamp && change.timestamp() > endTimestamp) {
+      if (change.clusterId() == snapshot.clusterId()
+          && change.afterTimestamp() <= endTimestamp
+          && change.timestamp() > endTimestamp) {
         changes.add(change);
         endTimestamp = change.timestamp();
       }
@@ -21,13 +23,24 @@ public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
     return new RestoreChain(snapshot, changes);
   }
 
-  /** Returns the chain with the newest snapshot among those that cover {@code timestamp}, or fails with 22023. */
+  /**
+   * Returns the chain with the newest snapshot among those that cover {@code timestamp}, or fails
+   * with 22023.
+   */
   public static RestoreChain chooseChain(List<RestoreChain> chains, long timestamp) {
     return chains.reversed().stream()
-        .filter(chain -> chain.snapshot.timestamp() <= timestamp && timestamp <= chain.getLast().timestamp())
+        .filter(
+            chain ->
+                chain.snapshot.timestamp() <= timestamp && timestamp <= chain.getLast().timestamp())
         .findFirst()
-        .orElseThrow(() -> new MuroException(SqlState.INVALID_PARAMETER_VALUE,
-            chains.isEmpty() ? "the location has no complete backup" : "no backup covers %s; the newest covers %s".formatted(Instant.EPOCH.plusNanos(timestamp), chains.getLast())));
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    chains.isEmpty()
+                        ? "the location has no complete backup"
+                        : "no backup covers %s; the newest covers %s"
+                            .formatted(Instant.EPOCH.plusNanos(timestamp), chains.getLast())));
   }
 
   public ManifestName getLast() {

@@ -1,10 +1,11 @@
 package dev.muro.backup.repository;
 
 import java.io.IOException;
+import java.net.URI;
+import java.nio.file.NoSuchFileException;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
-
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsSessionCredentials;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
@@ -15,8 +16,6 @@ import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.services.s3.S3Client;
 import software.amazon.awssdk.services.s3.S3ClientBuilder;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
-import java.net.URI;
-import java.nio.file.NoSuchFileException;
 
 /** Objects below a prefix of an S3 bucket. */
 final class S3Store implements ObjectStore {
@@ -26,11 +25,17 @@ final class S3Store implements ObjectStore {
 
   /** Without an access key in {@code location}, the client finds the process's own credentials. */
   S3Store(BackupLocation location) {
-    String[] parts = (location.path().substring(BackupLocation.S3_PREFIX.length()) + "/").replaceAll("/+", "/").split("/", 2);
+    String[] parts =
+        (location.path().substring(BackupLocation.S3_PREFIX.length()) + "/")
+            .replaceAll("/+", "/")
+            .split("/", 2);
     bucket = parts[0];
     prefix = parts[1];
     Map<String, String> options = location.options();
-    S3ClientBuilder builder = S3Client.builder().httpClientBuilder(UrlConnectionHttpClient.builder()).region(Region.of(options.getOrDefault("aws_region", "us-east-1")));
+    S3ClientBuilder builder =
+        S3Client.builder()
+            .httpClientBuilder(UrlConnectionHttpClient.builder())
+            .region(Region.of(options.getOrDefault("aws_region", "us-east-1")));
     if (options.containsKey("aws_endpoint_url")) {
       builder.endpointOverride(URI.create(options.get("aws_endpoint_url"))).forcePathStyle(true);
     }
@@ -38,19 +43,34 @@ final class S3Store implements ObjectStore {
     if (keyId != null) {
       String secret = options.get("aws_secret_access_key");
       String token = options.get("aws_session_token");
-      builder.credentialsProvider(StaticCredentialsProvider.create(token == null ? AwsBasicCredentials.create(keyId, secret) : AwsSessionCredentials.create(keyId, secret, token)));
+      builder.credentialsProvider(
+          StaticCredentialsProvider.create(
+              token == null
+                  ? AwsBasicCredentials.create(keyId, secret)
+                  : AwsSessionCredentials.create(keyId, secret, token)));
     }
     client = builder.build();
   }
 
   @Override
   public void writeObject(String name, byte[] content) throws IOException {
-    var _ = sendRequest(name, () -> client.putObject(request -> request.bucket(bucket).key(prefix + name), RequestBody.fromBytes(content)));
+    var _ =
+        sendRequest(
+            name,
+            () ->
+                client.putObject(
+                    request -> request.bucket(bucket).key(prefix + name),
+                    RequestBody.fromBytes(content)));
   }
 
   @Override
   public byte[] readObject(String name) throws IOException {
-    return sendRequest(name, () -> client.getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name)).asByteArrayUnsafe());
+    return sendRequest(
+        name,
+        () ->
+            client
+                .getObjectAsBytes(request -> request.bucket(bucket).key(prefix + name))
+                .asByteArrayUnsafe());
   }
 
   @Override
@@ -60,13 +80,24 @@ final class S3Store implements ObjectStore {
 
   @Override
   public List<String> listObjects(String directory) throws IOException {
-    return sendRequest(directory, () -> client.listObjectsV2Paginator(request -> request.bucket(bucket).prefix(prefix + directory))
-        .contents().stream().map(object -> object.key().substring(prefix.length())).sorted().toList());
+    return sendRequest(
+        directory,
+        () ->
+            client
+                .listObjectsV2Paginator(
+                    request -> request.bucket(bucket).prefix(prefix + directory))
+                .contents()
+                .stream()
+                .map(object -> object.key().substring(prefix.length()))
+                .sorted()
+                .toList());
   }
 
   @Override
   public void deleteObject(String name) throws IOException {
-    var _ = sendRequest(name, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
+    var _ =
+        sendRequest(
+            name, () -> client.deleteObject(request -> request.bucket(bucket).key(prefix + name)));
   }
 
   private static <T> T sendRequest(String name, Supplier<T> request) throws IOException {

@@ -1,27 +1,27 @@
 package dev.muro.backup.repository;
 
-import java.util.Arrays;
-import dev.muro.common.Bytes;
-import dev.muro.common.BytesWriter;
-import java.nio.file.Files;
-import java.io.IOException;
-import dev.muro.storage.mvcc.KeyVersion;
-import java.util.List;
-import java.util.Map;
-import dev.muro.common.MuroException;
-import java.nio.file.Path;
-import dev.muro.common.Span;
-import java.nio.charset.StandardCharsets;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.Timeout;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.net.ServerSocket;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.storage.mvcc.KeyVersion;
+import java.io.IOException;
 import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledIfEnvironmentVariable;
+import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(120)
 class BackupRepositoryTest {
@@ -34,19 +34,42 @@ class BackupRepositoryTest {
     return new BackupRepository(new BackupLocation(directory.toString(), options));
   }
 
-  private static DataFile writeFile(BackupRepository repository, String value, long changeTimestamp) {
+  private static DataFile writeFile(
+      BackupRepository repository, String value, long changeTimestamp) {
     BytesWriter content = new BytesWriter();
-    DataFile.writeVersion(content, new KeyVersion(Bytes.of(1), changeTimestamp, Bytes.ofUtf8(value)));
-    return new DataFile(changeTimestamp == 0 ? repository.writeSharedObject(content.toBytes()) : repository.writeVersions(content.toBytes(), changeTimestamp), Span.ALL, content.size());
+    DataFile.writeVersion(
+        content, new KeyVersion(Bytes.of(1), changeTimestamp, Bytes.ofUtf8(value)));
+    return new DataFile(
+        changeTimestamp == 0
+            ? repository.writeSharedObject(content.toBytes())
+            : repository.writeVersions(content.toBytes(), changeTimestamp),
+        Span.ALL,
+        content.size());
   }
 
-  private static void writeManifest(BackupRepository repository, long clusterId, long afterTimestamp, long timestamp, String... values) {
-    repository.writeManifest(new Manifest(clusterId, afterTimestamp, timestamp,
-        Stream.of(values).map(value -> writeFile(repository, value, afterTimestamp == 0 ? 0 : timestamp)).toList(), List.of(), List.of()));
+  private static void writeManifest(
+      BackupRepository repository,
+      long clusterId,
+      long afterTimestamp,
+      long timestamp,
+      String... values) {
+    repository.writeManifest(
+        new Manifest(
+            clusterId,
+            afterTimestamp,
+            timestamp,
+            Stream.of(values)
+                .map(value -> writeFile(repository, value, afterTimestamp == 0 ? 0 : timestamp))
+                .toList(),
+            List.of(),
+            List.of()));
   }
 
   private static void assertFailure(String expectedState, Runnable action) {
-    assertThatThrownBy(action::run).isInstanceOfSatisfying(MuroException.class, e -> assertThat(e.getSqlState().getCode()).as(e.getMessage()).isEqualTo(expectedState));
+    assertThatThrownBy(action::run)
+        .isInstanceOfSatisfying(
+            MuroException.class,
+            e -> assertThat(e.getSqlState().getCode()).as(e.getMessage()).isEqualTo(expectedState));
   }
 
   private static void checkChainsAndExpiry(BackupRepository repository) {
@@ -58,7 +81,8 @@ class BackupRepositoryTest {
     writeManifest(repository, 1, 30, 40, "after a gap");
 
     assertThat(repository.verifyFiles()).isEqualTo(5);
-    assertThat(RestoreChain.chooseChain(repository.listChains(), 19).snapshot().timestamp()).isEqualTo(10);
+    assertThat(RestoreChain.chooseChain(repository.listChains(), 19).snapshot().timestamp())
+        .isEqualTo(10);
     assertFailure("22023", () -> RestoreChain.chooseChain(repository.listChains(), 9));
     assertFailure("22023", () -> RestoreChain.chooseChain(repository.listChains(), 26));
     assertFailure("22023", () -> RestoreChain.chooseChain(repository.listChains(), 35));
@@ -83,10 +107,16 @@ class BackupRepositoryTest {
     BackupRepository repository = openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY));
     writeManifest(repository, 1, 0, 10, SECRET_TEXT);
 
-    assertThat(Files.readString(directory.resolve(writeFile(repository, SECRET_TEXT, 0).name()), StandardCharsets.ISO_8859_1)).doesNotContain(SECRET_TEXT);
+    assertThat(
+            Files.readString(
+                directory.resolve(writeFile(repository, SECRET_TEXT, 0).name()),
+                StandardCharsets.ISO_8859_1))
+        .doesNotContain(SECRET_TEXT);
     assertThat(repository.verifyFiles()).isOne();
     assertFailure("28P01", openDirectory(Map.of())::verifyFiles);
-    assertFailure("28P01", () -> openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY + "0")).acquireLock("job"));
+    assertFailure(
+        "28P01",
+        () -> openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY + "0")).acquireLock("job"));
   }
 
   @Test
@@ -116,13 +146,44 @@ class BackupRepositoryTest {
       address = "127.0.0.1:" + socket.getLocalPort();
     }
     Files.createDirectories(directory.resolve("data/bucket"));
-    ProcessBuilder builder = new ProcessBuilder(System.getenv("MURO_MINIO"), "server", "--address", address, "--certs-dir", directory.resolve("certificates").toString(), directory.resolve("data").toString())
-        .redirectErrorStream(true).redirectOutput(directory.resolve("log").toFile());
-    builder.environment().putAll(Map.of("MINIO_ROOT_USER", "tester", "MINIO_ROOT_PASSWORD", KEY, "MINIO_UPDATE", "off", "MINIO_BROWSER", "off"));
+    ProcessBuilder builder =
+        new ProcessBuilder(
+                System.getenv("MURO_MINIO"),
+                "server",
+                "--address",
+                address,
+                "--certs-dir",
+                directory.resolve("certificates").toString(),
+                directory.resolve("data").toString())
+            .redirectErrorStream(true)
+            .redirectOutput(directory.resolve("log").toFile());
+    builder
+        .environment()
+        .putAll(
+            Map.of(
+                "MINIO_ROOT_USER",
+                "tester",
+                "MINIO_ROOT_PASSWORD",
+                KEY,
+                "MINIO_UPDATE",
+                "off",
+                "MINIO_BROWSER",
+                "off"));
     Process server = builder.start();
-    Map<String, String> options = Map.of("aws_endpoint_url", "http://" + address, "aws_access_key_id", "tester", "aws_secret_access_key", KEY, BackupLocation.KEY_OPTION, KEY);
-    try (BackupRepository repository = new BackupRepository(new BackupLocation("s3://bucket/night copies/", options));
-        BackupRepository missing = new BackupRepository(new BackupLocation("s3://missing", options))) {
+    Map<String, String> options =
+        Map.of(
+            "aws_endpoint_url",
+            "http://" + address,
+            "aws_access_key_id",
+            "tester",
+            "aws_secret_access_key",
+            KEY,
+            BackupLocation.KEY_OPTION,
+            KEY);
+    try (BackupRepository repository =
+            new BackupRepository(new BackupLocation("s3://bucket/night copies/", options));
+        BackupRepository missing =
+            new BackupRepository(new BackupLocation("s3://missing", options))) {
       while (server.isAlive() && !isAvailable(repository)) {
         Thread.sleep(100);
       }

@@ -1,38 +1,56 @@
 package dev.muro.catalog.access;
 
-import dev.muro.catalog.ConstraintViolationException;
+import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayDeque;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.SchemaObject;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.CurrentRole;
-import java.util.Deque;
+import dev.muro.types.SessionValues;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.muro.catalog.SchemaObject;
-import dev.muro.types.SessionValues;
 import java.util.Set;
-import dev.muro.common.SqlState;
-import java.util.stream.Stream;
 import java.util.TreeSet;
-import static java.util.Objects.requireNonNull;
-
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /**
  * All roles and grants of a catalog.
  *
  * @param acls the bootstrap user owns each other object, with the built-in default grants
- * @param maxPrivilegeAgeMillis how old the catalog may be that admits a login or a stale read at a cut-off site
+ * @param maxPrivilegeAgeMillis how old the catalog may be that admits a login or a stale read at a
+ *     cut-off site
  */
-public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<SecuredObject, Acl> acls, Map<DefaultKey, Acl> defaults, long maxPrivilegeAgeMillis) {
-  private static final AccessControl INITIAL = new AccessControl(16_384,
-      Map.of(CurrentRole.BOOTSTRAP_ID, new Role(CurrentRole.BOOTSTRAP_ID, "", List.of(Role.Attribute.values()), "", null, Map.of())),
-      Map.of(), Map.of(), Duration.ofHours(1).toMillis());
+public record AccessControl(
+    int nextRoleId,
+    Map<Integer, Role> roles,
+    Map<SecuredObject, Acl> acls,
+    Map<DefaultKey, Acl> defaults,
+    long maxPrivilegeAgeMillis) {
+  private static final AccessControl INITIAL =
+      new AccessControl(
+          16_384,
+          Map.of(
+              CurrentRole.BOOTSTRAP_ID,
+              new Role(
+                  CurrentRole.BOOTSTRAP_ID,
+                  "",
+                  List.of(Role.Attribute.values()),
+                  "",
+                  null,
+                  Map.of())),
+          Map.of(),
+          Map.of(),
+          Duration.ofHours(1).toMillis());
 
   /** The target of ALTER DEFAULT PRIVILEGES. Grants in the schema add to the others. */
   public record DefaultKey(int ownerId, SecuredObject.Kind kind, boolean isInSchema) {
@@ -52,24 +70,38 @@ public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<Secure
   }
 
   public Catalog storeIn(Catalog catalog) {
-    return equals(of(catalog)) ? catalog : catalog.withObjects(
-        Stream.concat(Stream.of(new SchemaObject.Access(this)), catalog.objects().stream().filter(object -> !(object instanceof SchemaObject.Access))).toList());
+    return equals(of(catalog))
+        ? catalog
+        : catalog.withObjects(
+            Stream.concat(
+                    Stream.of(new SchemaObject.Access(this)),
+                    catalog.objects().stream()
+                        .filter(object -> !(object instanceof SchemaObject.Access)))
+                .toList());
   }
 
   /** Finds a role by name. The session's {@code settings} have that of the bootstrap user. */
   public Optional<Role> findRole(String name, Map<String, String> settings) {
-    return roles.values().stream().filter(role -> getRoleName(role.id(), settings).equals(name)).findFirst();
+    return roles.values().stream()
+        .filter(role -> getRoleName(role.id(), settings).equals(name))
+        .findFirst();
   }
 
   /** As {@link #findRole}, but fails with 42704. */
   public Role getRole(String name, Map<String, String> settings) {
-    return findRole(name, settings).orElseThrow(() -> new MuroException(SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
+    return findRole(name, settings)
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    SqlState.UNDEFINED_OBJECT, "role \"" + name + "\" does not exist"));
   }
 
   /** Returns the empty string for PUBLIC and for a dropped role. */
   public String getRoleName(int roleId, Map<String, String> settings) {
     Role role = roles.get(roleId);
-    return roleId == CurrentRole.BOOTSTRAP_ID ? settings.getOrDefault(SessionValues.BOOTSTRAP_USER, "") : role == null ? "" : role.name();
+    return roleId == CurrentRole.BOOTSTRAP_ID
+        ? settings.getOrDefault(SessionValues.BOOTSTRAP_USER, "")
+        : role == null ? "" : role.name();
   }
 
   public boolean hasAttribute(int roleId, Role.Attribute attribute) {
@@ -81,13 +113,18 @@ public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<Secure
     return hasAttribute(roleId, Role.Attribute.SUPERUSER);
   }
 
-  /** Returns {@code roleId} and its groups in breadth-first order; with {@code needsInherit}, those whose privileges it has. */
+  /**
+   * Returns {@code roleId} and its groups in breadth-first order; with {@code needsInherit}, those
+   * whose privileges it has.
+   */
   public Set<Integer> collectGroups(int roleId, boolean needsInherit) {
     Set<Integer> groupIds = new LinkedHashSet<>();
     Deque<Integer> pending = new ArrayDeque<>(List.of(roleId));
     while (!pending.isEmpty()) {
       Role role = roles.get(pending.remove());
-      if (role != null && groupIds.add(role.id()) && (!needsInherit || role.hasAttribute(Role.Attribute.INHERIT))) {
+      if (role != null
+          && groupIds.add(role.id())
+          && (!needsInherit || role.hasAttribute(Role.Attribute.INHERIT))) {
         pending.addAll(new TreeSet<>(role.memberships().keySet()));
       }
     }
@@ -104,7 +141,10 @@ public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<Secure
   }
 
   public boolean hasAdminOption(int roleId, int groupId) {
-    return isSuperuser(roleId) || collectGroups(roleId, false).stream().anyMatch(id -> requireNonNull(roles.get(id)).memberships().getOrDefault(groupId, false));
+    return isSuperuser(roleId)
+        || collectGroups(roleId, false).stream()
+            .anyMatch(
+                id -> requireNonNull(roles.get(id)).memberships().getOrDefault(groupId, false));
   }
 
   public Acl getAcl(SecuredObject object) {
@@ -112,9 +152,20 @@ public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<Secure
     return acl != null ? acl : Acl.createDefault(object.kind(), CurrentRole.BOOTSTRAP_ID);
   }
 
-  /** Returns whether {@code roleId} has {@code privilege} on all of {@code object}, or on one of {@code columns}. */
-  public boolean hasPrivilege(int roleId, SecuredObject object, Privilege privilege, IntPredicate columns, boolean needsOption) {
-    return isSuperuser(roleId) || (roles.containsKey(roleId) && getAcl(object).hasGrant(collectGroups(roleId, true), privilege, columns, needsOption));
+  /**
+   * Returns whether {@code roleId} has {@code privilege} on all of {@code object}, or on one of
+   * {@code columns}.
+   */
+  public boolean hasPrivilege(
+      int roleId,
+      SecuredObject object,
+      Privilege privilege,
+      IntPredicate columns,
+      boolean needsOption) {
+    return isSuperuser(roleId)
+        || (roles.containsKey(roleId)
+            && getAcl(object)
+                .hasGrant(collectGroups(roleId, true), privilege, columns, needsOption));
   }
 
   public boolean hasPrivilege(int roleId, SecuredObject object, Privilege privilege) {
@@ -133,11 +184,19 @@ public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<Secure
     }
   }
 
-  /** Returns {@code violation} without its row or key, unless {@code roleId} may read the whole table. */
+  /**
+   * Returns {@code violation} without its row or key, unless {@code roleId} may read the whole
+   * table.
+   */
   public MuroException hideUnreadableValues(ConstraintViolationException violation, int roleId) {
     return hasPrivilege(roleId, SecuredObject.ofTable(violation.getTableName()), Privilege.SELECT)
         ? violation
-        : new ConstraintViolationException(violation.getSqlState(), violation.getMessage(), "The values need the SELECT privilege.", violation.getTableName(), violation.getObjectName());
+        : new ConstraintViolationException(
+            violation.getSqlState(),
+            violation.getMessage(),
+            "The values need the SELECT privilege.",
+            violation.getTableName(),
+            violation.getObjectName());
   }
 
   public static MuroException createDenial(SecuredObject object) {
@@ -145,11 +204,17 @@ public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<Secure
   }
 
   public boolean hasDependentObjects(int roleId) {
-    return Stream.concat(acls.values().stream(), defaults.values().stream()).anyMatch(acl -> acl.mentionsRole(roleId));
+    return Stream.concat(acls.values().stream(), defaults.values().stream())
+        .anyMatch(acl -> acl.mentionsRole(roleId));
   }
 
   public AccessControl putRole(Role role) {
-    return new AccessControl(Math.max(nextRoleId, role.id() + 1), replaceEntry(roles, role.id(), role), acls, defaults, maxPrivilegeAgeMillis);
+    return new AccessControl(
+        Math.max(nextRoleId, role.id() + 1),
+        replaceEntry(roles, role.id(), role),
+        acls,
+        defaults,
+        maxPrivilegeAgeMillis);
   }
 
   public AccessControl removeRole(int roleId) {
@@ -164,18 +229,32 @@ public record AccessControl(int nextRoleId, Map<Integer, Role> roles, Map<Secure
 
   AccessControl putAcl(SecuredObject object, @Nullable Acl acl) {
     boolean isImplied = Acl.createDefault(object.kind(), CurrentRole.BOOTSTRAP_ID).equals(acl);
-    return new AccessControl(nextRoleId, roles, replaceEntry(acls, object, isImplied ? null : acl), defaults, maxPrivilegeAgeMillis);
+    return new AccessControl(
+        nextRoleId,
+        roles,
+        replaceEntry(acls, object, isImplied ? null : acl),
+        defaults,
+        maxPrivilegeAgeMillis);
   }
 
   Acl getDefaultAcl(DefaultKey key) {
     return defaults.getOrDefault(key, key.createInitialAcl());
   }
 
-  /** Adds {@code grant} to the default privileges of {@code key}, or removes it as {@link Acl#removeGrant} does. */
+  /**
+   * Adds {@code grant} to the default privileges of {@code key}, or removes it as {@link
+   * Acl#removeGrant} does.
+   */
   public AccessControl changeDefault(DefaultKey key, Grant grant, boolean isAdded) {
     Acl acl = isAdded ? getDefaultAcl(key).addGrant(grant) : getDefaultAcl(key).removeGrant(grant);
-    boolean isImplied = Set.copyOf(acl.grants()).equals(Set.copyOf(key.createInitialAcl().grants()));
-    return new AccessControl(nextRoleId, roles, acls, replaceEntry(defaults, key, isImplied ? null : acl), maxPrivilegeAgeMillis);
+    boolean isImplied =
+        Set.copyOf(acl.grants()).equals(Set.copyOf(key.createInitialAcl().grants()));
+    return new AccessControl(
+        nextRoleId,
+        roles,
+        acls,
+        replaceEntry(defaults, key, isImplied ? null : acl),
+        maxPrivilegeAgeMillis);
   }
 
   private static <K, V> Map<K, V> replaceEntry(Map<K, V> map, K key, @Nullable V value) {

@@ -2,19 +2,36 @@ package dev.muro.catalog.access;
 
 import java.util.List;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 
-import java.util.function.IntPredicate;
-/** The owner and the grants of one object. The owner has every grant option, but only the privileges in {@code grants}. */
+/**
+ * The owner and the grants of one object. The owner has every grant option, but only the privileges
+ * in {@code grants}.
+ */
 public record Acl(int ownerId, List<Grant> grants) {
   public static Acl createDefault(SecuredObject.Kind kind, int ownerId) {
-    return new Acl(ownerId, Stream.concat(
-        kind.listPublicPrivileges().stream().map(privilege -> new Grant(Grant.PUBLIC_ID, ownerId, privilege, Grant.WHOLE_OBJECT, false)),
-        kind.listPrivileges().stream().map(privilege -> new Grant(ownerId, ownerId, privilege, Grant.WHOLE_OBJECT, false))).toList());
+    return new Acl(
+        ownerId,
+        Stream.concat(
+                kind.listPublicPrivileges().stream()
+                    .map(
+                        privilege ->
+                            new Grant(
+                                Grant.PUBLIC_ID, ownerId, privilege, Grant.WHOLE_OBJECT, false)),
+                kind.listPrivileges().stream()
+                    .map(
+                        privilege ->
+                            new Grant(ownerId, ownerId, privilege, Grant.WHOLE_OBJECT, false)))
+            .toList());
   }
 
-  /** Returns whether one of {@code roleIds} has {@code privilege} on the whole object, or on one of {@code columns}. */
-  public boolean hasGrant(Set<Integer> roleIds, Privilege privilege, IntPredicate columns, boolean needsOption) {
+  /**
+   * Returns whether one of {@code roleIds} has {@code privilege} on the whole object, or on one of
+   * {@code columns}.
+   */
+  public boolean hasGrant(
+      Set<Integer> roleIds, Privilege privilege, IntPredicate columns, boolean needsOption) {
     for (Grant grant : grants) {
       if (grant.privilege() == privilege
           && (grant.isGrantable() || !needsOption)
@@ -27,31 +44,44 @@ public record Acl(int ownerId, List<Grant> grants) {
   }
 
   boolean mentionsRole(int roleId) {
-    return ownerId == roleId || grants.stream().anyMatch(grant -> grant.granteeId() == roleId || grant.grantorId() == roleId);
+    return ownerId == roleId
+        || grants.stream()
+            .anyMatch(grant -> grant.granteeId() == roleId || grant.grantorId() == roleId);
   }
 
   /** An existing grant keeps its grant option. */
   Acl addGrant(Grant added) {
-    return new Acl(ownerId, grants.stream().anyMatch(added::isSameExceptOption)
-        ? grants.stream().map(grant -> grant.isSameExceptOption(added) && added.isGrantable() ? added : grant).toList()
-        : Stream.concat(grants.stream(), Stream.of(added)).toList());
+    return new Acl(
+        ownerId,
+        grants.stream().anyMatch(added::isSameExceptOption)
+            ? grants.stream()
+                .map(
+                    grant -> grant.isSameExceptOption(added) && added.isGrantable() ? added : grant)
+                .toList()
+            : Stream.concat(grants.stream(), Stream.of(added)).toList());
   }
 
   /** Removes only the grant option if {@code removed} is grantable. */
   Acl removeGrant(Grant removed) {
-    return new Acl(ownerId, grants.stream()
-        .filter(grant -> removed.isGrantable() || !grant.isSameExceptOption(removed))
-        .map(grant -> grant.isSameExceptOption(removed) ? grant.withOption(false) : grant)
-        .toList());
+    return new Acl(
+        ownerId,
+        grants.stream()
+            .filter(grant -> removed.isGrantable() || !grant.isSameExceptOption(removed))
+            .map(grant -> grant.isSameExceptOption(removed) ? grant.withOption(false) : grant)
+            .toList());
   }
 
   Acl changeOwner(int newOwnerId) {
     Acl result = new Acl(newOwnerId, List.of());
     for (Grant grant : grants) {
-      result = result.addGrant(new Grant(
-          grant.granteeId() == ownerId ? newOwnerId : grant.granteeId(),
-          grant.grantorId() == ownerId ? newOwnerId : grant.grantorId(),
-          grant.privilege(), grant.columnIndex(), grant.isGrantable()));
+      result =
+          result.addGrant(
+              new Grant(
+                  grant.granteeId() == ownerId ? newOwnerId : grant.granteeId(),
+                  grant.grantorId() == ownerId ? newOwnerId : grant.grantorId(),
+                  grant.privilege(),
+                  grant.columnIndex(),
+                  grant.isGrantable()));
     }
     return result;
   }

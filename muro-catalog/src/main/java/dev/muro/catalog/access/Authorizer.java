@@ -1,38 +1,57 @@
 package dev.muro.catalog.access;
 
 import dev.muro.catalog.Catalog;
-import java.util.List;
-import dev.muro.common.MuroException;
-import dev.muro.types.PrivilegeAccess;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.PrivilegeAccess;
+import java.util.List;
 import java.util.stream.Stream;
 
 /** The source of the grants that a running statement is checked against. */
 @FunctionalInterface
 public interface Authorizer extends PrivilegeAccess {
-  /** Returns a catalog with every GRANT and REVOKE that has returned, or fails with 57P03. May block. */
+  /**
+   * Returns a catalog with every GRANT and REVOKE that has returned, or fails with 57P03. May
+   * block.
+   */
   Catalog awaitPrivilegeCatalog();
 
   @Override
   default void checkSequenceCall(int roleId, String functionName, long sequenceId) {
     Catalog catalog = awaitPrivilegeCatalog();
     AccessControl access = AccessControl.of(catalog);
-    SequenceDescriptor sequence = catalog.listObjects(SequenceDescriptor.class).stream()
-        .filter(candidate -> candidate.getId() == sequenceId)
-        .findFirst()
-        .orElseThrow(() -> new MuroException(SqlState.SERIALIZATION_FAILURE, "a sequence was dropped during the transaction"));
+    SequenceDescriptor sequence =
+        catalog.listObjects(SequenceDescriptor.class).stream()
+            .filter(candidate -> candidate.getId() == sequenceId)
+            .findFirst()
+            .orElseThrow(
+                () ->
+                    new MuroException(
+                        SqlState.SERIALIZATION_FAILURE,
+                        "a sequence was dropped during the transaction"));
     SecuredObject object = SecuredObject.of(sequence);
-    List<Privilege> alternatives = switch (functionName) {
-      case "nextval" -> List.of(Privilege.USAGE, Privilege.UPDATE);
-      case "setval" -> List.of(Privilege.UPDATE);
-      default -> List.of(Privilege.USAGE, Privilege.SELECT);
-    };
-    boolean fillsIdentityColumn = functionName.equals("nextval")
-        && sequence.getIdentity() != SequenceDescriptor.Identity.NONE
-        && Stream.of(Privilege.INSERT, Privilege.UPDATE).anyMatch(privilege ->
-            access.hasPrivilege(roleId, Ownership.findOwningTable(catalog, object).orElseThrow(), privilege, _ -> true, false));
-    if (!fillsIdentityColumn && alternatives.stream().noneMatch(privilege -> access.hasPrivilege(roleId, object, privilege))) {
+    List<Privilege> alternatives =
+        switch (functionName) {
+          case "nextval" -> List.of(Privilege.USAGE, Privilege.UPDATE);
+          case "setval" -> List.of(Privilege.UPDATE);
+          default -> List.of(Privilege.USAGE, Privilege.SELECT);
+        };
+    boolean fillsIdentityColumn =
+        functionName.equals("nextval")
+            && sequence.getIdentity() != SequenceDescriptor.Identity.NONE
+            && Stream.of(Privilege.INSERT, Privilege.UPDATE)
+                .anyMatch(
+                    privilege ->
+                        access.hasPrivilege(
+                            roleId,
+                            Ownership.findOwningTable(catalog, object).orElseThrow(),
+                            privilege,
+                            _ -> true,
+                            false));
+    if (!fillsIdentityColumn
+        && alternatives.stream()
+            .noneMatch(privilege -> access.hasPrivilege(roleId, object, privilege))) {
       throw AccessControl.createDenial(object);
     }
   }
@@ -40,6 +59,8 @@ public interface Authorizer extends PrivilegeAccess {
   @Override
   default boolean controlsSessionsOf(int roleId, int userId) {
     AccessControl access = AccessControl.of(awaitPrivilegeCatalog());
-    return access.isSuperuser(userId) ? access.isSuperuser(roleId) : access.hasPrivilegesOf(roleId, userId);
+    return access.isSuperuser(userId)
+        ? access.isSuperuser(roleId)
+        : access.hasPrivilegesOf(roleId, userId);
   }
 }

@@ -5,7 +5,8 @@ package dev.muro.catalog.access;
  *
  * @param columnIndex {@link #WHOLE_OBJECT}, or a column of a table or view
  */
-public record Grant(int granteeId, int grantorId, Privilege privilege, int columnIndex, boolean isGrantable) {
+public record Grant(
+    int granteeId, int grantorId, Privilege privilege, int columnIndex, boolean isGrantable) {
   public static final int PUBLIC_ID = 0;
   public static final int WHOLE_OBJECT = -1;
 

@@ -1,11 +1,11 @@
 package dev.muro.catalog.access;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SequenceDescriptor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import dev.muro.catalog.SchemaObjects;
-import dev.muro.catalog.SequenceDescriptor;
 import java.util.Set;
 
 /** Keeps the owners and grants in step with the objects of a catalog. */
@@ -17,15 +17,20 @@ public final class Ownership {
    *
    * @param altersTable whether the change was an ALTER TABLE, whose new table name is no new object
    */
-  public static Catalog assignNewObjects(Catalog before, Catalog after, int creatorId, boolean altersTable) {
+  public static Catalog assignNewObjects(
+      Catalog before, Catalog after, int creatorId, boolean altersTable) {
     Set<SecuredObject> created = SecuredObject.collectObjects(after);
     created.removeAll(SecuredObject.collectObjects(before));
     AccessControl access = AccessControl.of(after);
     for (SecuredObject object : created) {
       if (!altersTable || object.kind() == SecuredObject.Kind.SEQUENCE) {
-        int ownerId = findOwningTable(after, object).map(access::getAcl).map(Acl::ownerId).orElse(creatorId);
+        int ownerId =
+            findOwningTable(after, object).map(access::getAcl).map(Acl::ownerId).orElse(creatorId);
         Acl acl = access.getDefaultAcl(new AccessControl.DefaultKey(ownerId, object.kind(), false));
-        for (Grant grant : access.getDefaultAcl(new AccessControl.DefaultKey(ownerId, object.kind(), true)).grants()) {
+        for (Grant grant :
+            access
+                .getDefaultAcl(new AccessControl.DefaultKey(ownerId, object.kind(), true))
+                .grants()) {
           acl = acl.addGrant(grant);
         }
         access = access.putAcl(object, acl);
@@ -36,7 +41,8 @@ public final class Ownership {
 
   /** Returns the table whose column owns {@code object}, if that is such a sequence. */
   public static Optional<SecuredObject> findOwningTable(Catalog catalog, SecuredObject object) {
-    return catalog.findSequence(object.name())
+    return catalog
+        .findSequence(object.name())
         .filter(_ -> object.kind() == SecuredObject.Kind.SEQUENCE)
         .map(SequenceDescriptor::owner)
         .map(owner -> SecuredObject.ofTable(owner.tableName()));
@@ -44,7 +50,10 @@ public final class Ownership {
 
   public static List<SecuredObject> listOwnedSequences(Catalog catalog, SecuredObject table) {
     return catalog.listObjects(SequenceDescriptor.class).stream()
-        .filter(sequence -> sequence.owner() != null && SecuredObject.ofTable(sequence.owner().tableName()).equals(table))
+        .filter(
+            sequence ->
+                sequence.owner() != null
+                    && SecuredObject.ofTable(sequence.owner().tableName()).equals(table))
         .map(SecuredObject::of)
         .toList();
   }
@@ -61,7 +70,10 @@ public final class Ownership {
   public static Catalog renameTable(Catalog catalog, String oldName, String newName) {
     AccessControl access = AccessControl.of(catalog);
     SecuredObject table = SecuredObject.ofTable(oldName);
-    return access.putAcl(table, null).putAcl(SecuredObject.ofTable(newName), access.getAcl(table)).storeIn(catalog);
+    return access
+        .putAcl(table, null)
+        .putAcl(SecuredObject.ofTable(newName), access.getAcl(table))
+        .storeIn(catalog);
   }
 
   /** Removes the grants on dropped objects and columns. */
@@ -70,9 +82,14 @@ public final class Ownership {
     Set<SecuredObject> objects = SecuredObject.collectObjects(catalog);
     for (Map.Entry<SecuredObject, Acl> entry : access.acls().entrySet()) {
       String name = entry.getKey().name();
-      List<Grant> grants = entry.getValue().grants().stream()
-          .filter(grant -> grant.columnIndex() == Grant.WHOLE_OBJECT || catalog.views().containsKey(name) || SchemaObjects.hasColumn(catalog, name, grant.columnIndex()))
-          .toList();
+      List<Grant> grants =
+          entry.getValue().grants().stream()
+              .filter(
+                  grant ->
+                      grant.columnIndex() == Grant.WHOLE_OBJECT
+                          || catalog.views().containsKey(name)
+                          || SchemaObjects.hasColumn(catalog, name, grant.columnIndex()))
+              .toList();
       if (!objects.contains(entry.getKey())) {
         access = access.putAcl(entry.getKey(), null);
       } else if (grants.size() < entry.getValue().grants().size()) {

@@ -10,11 +10,26 @@ import org.jspecify.annotations.Nullable;
  *
  * @param verifier the result of {@link ScramCredential#formatVerifier}, or empty without a password
  * @param validUntilMicros when the password expires
- * @param memberships for each role of which this is a direct member, whether it has the admin option
+ * @param memberships for each role of which this is a direct member, whether it has the admin
+ *     option
  */
-public record Role(int id, String name, List<Attribute> attributes, String verifier, @Nullable Long validUntilMicros, Map<Integer, Boolean> memberships) {
+public record Role(
+    int id,
+    String name,
+    List<Attribute> attributes,
+    String verifier,
+    @Nullable Long validUntilMicros,
+    Map<Integer, Boolean> memberships) {
   /** The last three permit nothing that Muro has. */
-  public enum Attribute { SUPERUSER, CREATEROLE, INHERIT, LOGIN, CREATEDB, REPLICATION, BYPASSRLS }
+  public enum Attribute {
+    SUPERUSER,
+    CREATEROLE,
+    INHERIT,
+    LOGIN,
+    CREATEDB,
+    REPLICATION,
+    BYPASSRLS
+  }
 
   public boolean hasAttribute(Attribute attribute) {
     return attributes.contains(attribute);

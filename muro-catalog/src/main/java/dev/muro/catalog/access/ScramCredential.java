@@ -1,17 +1,16 @@
 package dev.muro.catalog.access;
 
-import java.util.regex.Pattern;
-import java.util.regex.Matcher;
-import java.util.Arrays;
-import java.util.Optional;
-
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
 import java.text.Normalizer;
+import java.util.Arrays;
 import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.SecretKeyFactory;
 import javax.crypto.spec.PBEKeySpec;
@@ -21,7 +20,8 @@ import javax.crypto.spec.SecretKeySpec;
 public final class ScramCredential {
   private static final int ITERATION_COUNT = 4096;
   private static final Pattern VERIFIER =
-      Pattern.compile("SCRAM-SHA-256\\$([1-9][0-9]{0,8}):((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
+      Pattern.compile(
+          "SCRAM-SHA-256\\$([1-9][0-9]{0,8}):((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
 
   private static final int SALT_BYTES = 16;
   private static final int KEY_BITS = 256;
@@ -54,18 +54,35 @@ public final class ScramCredential {
     Matcher parts = VERIFIER.matcher(text);
     Base64.Decoder decoder = Base64.getDecoder();
     return parts.matches()
-        ? Optional.of(new ScramCredential(Integer.parseInt(parts.group(1)), decoder.decode(parts.group(2)), decoder.decode(parts.group(3)), decoder.decode(parts.group(4))))
+        ? Optional.of(
+            new ScramCredential(
+                Integer.parseInt(parts.group(1)),
+                decoder.decode(parts.group(2)),
+                decoder.decode(parts.group(3)),
+                decoder.decode(parts.group(4))))
         : Optional.empty();
   }
 
   public String formatVerifier() {
     Base64.Encoder encoder = Base64.getEncoder();
-    return "SCRAM-SHA-256$%d:%s$%s:%s".formatted(iterationCount, encoder.encodeToString(salt), encoder.encodeToString(storedKey), encoder.encodeToString(serverKey));
+    return "SCRAM-SHA-256$%d:%s$%s:%s"
+        .formatted(
+            iterationCount,
+            encoder.encodeToString(salt),
+            encoder.encodeToString(storedKey),
+            encoder.encodeToString(serverKey));
   }
 
-  /** Returns a credential that accepts no proof, and whose salt does not show that {@code user} is unknown. */
+  /**
+   * Returns a credential that accepts no proof, and whose salt does not show that {@code user} is
+   * unknown.
+   */
   public ScramCredential createUnusable(String user) {
-    return new ScramCredential(ITERATION_COUNT, Arrays.copyOf(computeHmac(serverKey, user), SALT_BYTES), new byte[storedKey.length], serverKey);
+    return new ScramCredential(
+        ITERATION_COUNT,
+        Arrays.copyOf(computeHmac(serverKey, user), SALT_BYTES),
+        new byte[storedKey.length],
+        serverKey);
   }
 
   /** Returns the salt and the iteration count, as attributes of the server's first message. */

@@ -1,18 +1,17 @@
 package dev.muro.catalog.access;
 
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
-import dev.muro.catalog.ViewDescriptor;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.SearchPath;
 import java.util.EnumSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
-import dev.muro.catalog.RoutineDescriptor;
-import dev.muro.types.SearchPath;
-import dev.muro.catalog.SequenceDescriptor;
 import java.util.Set;
 
 /**
@@ -21,12 +20,19 @@ import java.util.Set;
  * @param name a routine's signature, and empty for the one database
  */
 public record SecuredObject(Kind kind, String name) {
-  public static final SecuredObject PUBLIC_SCHEMA = new SecuredObject(Kind.SCHEMA, SearchPath.USER_SCHEMA);
+  public static final SecuredObject PUBLIC_SCHEMA =
+      new SecuredObject(Kind.SCHEMA, SearchPath.USER_SCHEMA);
   public static final SecuredObject DATABASE = new SecuredObject(Kind.DATABASE, "");
 
   /** {@code TABLE} includes views. Only superusers can use a {@code SYSTEM} view or procedure. */
   public enum Kind {
-    TABLE, SEQUENCE, FUNCTION, TYPE, SCHEMA, DATABASE, SYSTEM;
+    TABLE,
+    SEQUENCE,
+    FUNCTION,
+    TYPE,
+    SCHEMA,
+    DATABASE,
+    SYSTEM;
 
     public List<Privilege> listPrivileges() {
       return switch (this) {
@@ -64,8 +70,16 @@ public record SecuredObject(Kind kind, String name) {
 
   /** Returns the table, view or sequence {@code name}, or the table of that index. */
   public static SecuredObject ofRelation(Catalog catalog, String name) {
-    return catalog.findSequence(name).map(SecuredObject::of)
-        .orElseGet(() -> ofTable(catalog.findIndex(name).map(index -> catalog.getOwner(index).name()).orElse(name)));
+    return catalog
+        .findSequence(name)
+        .map(SecuredObject::of)
+        .orElseGet(
+            () ->
+                ofTable(
+                    catalog
+                        .findIndex(name)
+                        .map(index -> catalog.getOwner(index).name())
+                        .orElse(name)));
   }
 
   public static Set<SecuredObject> collectObjects(Catalog catalog) {
@@ -74,16 +88,23 @@ public record SecuredObject(Kind kind, String name) {
     catalog.views().keySet().forEach(name -> objects.add(ofTable(name)));
     catalog.listObjects(SequenceDescriptor.class).forEach(sequence -> objects.add(of(sequence)));
     catalog.listObjects(RoutineDescriptor.class).forEach(routine -> objects.add(of(routine)));
-    catalog.listObjects(EnumDescriptor.class).forEach(type -> objects.add(new SecuredObject(Kind.TYPE, type.name())));
+    catalog
+        .listObjects(EnumDescriptor.class)
+        .forEach(type -> objects.add(new SecuredObject(Kind.TYPE, type.name())));
     return objects;
   }
 
   /** Returns the index of a column of this table or view, or fails with 42703. */
   public int getColumnIndex(Catalog catalog, String columnName) {
     ViewDescriptor view = catalog.views().get(name);
-    int index = view == null ? catalog.getTable(name).getColumnIndex(columnName) : view.columnNames().indexOf(columnName);
+    int index =
+        view == null
+            ? catalog.getTable(name).getColumnIndex(columnName)
+            : view.columnNames().indexOf(columnName);
     if (index < 0) {
-      throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, name));
+      throw new MuroException(
+          SqlState.UNDEFINED_COLUMN,
+          "column \"%s\" of relation \"%s\" does not exist".formatted(columnName, name));
     }
     return index;
   }

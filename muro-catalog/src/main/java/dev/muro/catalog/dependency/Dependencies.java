@@ -1,8 +1,7 @@
 package dev.muro.catalog.dependency;
 
-import dev.muro.catalog.access.Requirements;
-
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.access.Requirements;
 import java.util.Collection;
 import java.util.List;
 import java.util.stream.Stream;
@@ -39,7 +38,10 @@ public final class Dependencies {
     return entries;
   }
 
-  /** Returns the privileges that the statement needs on them. They are no part of this object's equality. */
+  /**
+   * Returns the privileges that the statement needs on them. They are no part of this object's
+   * equality.
+   */
   public Requirements getRequirements() {
     return requirements;
   }

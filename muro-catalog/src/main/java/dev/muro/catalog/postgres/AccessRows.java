@@ -1,22 +1,21 @@
 package dev.muro.catalog.postgres;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Acl;
-import java.util.ArrayList;
-import dev.muro.catalog.Catalog;
-import dev.muro.types.DateTimes;
-import java.util.EnumMap;
 import dev.muro.catalog.access.Grant;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Role;
+import dev.muro.catalog.access.SecuredObject;
+import dev.muro.types.DateTimes;
+import dev.muro.types.SqlArray;
+import java.util.ArrayList;
+import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.muro.catalog.access.Privilege;
-import dev.muro.catalog.access.SecuredObject;
-import dev.muro.types.SqlArray;
 import java.util.stream.Stream;
-
-import dev.muro.catalog.access.Role;
+import org.jspecify.annotations.Nullable;
 
 /** Describes the roles and grants of {@code catalog} for its {@link BaseTable}s. */
 record AccessRows(Catalog catalog, Map<String, String> settings) {
@@ -29,18 +28,33 @@ record AccessRows(Catalog catalog, Map<String, String> settings) {
     AccessControl access = AccessControl.of(catalog);
     for (Role role : access.roles().values()) {
       List<@Nullable Object> values = new ArrayList<>(List.of(role.id(), getRoleName(role.id())));
-      Stream.of(Role.Attribute.values()).forEach(attribute -> values.add(role.hasAttribute(attribute)));
-      values.add(role.validUntilMicros() == null ? null : DateTimes.toInstant(role.validUntilMicros()));
+      Stream.of(Role.Attribute.values())
+          .forEach(attribute -> values.add(role.hasAttribute(attribute)));
+      values.add(
+          role.validUntilMicros() == null ? null : DateTimes.toInstant(role.validUntilMicros()));
       sink.addRow(BaseTable.ROLES, values.toArray());
-      role.memberships().forEach((groupId, isAdmin) -> sink.addRow(BaseTable.MEMBERS, groupId, role.id(), isAdmin));
+      role.memberships()
+          .forEach(
+              (groupId, isAdmin) -> sink.addRow(BaseTable.MEMBERS, groupId, role.id(), isAdmin));
     }
     for (SecuredObject object : SecuredObject.collectObjects(catalog)) {
       Acl acl = access.getAcl(object);
-      sink.addRow(BaseTable.OWNERS, object.kind().name(), acl.ownerId(), formatAcl(object, Grant.WHOLE_OBJECT));
+      sink.addRow(
+          BaseTable.OWNERS,
+          object.kind().name(),
+          acl.ownerId(),
+          formatAcl(object, Grant.WHOLE_OBJECT));
       for (Grant grant : acl.grants()) {
-        sink.addRow(BaseTable.GRANTS, object.kind().name(), object.name(),
-            grant.columnIndex() == Grant.WHOLE_OBJECT ? 0 : catalog.computeColumnNumber(object.name(), grant.columnIndex()),
-            grant.grantorId(), grant.granteeId(), grant.privilege().name(),
+        sink.addRow(
+            BaseTable.GRANTS,
+            object.kind().name(),
+            object.name(),
+            grant.columnIndex() == Grant.WHOLE_OBJECT
+                ? 0
+                : catalog.computeColumnNumber(object.name(), grant.columnIndex()),
+            grant.grantorId(),
+            grant.granteeId(),
+            grant.privilege().name(),
             grant.isGrantable() || access.hasPrivilegesOf(grant.granteeId(), acl.ownerId()));
       }
     }
@@ -57,11 +71,29 @@ record AccessRows(Catalog catalog, Map<String, String> settings) {
       return null;
     }
     Map<List<Integer>, Map<Privilege, String>> items = new LinkedHashMap<>();
-    acl.grants().stream().filter(grant -> grant.columnIndex() == columnIndex).forEach(grant ->
-        items.computeIfAbsent(List.of(grant.granteeId(), grant.grantorId()), _ -> new EnumMap<>(Privilege.class))
-            .put(grant.privilege(), grant.privilege().getLetter() + (grant.isGrantable() ? "*" : "")));
-    return items.isEmpty() && columnIndex != Grant.WHOLE_OBJECT ? null : SqlArray.of(items.entrySet().stream()
-        .map(item -> quoteRole(item.getKey().getFirst()) + "=" + String.join("", item.getValue().values()) + "/" + quoteRole(item.getKey().getLast())).toList());
+    acl.grants().stream()
+        .filter(grant -> grant.columnIndex() == columnIndex)
+        .forEach(
+            grant ->
+                items
+                    .computeIfAbsent(
+                        List.of(grant.granteeId(), grant.grantorId()),
+                        _ -> new EnumMap<>(Privilege.class))
+                    .put(
+                        grant.privilege(),
+                        grant.privilege().getLetter() + (grant.isGrantable() ? "*" : "")));
+    return items.isEmpty() && columnIndex != Grant.WHOLE_OBJECT
+        ? null
+        : SqlArray.of(
+            items.entrySet().stream()
+                .map(
+                    item ->
+                        quoteRole(item.getKey().getFirst())
+                            + "="
+                            + String.join("", item.getValue().values())
+                            + "/"
+                            + quoteRole(item.getKey().getLast()))
+                .toList());
   }
 
   private String quoteRole(int roleId) {

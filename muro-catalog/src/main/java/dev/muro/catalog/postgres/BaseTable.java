@@ -25,10 +25,12 @@ public enum BaseTable {
   ROUTINES(
       "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, prosecdef bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text, proowner oid, proacl text[]"),
   COMMENTS("objoid oid, classoid oid, objsubid int4, description text"),
-  ROLES("oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolinherit bool, rolcanlogin bool, rolcreatedb bool, rolreplication bool, rolbypassrls bool, rolvaliduntil timestamptz"),
+  ROLES(
+      "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolinherit bool, rolcanlogin bool, rolcreatedb bool, rolreplication bool, rolbypassrls bool, rolvaliduntil timestamptz"),
   MEMBERS("roleid oid, member oid, admin_option bool"),
   OWNERS("kind text, owner_oid oid, acl text[]"),
-  GRANTS("kind text, object_name text, attnum int2, grantor oid, grantee oid, privilege text, is_grantable bool"),
+  GRANTS(
+      "kind text, object_name text, attnum int2, grantor oid, grantee oid, privilege text, is_grantable bool"),
   SETTINGS("name text, setting text"),
   KEYWORDS("word text");
 

@@ -1,8 +1,5 @@
 package dev.muro.catalog.postgres;
 
-import dev.muro.catalog.access.Grant;
-import dev.muro.catalog.access.SecuredObject;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
@@ -16,6 +13,8 @@ import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.access.Grant;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -129,7 +128,9 @@ final class CatalogRows {
         table.checks().size(),
         !indexes.isEmpty(),
         isReferenced || !table.foreignKeys().isEmpty(),
-        null, access.getOwnerId(SecuredObject.ofTable(table.name())), access.formatAcl(SecuredObject.ofTable(table.name()), Grant.WHOLE_OBJECT));
+        null,
+        access.getOwnerId(SecuredObject.ofTable(table.name())),
+        access.formatAcl(SecuredObject.ofTable(table.name()), Grant.WHOLE_OBJECT));
     for (int index = 0; index < table.columns().size(); index++) {
       ColumnDescriptor column = table.columns().get(index);
       if (!column.hidden()) {
@@ -139,7 +140,8 @@ final class CatalogRows {
             column,
             column.defaultValue() == null
                 ? SequenceDescriptor.Identity.NONE
-                : catalog.getIdentity(table.name(), index), access.formatAcl(SecuredObject.ofTable(table.name()), index));
+                : catalog.getIdentity(table.name(), index),
+            access.formatAcl(SecuredObject.ofTable(table.name()), index));
       }
     }
     indexes.forEach(index -> addIndex(table, index));
@@ -176,7 +178,8 @@ final class CatalogRows {
       long relationOid,
       int columnNumber,
       ColumnDescriptor column,
-      SequenceDescriptor.Identity identity, @Nullable SqlArray acl) {
+      SequenceDescriptor.Identity identity,
+      @Nullable SqlArray acl) {
     String identityCode =
         switch (identity) {
           case NONE -> "";
@@ -196,15 +199,18 @@ final class CatalogRows {
         identityCode,
         column.defaultValue() == null || !identityCode.isEmpty()
             ? null
-            : Definitions.formatDefault(column.defaultValue()), acl);
+            : Definitions.formatDefault(column.defaultValue()),
+        acl);
   }
 
-  private void addPlainColumn(long relationOid, int index, String name, SqlType type, @Nullable SqlArray acl) {
+  private void addPlainColumn(
+      long relationOid, int index, String name, SqlType type, @Nullable SqlArray acl) {
     addColumn(
         relationOid,
         index + 1,
         new ColumnDescriptor(name, type, false, null, false),
-        SequenceDescriptor.Identity.NONE, acl);
+        SequenceDescriptor.Identity.NONE,
+        acl);
   }
 
   private void addIndex(TableDescriptor table, IndexDescriptor index) {
@@ -220,7 +226,9 @@ final class CatalogRows {
         0,
         false,
         false,
-        Definitions.formatIndex(table, index), access.getOwnerId(SecuredObject.ofTable(table.name())), null);
+        Definitions.formatIndex(table, index),
+        access.getOwnerId(SecuredObject.ofTable(table.name())),
+        null);
     for (int position = 0; position < keys.size(); position++) {
       ColumnDescriptor key =
           index.describeKeys(table).get(index.columns().indexOf(keys.get(position)));
@@ -289,16 +297,34 @@ final class CatalogRows {
         0,
         false,
         false,
-        " " + viewFormatter.apply(view) + ";", access.getOwnerId(SecuredObject.ofTable(view.name())), access.formatAcl(SecuredObject.ofTable(view.name()), Grant.WHOLE_OBJECT));
+        " " + viewFormatter.apply(view) + ";",
+        access.getOwnerId(SecuredObject.ofTable(view.name())),
+        access.formatAcl(SecuredObject.ofTable(view.name()), Grant.WHOLE_OBJECT));
     for (int index = 0; index < view.columnNames().size(); index++) {
-      addPlainColumn(oid, index, view.columnNames().get(index), view.columnTypes().get(index), access.formatAcl(SecuredObject.ofTable(view.name()), index));
+      addPlainColumn(
+          oid,
+          index,
+          view.columnNames().get(index),
+          view.columnTypes().get(index),
+          access.formatAcl(SecuredObject.ofTable(view.name()), index));
     }
   }
 
   private void addSequence(SequenceDescriptor sequence) {
     long oid = getRelationOid(sequence.name());
     SequenceDescriptor.Owner owner = sequence.owner();
-    addRow(BaseTable.RELATIONS, oid, sequence.name(), "S", 0, 0, false, false, null, access.getOwnerId(SecuredObject.of(sequence)), access.formatAcl(SecuredObject.of(sequence), Grant.WHOLE_OBJECT));
+    addRow(
+        BaseTable.RELATIONS,
+        oid,
+        sequence.name(),
+        "S",
+        0,
+        0,
+        false,
+        false,
+        null,
+        access.getOwnerId(SecuredObject.of(sequence)),
+        access.formatAcl(SecuredObject.of(sequence), Grant.WHOLE_OBJECT));
     addRow(
         BaseTable.SEQUENCES,
         oid,
@@ -343,7 +369,9 @@ final class CatalogRows {
             : toArray(parameters, RoutineDescriptor.Parameter::name),
         routine.body(),
         Definitions.formatArguments(routine),
-        routine.isProcedure() ? null : Definitions.formatResult(routine), access.getOwnerId(SecuredObject.of(routine)), access.formatAcl(SecuredObject.of(routine), Grant.WHOLE_OBJECT));
+        routine.isProcedure() ? null : Definitions.formatResult(routine),
+        access.getOwnerId(SecuredObject.of(routine)),
+        access.formatAcl(SecuredObject.of(routine), Grant.WHOLE_OBJECT));
   }
 
   private void addEnum(EnumDescriptor type) {

@@ -1,7 +1,5 @@
 package dev.muro.catalog.postgres;
 
-import java.util.List;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.LongNames;
@@ -18,6 +16,7 @@ import dev.muro.types.TypeKind;
 import dev.muro.types.format.TextFormat;
 import java.util.Arrays;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
@@ -100,8 +99,11 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   @Override
-  public @Nullable Boolean hasPrivilege(String functionName, List<Object> arguments, SearchPath path) {
-    return new PrivilegeInquiry(catalog, settings, getRows(), (kind, text) -> findObject(kind, text, path, path)).evaluateCall(functionName, arguments);
+  public @Nullable Boolean hasPrivilege(
+      String functionName, List<Object> arguments, SearchPath path) {
+    return new PrivilegeInquiry(
+            catalog, settings, getRows(), (kind, text) -> findObject(kind, text, path, path))
+        .evaluateCall(functionName, arguments);
   }
 
   /** Parses a number, or the name of a built-in type. */

@@ -1,37 +1,49 @@
 package dev.muro.catalog.postgres;
 
-import dev.muro.catalog.access.AccessControl;
-import java.util.function.BiFunction;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Grant;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.SecuredObject;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.NameString;
+import dev.muro.types.NamedOid;
+import dev.muro.types.SessionValues;
+import dev.muro.types.TypeKind;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import dev.muro.common.MuroException;
-import dev.muro.types.NameString;
-import dev.muro.types.NamedOid;
-import org.jspecify.annotations.Nullable;
 import java.util.Optional;
-import dev.muro.catalog.access.Privilege;
-import dev.muro.catalog.RoutineDescriptor;
-import dev.muro.catalog.access.SecuredObject;
-import dev.muro.types.SessionValues;
-import dev.muro.common.SqlState;
-import java.util.stream.Stream;
-import dev.muro.types.TypeKind;
-
-import dev.muro.catalog.access.Role;
+import java.util.function.BiFunction;
 import java.util.function.IntPredicate;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
 /** Answers {@code has_table_privilege} and its like. An argument is a name or an OID. */
-record PrivilegeInquiry(Catalog catalog, Map<String, String> settings, CatalogRows rows, BiFunction<TypeKind, String, @Nullable NamedOid> finder) {
+record PrivilegeInquiry(
+    Catalog catalog,
+    Map<String, String> settings,
+    CatalogRows rows,
+    BiFunction<TypeKind, String, @Nullable NamedOid> finder) {
   private static final String OPTION_SUFFIX = " with (grant|admin) option$";
 
   @Nullable Boolean evaluateCall(String functionName, List<Object> arguments) {
     AccessControl access = AccessControl.of(catalog);
-    int roleId = arguments.getFirst().equals("public") ? Grant.PUBLIC_ID : resolveRoleId(arguments.getFirst());
-    List<String> names = Stream.of(((String) arguments.getLast()).toLowerCase(Locale.ROOT).split(",", -1)).map(String::strip).toList();
+    int roleId =
+        arguments.getFirst().equals("public")
+            ? Grant.PUBLIC_ID
+            : resolveRoleId(arguments.getFirst());
+    List<String> names =
+        Stream.of(((String) arguments.getLast()).toLowerCase(Locale.ROOT).split(",", -1))
+            .map(String::strip)
+            .toList();
     if (functionName.equals("pg_has_role")) {
-      return names.stream().map(name -> hasRole(roleId, resolveRoleId(arguments.get(1)), name)).toList().contains(true);
+      return names.stream()
+          .map(name -> hasRole(roleId, resolveRoleId(arguments.get(1)), name))
+          .toList()
+          .contains(true);
     }
     SecuredObject object = findObject(functionName, arguments.get(1));
     if (object == null) {
@@ -39,25 +51,38 @@ record PrivilegeInquiry(Catalog catalog, Map<String, String> settings, CatalogRo
     }
     IntPredicate columns = _ -> functionName.equals("has_any_column_privilege");
     if (functionName.equals("has_column_privilege")) {
-      long number = arguments.get(2) instanceof String name ? catalog.computeColumnNumber(object.name(), object.getColumnIndex(catalog, name)) : (Long) arguments.get(2);
+      long number =
+          arguments.get(2) instanceof String name
+              ? catalog.computeColumnNumber(object.name(), object.getColumnIndex(catalog, name))
+              : (Long) arguments.get(2);
       columns = index -> catalog.computeColumnNumber(object.name(), index) == number;
     }
     boolean hasAny = false;
     for (String name : names) {
       String plainName = name.replaceFirst(OPTION_SUFFIX, "");
-      Privilege privilege = Privilege.findByName(plainName)
-          .filter(found -> object.kind() == SecuredObject.Kind.SYSTEM || object.kind().listPrivileges().contains(found))
-          .orElseThrow(() -> createUnknownPrivilege(name));
+      Privilege privilege =
+          Privilege.findByName(plainName)
+              .filter(
+                  found ->
+                      object.kind() == SecuredObject.Kind.SYSTEM
+                          || object.kind().listPrivileges().contains(found))
+              .orElseThrow(() -> createUnknownPrivilege(name));
       boolean needsOption = !plainName.equals(name);
-      hasAny |= (object.kind() == SecuredObject.Kind.SYSTEM && (name.equals("select") || name.equals("usage")))
-          || access.isSuperuser(roleId)
-          || access.getAcl(object).hasGrant(access.collectGroups(roleId, true), privilege, columns, needsOption);
+      hasAny |=
+          (object.kind() == SecuredObject.Kind.SYSTEM
+                  && (name.equals("select") || name.equals("usage")))
+              || access.isSuperuser(roleId)
+              || access
+                  .getAcl(object)
+                  .hasGrant(access.collectGroups(roleId, true), privilege, columns, needsOption);
     }
     return hasAny;
   }
 
   private int resolveRoleId(Object argument) {
-    return argument instanceof Long oid ? oid.intValue() : AccessControl.of(catalog).getRole((String) argument, settings).id();
+    return argument instanceof Long oid
+        ? oid.intValue()
+        : AccessControl.of(catalog).getRole((String) argument, settings).id();
   }
 
   private boolean hasRole(int roleId, int groupId, String name) {
@@ -76,20 +101,46 @@ record PrivilegeInquiry(Catalog catalog, Map<String, String> settings, CatalogRo
   private @Nullable SecuredObject findObject(String functionName, Object argument) {
     SecuredObject systemObject = new SecuredObject(SecuredObject.Kind.SYSTEM, argument.toString());
     return switch (functionName) {
-      case "has_database_privilege" -> requireNamedObject(
-          Optional.of(SecuredObject.DATABASE).filter(_ -> argument instanceof Long || argument.equals(settings.get(SessionValues.DATABASE))),
-          argument, SqlState.INVALID_CATALOG_NAME);
-      case "has_schema_privilege" -> requireNamedObject(
-          findOid(TypeKind.REGNAMESPACE, argument).map(oid -> oid == CatalogRows.PUBLIC_SCHEMA_OID ? SecuredObject.PUBLIC_SCHEMA : systemObject),
-          argument, SqlState.INVALID_SCHEMA_NAME);
-      case "has_function_privilege" -> requireNamedObject(
-          catalog.listObjects(RoutineDescriptor.class).stream().filter(routine -> isDenotedBy(routine, argument)).findFirst().map(SecuredObject::of),
-          argument, SqlState.UNDEFINED_FUNCTION);
-      default -> requireNamedObject(
-          findOid(TypeKind.REGCLASS, argument).flatMap(oid -> CatalogRows.SYSTEM_RELATION_OIDS.containsValue(oid)
-              ? Optional.of(systemObject)
-              : rows.getRelationOids().entrySet().stream().filter(entry -> entry.getValue().equals(oid)).findFirst().map(entry -> SecuredObject.ofRelation(catalog, entry.getKey()))),
-          argument, SqlState.UNDEFINED_TABLE);
+      case "has_database_privilege" ->
+          requireNamedObject(
+              Optional.of(SecuredObject.DATABASE)
+                  .filter(
+                      _ ->
+                          argument instanceof Long
+                              || argument.equals(settings.get(SessionValues.DATABASE))),
+              argument,
+              SqlState.INVALID_CATALOG_NAME);
+      case "has_schema_privilege" ->
+          requireNamedObject(
+              findOid(TypeKind.REGNAMESPACE, argument)
+                  .map(
+                      oid ->
+                          oid == CatalogRows.PUBLIC_SCHEMA_OID
+                              ? SecuredObject.PUBLIC_SCHEMA
+                              : systemObject),
+              argument,
+              SqlState.INVALID_SCHEMA_NAME);
+      case "has_function_privilege" ->
+          requireNamedObject(
+              catalog.listObjects(RoutineDescriptor.class).stream()
+                  .filter(routine -> isDenotedBy(routine, argument))
+                  .findFirst()
+                  .map(SecuredObject::of),
+              argument,
+              SqlState.UNDEFINED_FUNCTION);
+      default ->
+          requireNamedObject(
+              findOid(TypeKind.REGCLASS, argument)
+                  .flatMap(
+                      oid ->
+                          CatalogRows.SYSTEM_RELATION_OIDS.containsValue(oid)
+                              ? Optional.of(systemObject)
+                              : rows.getRelationOids().entrySet().stream()
+                                  .filter(entry -> entry.getValue().equals(oid))
+                                  .findFirst()
+                                  .map(entry -> SecuredObject.ofRelation(catalog, entry.getKey()))),
+              argument,
+              SqlState.UNDEFINED_TABLE);
     };
   }
 
@@ -101,14 +152,23 @@ record PrivilegeInquiry(Catalog catalog, Map<String, String> settings, CatalogRo
     if (argument instanceof Long oid) {
       return rows.getRoutineOid(routine.getSignature()) == oid;
     }
-    List<String> parts = Stream.of(argument.toString().split("[(,)]", -1)).filter(part -> !part.isBlank()).toList();
+    List<String> parts =
+        Stream.of(argument.toString().split("[(,)]", -1)).filter(part -> !part.isBlank()).toList();
     return !parts.isEmpty()
         && NameString.parse(parts.getFirst()).name().equals(routine.name())
-        && parts.stream().skip(1).map(type -> findOid(TypeKind.REGTYPE, type.strip()).orElse(0L)).toList()
-            .equals(routine.parameters().stream().filter(RoutineDescriptor.Parameter::isInput).map(parameter -> (long) parameter.type().getOid()).toList());
+        && parts.stream()
+            .skip(1)
+            .map(type -> findOid(TypeKind.REGTYPE, type.strip()).orElse(0L))
+            .toList()
+            .equals(
+                routine.parameters().stream()
+                    .filter(RoutineDescriptor.Parameter::isInput)
+                    .map(parameter -> (long) parameter.type().getOid())
+                    .toList());
   }
 
-  private static @Nullable SecuredObject requireNamedObject(Optional<SecuredObject> object, Object argument, SqlState state) {
+  private static @Nullable SecuredObject requireNamedObject(
+      Optional<SecuredObject> object, Object argument, SqlState state) {
     if (object.isEmpty() && argument instanceof String) {
       throw new MuroException(state, "\"" + argument + "\" does not exist");
     }
@@ -116,6 +176,7 @@ record PrivilegeInquiry(Catalog catalog, Map<String, String> settings, CatalogRo
   }
 
   private static MuroException createUnknownPrivilege(String name) {
-    return new MuroException(SqlState.INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"" + name + "\"");
+    return new MuroException(
+        SqlState.INVALID_PARAMETER_VALUE, "unrecognized privilege type: \"" + name + "\"");
   }
 }

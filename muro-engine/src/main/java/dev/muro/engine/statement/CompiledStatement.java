@@ -1,17 +1,15 @@
 package dev.muro.engine.statement;
 
-import dev.muro.sql.ast.AccessChange;
-
 import dev.muro.raft.log.Entry;
-import dev.muro.catalog.access.Privilege;
-import dev.muro.catalog.access.Requirement;
-import dev.muro.catalog.access.Requirements;
-import dev.muro.catalog.access.SecuredObject;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
+import dev.muro.catalog.access.Requirements;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
@@ -25,6 +23,7 @@ import dev.muro.planner.StatementPlan;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.BindException;
+import dev.muro.sql.ast.AccessChange;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
@@ -235,11 +234,13 @@ public final class CompiledStatement implements PreparedStatement {
 
   /** Returns the text, without its constants if it can have a password. */
   public String getTextWithoutSecrets() {
-    boolean mayHaveSecrets = switch (source.syntax()) {
-      case Statement.ChangeAccess(_, var change) -> change instanceof AccessChange.CreateRole || change instanceof AccessChange.AlterRole;
-      case Statement.Call call -> List.of("backup", "restore").contains(call.name().name());
-      default -> false;
-    };
+    boolean mayHaveSecrets =
+        switch (source.syntax()) {
+          case Statement.ChangeAccess(_, var change) ->
+              change instanceof AccessChange.CreateRole || change instanceof AccessChange.AlterRole;
+          case Statement.Call call -> List.of("backup", "restore").contains(call.name().name());
+          default -> false;
+        };
     return mayHaveSecrets ? source.text().normalized() : source.text().sql();
   }
 
@@ -295,7 +296,14 @@ public final class CompiledStatement implements PreparedStatement {
       return Requirements.NONE;
     }
     return bound.action() instanceof BoundStatement.Call call
-        ? new Requirements(schema.catalog(), List.of(new Requirement(null, new SecuredObject(SecuredObject.Kind.SYSTEM, "muro." + call.procedure().name()), Privilege.EXECUTE, Requirement.ANY_COLUMN)))
+        ? new Requirements(
+            schema.catalog(),
+            List.of(
+                new Requirement(
+                    null,
+                    new SecuredObject(SecuredObject.Kind.SYSTEM, "muro." + call.procedure().name()),
+                    Privilege.EXECUTE,
+                    Requirement.ANY_COLUMN)))
         : bound.dependencies().getRequirements();
   }
 

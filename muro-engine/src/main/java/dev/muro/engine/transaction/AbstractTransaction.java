@@ -1,18 +1,15 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.catalog.access.AccessControl;
-import dev.muro.catalog.access.Authorizer;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
-import dev.muro.types.CurrentRole;
-import dev.muro.engine.PrivilegeSource;
-import dev.muro.schema.SchemaTransaction;
-
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.Authorizer;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.engine.EngineServices;
+import dev.muro.engine.PrivilegeSource;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.exec.ResultCursor;
@@ -23,6 +20,7 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.replica.GroupRoute;
+import dev.muro.schema.SchemaTransaction;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -36,7 +34,8 @@ import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: a {@link TransactionCatalog}, and the errors that clients get. */
-public abstract sealed class AbstractTransaction implements EngineTransaction, AttemptAccess, Authorizer
+public abstract sealed class AbstractTransaction
+    implements EngineTransaction, AttemptAccess, Authorizer
     permits ReadOnlyTransaction, ReadWriteTransaction {
   /** Pins the catalog for a snapshot that no bound statement opens. It has no dependencies. */
   private static final UnboundStatement EMPTY_QUERY =
@@ -72,15 +71,21 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
   @Override
   public final Catalog awaitPrivilegeCatalog() {
     SchemaTransaction changes = catalog.findChanges();
-    return changes != null ? changes.getSchema().catalog() : new PrivilegeSource(services).awaitCatalog(options.maxStaleness().isPositive());
+    return changes != null
+        ? changes.getSchema().catalog()
+        : new PrivilegeSource(services).awaitCatalog(options.maxStaleness().isPositive());
   }
 
   @Override
   public final Optional<AccessControl> findOwnAccessControl() {
-    return Optional.ofNullable(catalog.findChanges()).map(changes -> AccessControl.of(changes.getSchema().catalog()));
+    return Optional.ofNullable(catalog.findChanges())
+        .map(changes -> AccessControl.of(changes.getSchema().catalog()));
   }
 
-  /** Fails with 42501 unless the session's role may run {@code statement}. Call it with the form that executes. */
+  /**
+   * Fails with 42501 unless the session's role may run {@code statement}. Call it with the form
+   * that executes.
+   */
   final void checkPrivileges(CompiledStatement statement, StatementContext context) {
     audit.recordStatement(statement, context.getEvaluationContext());
     statement.getRequirements().checkRole(audit.getRoleId(), this);
@@ -154,7 +159,9 @@ public abstract sealed class AbstractTransaction implements EngineTransaction, A
         yield new RetryTransactionException(String.valueOf(pending.getMessage()));
       }
       case GroupUnavailableException unavailable -> nameFragments(unavailable);
-      case ConstraintViolationException violation -> AccessControl.of(services.catalogStore().getCache().getCatalog()).hideUnreadableValues(violation, audit.getRoleId());
+      case ConstraintViolationException violation ->
+          AccessControl.of(services.catalogStore().getCache().getCatalog())
+              .hideUnreadableValues(violation, audit.getRoleId());
       default -> error;
     };
   }

@@ -1,7 +1,5 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.catalog.access.Authorizer;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;

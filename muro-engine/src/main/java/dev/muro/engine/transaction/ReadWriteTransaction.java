@@ -491,7 +491,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
     // A value can be rejected by an old type or constraint before any request has met a fence.
     if (isLocking && Stream.of("22", "23").anyMatch(error.getSqlState().getCode()::startsWith)) {
       try {
-        return catalog.isOutdated() ? TransactionCatalog.createOutdatedError() : super.translateError(error);
+        return catalog.isOutdated()
+            ? TransactionCatalog.createOutdatedError()
+            : super.translateError(error);
       } catch (GroupUnavailableException unavailable) {
         return super.translateError(unavailable);
       }

@@ -1,12 +1,8 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.catalog.access.AccessControl;
-import java.util.ArrayList;
-import dev.muro.types.CurrentRole;
-import java.util.List;
-import dev.muro.catalog.access.SecuredObject;
-
 import dev.muro.catalog.RewriteInProgressException;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -16,6 +12,9 @@ import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.types.CurrentRole;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Supplier;
 
 /**

@@ -1,17 +1,20 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
-import java.util.Map;
-import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
 import dev.muro.types.SessionValues;
-import dev.muro.common.SqlState;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
-/** Reports one attempt's schema changes, administrative calls and refused statements, and then its outcome. */
+/**
+ * Reports one attempt's schema changes, administrative calls and refused statements, and then its
+ * outcome.
+ */
 final class TransactionAudit {
   private final AuditLog log;
   private Map<String, String> settings = Map.of();
@@ -25,7 +28,8 @@ final class TransactionAudit {
   void recordStatement(CompiledStatement started, EvaluationContext context) {
     statement = started;
     settings = context.getSettings();
-    if (started.getAction() instanceof BoundStatement.SchemaChange || started.getAction() instanceof BoundStatement.Call) {
+    if (started.getAction() instanceof BoundStatement.SchemaChange
+        || started.getAction() instanceof BoundStatement.Call) {
       needsOutcome = true;
       log.recordEvent("statement", describeSession());
     }
@@ -51,7 +55,14 @@ final class TransactionAudit {
   }
 
   private Map<String, String> describeSession() {
-    return Map.of("user", settings.getOrDefault(SessionValues.USER, ""), "role", settings.getOrDefault(SessionValues.ROLE, ""),
-        "pid", settings.getOrDefault(SessionValues.PROCESS_ID, ""), "sql", statement == null ? "" : statement.getTextWithoutSecrets());
+    return Map.of(
+        "user",
+        settings.getOrDefault(SessionValues.USER, ""),
+        "role",
+        settings.getOrDefault(SessionValues.ROLE, ""),
+        "pid",
+        settings.getOrDefault(SessionValues.PROCESS_ID, ""),
+        "sql",
+        statement == null ? "" : statement.getTextWithoutSecrets());
   }
 }

@@ -1,7 +1,6 @@
 package dev.muro.exec.operator;
 
 import dev.muro.types.EvaluationContext;
-
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 

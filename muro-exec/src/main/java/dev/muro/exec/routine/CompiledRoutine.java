@@ -1,13 +1,9 @@
 package dev.muro.exec.routine;
 
-import dev.muro.catalog.access.AccessControl;
-import dev.muro.types.CurrentRole;
-import dev.muro.types.EvaluationContext;
-import java.util.Optional;
-import dev.muro.catalog.access.SecuredObject;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -21,6 +17,8 @@ import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.CurrentRole;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
@@ -33,6 +31,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -108,7 +107,8 @@ public final class CompiledRoutine {
     }
     AccessControl access = AccessControl.of(catalog);
     int ownerId = access.getAcl(SecuredObject.of(descriptor)).ownerId();
-    return Optional.of(new CurrentRole(ownerId, access.getRoleName(ownerId, context.getSettings())));
+    return Optional.of(
+        new CurrentRole(ownerId, access.getRoleName(ownerId, context.getSettings())));
   }
 
   public boolean isVolatile() {

@@ -1,10 +1,9 @@
 package dev.muro.exec.routine;
 
-import dev.muro.types.EvaluationContext;
-
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;

@@ -30,7 +30,12 @@ final class OperatorFixture {
         };
     context =
         new TaskContext(
-            EvaluationContext.EMPTY, null, (_, _) -> List.of(), new MemoryAccount(pool), host, null);
+            EvaluationContext.EMPTY,
+            null,
+            (_, _) -> List.of(),
+            new MemoryAccount(pool),
+            host,
+            null);
   }
 
   static Expression createColumn(int index) {

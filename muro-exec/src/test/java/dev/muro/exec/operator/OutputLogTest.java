@@ -56,7 +56,8 @@ class OutputLogTest {
       createBatches(recorded).forEachRemaining(log::recordRows);
       Iterator<RowBatch> input = createBatches(repeated);
       TaskContext context =
-          new TaskContext(EvaluationContext.EMPTY, null, (_, _) -> List.of(), memory, () -> {}, null);
+          new TaskContext(
+              EvaluationContext.EMPTY, null, (_, _) -> List.of(), memory, () -> {}, null);
       Operator rest =
           log.skipRecordedRows(
               () -> input.hasNext() ? input.next() : null, context, isOrdered, failure);

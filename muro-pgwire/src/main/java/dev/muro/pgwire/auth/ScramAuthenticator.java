@@ -1,9 +1,6 @@
 package dev.muro.pgwire.auth;
 
-import java.util.Optional;
 import dev.muro.catalog.access.ScramCredential;
-import java.util.function.Supplier;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.protocol.MessageBody;
@@ -12,6 +9,8 @@ import dev.muro.pgwire.protocol.MessageWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -40,8 +39,15 @@ public final class ScramAuthenticator {
   }
 
   /** Authenticates {@code user}. An unknown user fails exactly as a wrong password does: 28P01. */
-  public void authenticate(String user, Supplier<Optional<ScramCredential>> roleCredential, MessageReader reader, MessageWriter writer) {
-    ScramCredential credential = user.equals(expectedUser) ? configuredCredential : roleCredential.get().orElseGet(() -> configuredCredential.createUnusable(user));
+  public void authenticate(
+      String user,
+      Supplier<Optional<ScramCredential>> roleCredential,
+      MessageReader reader,
+      MessageWriter writer) {
+    ScramCredential credential =
+        user.equals(expectedUser)
+            ? configuredCredential
+            : roleCredential.get().orElseGet(() -> configuredCredential.createUnusable(user));
     writer.writeAuthentication(AUTHENTICATION_SASL, MECHANISM + "\0\0");
     writer.flush();
     MessageBody initialResponse = reader.readAuthenticationMessage();

@@ -1,8 +1,8 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.common.MuroException;
 import java.util.HashMap;
 import java.util.Map;
-import dev.muro.common.MuroException;
 
 /** Records the events that concern security. Thread-safe, and never blocks. */
 @FunctionalInterface

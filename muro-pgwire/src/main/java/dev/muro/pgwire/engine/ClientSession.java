@@ -21,7 +21,17 @@ public interface ClientSession {
       @Nullable Long queryStartMicros,
       String query) {
     public Activity hideQuery() {
-      return new Activity(processId, database, user, userId, applicationName, state, startMicros, null, null, "<insufficient privilege>");
+      return new Activity(
+          processId,
+          database,
+          user,
+          userId,
+          applicationName,
+          state,
+          startMicros,
+          null,
+          null,
+          "<insufficient privilege>");
     }
   }
 

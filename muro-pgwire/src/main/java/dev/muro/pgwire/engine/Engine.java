@@ -1,8 +1,7 @@
 package dev.muro.pgwire.engine;
 
-import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.Catalog;
-
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.Identifiers;

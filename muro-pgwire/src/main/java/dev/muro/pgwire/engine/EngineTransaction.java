@@ -1,8 +1,6 @@
 package dev.muro.pgwire.engine;
 
 import dev.muro.catalog.access.AccessControl;
-
-import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;

@@ -1,11 +1,10 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.types.CurrentRole;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.DateTimes;
 import dev.muro.types.SessionValues;
 import java.time.Instant;

@@ -1,11 +1,9 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.catalog.access.AccessControl;
-import dev.muro.pgwire.engine.Engine;
-import java.util.Optional;
-
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.settings.Settings;
@@ -17,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -168,7 +167,14 @@ final class SessionCommands {
   void setVariable(String name, @Nullable String value, boolean local) {
     String newValue = value != null ? value : initialSettings.getValues().getOrDefault(name, "");
     SessionState changed =
-        transactions.getState().withSettings(settings -> name.equals(SessionValues.ROLE) ? settings.withRole(newValue, this::awaitAccessControl) : settings.withValue(name, newValue), local);
+        transactions
+            .getState()
+            .withSettings(
+                settings ->
+                    name.equals(SessionValues.ROLE)
+                        ? settings.withRole(newValue, this::awaitAccessControl)
+                        : settings.withValue(name, newValue),
+                local);
     if (name.equals(Settings.TRANSACTION_READ_ONLY)) {
       setReadOnly(changed.settings().getValue(name).equals("on"));
     } else {
@@ -177,14 +183,19 @@ final class SessionCommands {
   }
 
   private AccessControl awaitAccessControl() {
-    return (transactions.hasEngineTransaction() ? transactions.getEngineTransaction().findOwnAccessControl() : Optional.<AccessControl>empty())
+    return (transactions.hasEngineTransaction()
+            ? transactions.getEngineTransaction().findOwnAccessControl()
+            : Optional.<AccessControl>empty())
         .orElseGet(engine::awaitAccessControl);
   }
 
   private void resetVariables(@Nullable String name) {
     if (name == null) {
       transactions.setState(
-          transactions.getState().withSettings(settings -> initialSettings.withNamesOf(settings).withRoleOf(settings), false));
+          transactions
+              .getState()
+              .withSettings(
+                  settings -> initialSettings.withNamesOf(settings).withRoleOf(settings), false));
     } else if (!name.equals(SessionValues.USER)) {
       setVariable(name, null, false);
     }
@@ -242,7 +253,8 @@ final class SessionCommands {
             SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
       }
       objects.getStatements().clear();
-      transactions.setState(transactions.getState().withSettings(initialSettings::withNamesOf, false));
+      transactions.setState(
+          transactions.getState().withSettings(initialSettings::withNamesOf, false));
     }
     if (target.equals("ALL") || target.equals("SEQUENCES")) {
       objects.getSequenceValues().clear();

@@ -1,8 +1,7 @@
 package dev.muro.pgwire.session;
 
-import dev.muro.pgwire.engine.ClientSession;
-
 import dev.muro.pgwire.engine.Cancellation;
+import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.types.EvaluationContext;
@@ -83,7 +82,11 @@ final class SessionFunctions implements SessionAccess {
 
   @Override
   public @Nullable Integer findUserId(int processId) {
-    return directory.listActivities().stream().filter(activity -> activity.processId() == processId).map(ClientSession.Activity::userId).findFirst().orElse(null);
+    return directory.listActivities().stream()
+        .filter(activity -> activity.processId() == processId)
+        .map(ClientSession.Activity::userId)
+        .findFirst()
+        .orElse(null);
   }
 
   @Override

@@ -1,8 +1,7 @@
 package dev.muro.pgwire.settings;
 
-import dev.muro.types.CurrentRole;
-
 import dev.muro.common.MuroException;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.QuerySettings;
 import dev.muro.types.SessionValues;
 import java.util.Collections;

@@ -1,12 +1,10 @@
 package dev.muro.pgwire.settings;
 
-import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.Catalog;
-import dev.muro.types.CurrentRole;
-import java.util.function.Supplier;
-
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionValues;
 import dev.muro.types.function.UnsupportedBuiltIns;
@@ -17,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,28 +104,52 @@ public final class Settings {
   }
 
   /**
-   * Returns a copy after SET ROLE {@code name}, or fails with 22023 or 42501. The bootstrap user's return to
-   * its own role does not call {@code accessSource}.
+   * Returns a copy after SET ROLE {@code name}, or fails with 22023 or 42501. The bootstrap user's
+   * return to its own role does not call {@code accessSource}.
    */
   public Settings withRole(String name, Supplier<AccessControl> accessSource) {
     int userId = CurrentRole.parseId(values, SessionValues.USER_ID);
     boolean isReset = name.equals(SessionValues.NO_ROLE);
-    AccessControl access = isReset && userId == CurrentRole.BOOTSTRAP_ID ? AccessControl.of(Catalog.EMPTY) : accessSource.get();
-    int newRoleId = isReset ? userId : access.findRole(name, values)
-        .orElseThrow(() -> new MuroException(SqlState.INVALID_PARAMETER_VALUE, "role \"" + name + "\" does not exist")).id();
+    AccessControl access =
+        isReset && userId == CurrentRole.BOOTSTRAP_ID
+            ? AccessControl.of(Catalog.EMPTY)
+            : accessSource.get();
+    int newRoleId =
+        isReset
+            ? userId
+            : access
+                .findRole(name, values)
+                .orElseThrow(
+                    () ->
+                        new MuroException(
+                            SqlState.INVALID_PARAMETER_VALUE,
+                            "role \"" + name + "\" does not exist"))
+                .id();
     if (!isReset && !access.isMemberOf(userId, newRoleId)) {
-      throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + name + "\"");
+      throw new MuroException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to set role \"" + name + "\"");
     }
-    return replaceRole(name, Integer.toString(newRoleId), access.isSuperuser(newRoleId) ? "on" : "off");
+    return replaceRole(
+        name, Integer.toString(newRoleId), access.isSuperuser(newRoleId) ? "on" : "off");
   }
 
   public Settings withRoleOf(Settings other) {
-    return replaceRole(other.getValue(SessionValues.ROLE), other.getValue(SessionValues.ROLE_ID), other.getValue(SessionValues.IS_SUPERUSER));
+    return replaceRole(
+        other.getValue(SessionValues.ROLE),
+        other.getValue(SessionValues.ROLE_ID),
+        other.getValue(SessionValues.IS_SUPERUSER));
   }
 
   private Settings replaceRole(String name, String id, String isSuperuser) {
     Map<String, String> newValues = new HashMap<>(values);
-    newValues.putAll(Map.of(SessionValues.ROLE, name, SessionValues.ROLE_ID, id, SessionValues.IS_SUPERUSER, isSuperuser));
+    newValues.putAll(
+        Map.of(
+            SessionValues.ROLE,
+            name,
+            SessionValues.ROLE_ID,
+            id,
+            SessionValues.IS_SUPERUSER,
+            isSuperuser));
     return new Settings(newValues);
   }
 

@@ -264,7 +264,14 @@ public final class SequenceAllocator {
   /** Returns the stored {@code counter} without its references to nodes, for another cluster. */
   public static Bytes detachCounter(Bytes counter) {
     Counter stored = SequenceCounters.COUNTER_CODEC.decode(counter);
-    return SequenceCounters.COUNTER_CODEC.encode(new Counter(stored.value(), stored.isCalled(), stored.epoch(), List.of(), stored.fallbacks(), null));
+    return SequenceCounters.COUNTER_CODEC.encode(
+        new Counter(
+            stored.value(),
+            stored.isCalled(),
+            stored.epoch(),
+            List.of(),
+            stored.fallbacks(),
+            null));
   }
 
   /** Returns once no node issues values from a block that precedes the epoch of {@code counter}. */

@@ -1,13 +1,11 @@
 package dev.muro.schema.store;
 
-import dev.muro.common.BytesReader;
-import dev.muro.txn.api.ReadResult;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.Codec;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -18,6 +16,7 @@ import dev.muro.schema.rewrite.RewriteProtocol.CountTransactions;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -97,14 +96,25 @@ public final class DroppedSpanCollector {
     return isCleared;
   }
 
-  /** Clears {@code dropped}, or returns false if a backup, or a snapshot at a reachable node, may read it. */
+  /**
+   * Clears {@code dropped}, or returns false if a backup, or a snapshot at a reachable node, may
+   * read it.
+   */
   public boolean tryClearSpans(DroppedSpans dropped) {
     DroppedSpans unused = selectUnusedSpans(dropped);
     if (unused.spans().isEmpty()) {
       return true;
     }
-    ReadResult holds = context.store().readFresh(new ReadRequest.Scan(SystemKeys.CLEARING_HOLDS, false, MAX_RECORDS_PER_ROUND, MAX_BYTES_PER_ROUND)).value();
-    if (holds.resumeSpan() != null || holds.rows().stream().anyMatch(hold -> new BytesReader(hold.value()).readLong() < dropped.version())) {
+    ReadResult holds =
+        context
+            .store()
+            .readFresh(
+                new ReadRequest.Scan(
+                    SystemKeys.CLEARING_HOLDS, false, MAX_RECORDS_PER_ROUND, MAX_BYTES_PER_ROUND))
+            .value();
+    if (holds.resumeSpan() != null
+        || holds.rows().stream()
+            .anyMatch(hold -> new BytesReader(hold.value()).readLong() < dropped.version())) {
       return false;
     }
     CountTransactions request =

@@ -1,13 +1,12 @@
 package dev.muro.schema.store;
 
-import dev.muro.common.BytesWriter;
-import java.util.List;
-
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.schema.rewrite.DroppedColumnEraser;
 import java.util.HexFormat;
+import java.util.List;
 
 /** The keys in the system group. */
 public final class SystemKeys {
@@ -24,7 +23,8 @@ public final class SystemKeys {
   public static final Bytes CATALOG_VERSION = StorageKeys.createKey(1, Bytes.ofUtf8("version"));
 
   /** The next key space that a bulk load can reserve. */
-  public static final Bytes RESERVED_KEY_SPACES = StorageKeys.createKey(1, Bytes.ofUtf8("reserved"));
+  public static final Bytes RESERVED_KEY_SPACES =
+      StorageKeys.createKey(1, Bytes.ofUtf8("reserved"));
 
   /** The records of {@link DroppedSpanCollector}, in the order of their versions. */
   public static final Span DROPPED_SPANS =
@@ -38,11 +38,16 @@ public final class SystemKeys {
   static final Span CLEARING_HOLDS = Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("hold ")));
 
   /** Where a restore keeps the backup's {@link #CATALOG} until all rows are written. */
-  public static final Bytes RESTORED_CATALOG = StorageKeys.createKey(1, Bytes.ofUtf8("restored catalog"));
+  public static final Bytes RESTORED_CATALOG =
+      StorageKeys.createKey(1, Bytes.ofUtf8("restored catalog"));
 
   /** The keys that belong to the database, and not to the cluster that stores it. */
-  public static final List<Span> DATABASE_SPANS = List.of(Span.ofKey(CATALOG), Span.ofKey(RESERVED_KEY_SPACES), Span.ofPrefix(createBatchKey("")),
-      Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("sequence "))));
+  public static final List<Span> DATABASE_SPANS =
+      List.of(
+          Span.ofKey(CATALOG),
+          Span.ofKey(RESERVED_KEY_SPACES),
+          Span.ofPrefix(createBatchKey("")),
+          Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("sequence "))));
 
   private SystemKeys() {}
 

@@ -1,33 +1,52 @@
 package dev.muro.server.admin;
 
-import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.BackupService;
-import java.time.temporal.ChronoUnit;
+import dev.muro.backup.repository.BackupLocation;
+import dev.muro.types.SqlType;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.muro.types.SqlType;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** The procedures behind {@code muro backup} and {@code muro restore}. */
 final class BackupProcedures {
-  private static final List<String> OPTION_NAMES = Stream.concat(Stream.of(BackupLocation.KEY_OPTION), BackupLocation.S3_OPTIONS.stream()).toList();
+  private static final List<String> OPTION_NAMES =
+      Stream.concat(Stream.of(BackupLocation.KEY_OPTION), BackupLocation.S3_OPTIONS.stream())
+          .toList();
 
   private BackupProcedures() {}
 
   static List<ProcedureDefinition> defineProcedures(BackupService backups) {
-    ProcedureDefinition backup = ProcedureDefinition.ofCommand("backup", arguments -> {
-      if (arguments.findValue("continuous", Boolean.class).orElse(false)) {
-        backups.startArchive(parseLocation(arguments));
-      } else {
-        backups.takeSnapshot(parseLocation(arguments));
-      }
-    }).addParameter("location", SqlType.TEXT).addOptionalParameter("continuous", SqlType.BOOLEAN);
-    ProcedureDefinition restore = new ProcedureDefinition("restore", arguments -> List.<@Nullable Object[]>of(new Object[] {
-        backups.restoreBackup(parseLocation(arguments), arguments.findValue("at", Instant.class).orElse(null)).truncatedTo(ChronoUnit.MICROS)}))
-        .addParameter("location", SqlType.TEXT).addOptionalParameter("at", SqlType.TIMESTAMPTZ).addColumn("restored_time", SqlType.TIMESTAMPTZ);
+    ProcedureDefinition backup =
+        ProcedureDefinition.ofCommand(
+                "backup",
+                arguments -> {
+                  if (arguments.findValue("continuous", Boolean.class).orElse(false)) {
+                    backups.startArchive(parseLocation(arguments));
+                  } else {
+                    backups.takeSnapshot(parseLocation(arguments));
+                  }
+                })
+            .addParameter("location", SqlType.TEXT)
+            .addOptionalParameter("continuous", SqlType.BOOLEAN);
+    ProcedureDefinition restore =
+        new ProcedureDefinition(
+                "restore",
+                arguments ->
+                    List.<@Nullable Object[]>of(
+                        new Object[] {
+                          backups
+                              .restoreBackup(
+                                  parseLocation(arguments),
+                                  arguments.findValue("at", Instant.class).orElse(null))
+                              .truncatedTo(ChronoUnit.MICROS)
+                        }))
+            .addParameter("location", SqlType.TEXT)
+            .addOptionalParameter("at", SqlType.TIMESTAMPTZ)
+            .addColumn("restored_time", SqlType.TIMESTAMPTZ);
     for (String name : OPTION_NAMES) {
       backup.addOptionalParameter(name, SqlType.TEXT);
       restore.addOptionalParameter(name, SqlType.TEXT);
@@ -37,7 +56,9 @@ final class BackupProcedures {
 
   private static BackupLocation parseLocation(ProcedureDefinition.Arguments arguments) {
     Map<String, String> options = new LinkedHashMap<>();
-    OPTION_NAMES.forEach(name -> arguments.findValue(name, String.class).ifPresent(value -> options.put(name, value)));
+    OPTION_NAMES.forEach(
+        name ->
+            arguments.findValue(name, String.class).ifPresent(value -> options.put(name, value)));
     return new BackupLocation(arguments.getValue("location", String.class), options);
   }
 }

@@ -1,8 +1,7 @@
 package dev.muro.server.admin;
 
-import dev.muro.backup.BackupService;
-
 import dev.muro.allocator.AllocatorControl;
+import dev.muro.backup.BackupService;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.MuroException;

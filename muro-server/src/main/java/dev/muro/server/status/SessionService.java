@@ -1,10 +1,6 @@
 package dev.muro.server.status;
 
 import dev.muro.catalog.access.Authorizer;
-import dev.muro.types.CurrentRole;
-import dev.muro.types.EvaluationContext;
-import dev.muro.types.PrivilegeAccess;
-
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
@@ -21,7 +17,10 @@ import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.LocalSessionDirectory;
 import dev.muro.pgwire.engine.SessionDirectory;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.DateTimes;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.PrivilegeAccess;
 import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.time.Instant;
@@ -102,7 +101,8 @@ public final class SessionService implements SessionDirectory {
   }
 
   ViewDefinition<ClientSession.Activity> defineActivity(Authorizer privileges) {
-    return new ViewDefinition<>("pg_catalog", "pg_stat_activity", context -> listVisibleActivities(context, privileges))
+    return new ViewDefinition<>(
+            "pg_catalog", "pg_stat_activity", context -> listVisibleActivities(context, privileges))
         .addColumn("datname", SqlType.TEXT, ClientSession.Activity::database)
         .addColumn("pid", SqlType.INT4, row -> (long) row.processId())
         .addColumn("usename", SqlType.TEXT, ClientSession.Activity::user)
@@ -120,11 +120,19 @@ public final class SessionService implements SessionDirectory {
             row -> findNode(row.processId()).map(NodeInfo::name).orElse(null));
   }
 
-  /** Hides the statements of the sessions that the current role of {@code context} does not control. */
-  private List<ClientSession.Activity> listVisibleActivities(EvaluationContext context, PrivilegeAccess privileges) {
+  /**
+   * Hides the statements of the sessions that the current role of {@code context} does not control.
+   */
+  private List<ClientSession.Activity> listVisibleActivities(
+      EvaluationContext context, PrivilegeAccess privileges) {
     int roleId = CurrentRole.getId(context);
     return listActivities().stream()
-        .map(activity -> roleId == CurrentRole.BOOTSTRAP_ID || privileges.controlsSessionsOf(roleId, activity.userId()) ? activity : activity.hideQuery())
+        .map(
+            activity ->
+                roleId == CurrentRole.BOOTSTRAP_ID
+                        || privileges.controlsSessionsOf(roleId, activity.userId())
+                    ? activity
+                    : activity.hideQuery())
         .toList();
   }
 

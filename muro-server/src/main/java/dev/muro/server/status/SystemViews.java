@@ -1,7 +1,5 @@
 package dev.muro.server.status;
 
-import dev.muro.types.EvaluationContext;
-
 import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
@@ -10,6 +8,7 @@ import dev.muro.jobs.JobService;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,8 @@
 package dev.muro.server.status;
 
-import dev.muro.types.EvaluationContext;
-
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
 import java.util.List;

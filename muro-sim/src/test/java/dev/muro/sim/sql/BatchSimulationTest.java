@@ -2,8 +2,8 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.SiteId;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,6 +19,7 @@ class BatchSimulationTest {
 
   private SqlCluster cluster;
   private int completedCount;
+  private int moveCount;
 
   static LongStream listSeeds() {
     return SchemaSimulationTest.listSeeds().limit(Long.getLong("muro.sim.seedCount", 2));
@@ -41,7 +42,7 @@ class BatchSimulationTest {
             submitStatement(
                 "UPDATE counters SET other = other + 1 WHERE id = "
                     + cluster.getRandom().nextInt(ROW_COUNT)));
-    cluster.startClient(Duration.ofSeconds(2), () -> submitStatement(formatPlacement()));
+    cluster.startClient(Duration.ofSeconds(2), this::moveRows);
     cluster.startClient(Duration.ofSeconds(2), this::cancelJob);
     cluster.getSimulation().runFor(Duration.ofSeconds(8));
     new OverlappingFaults(cluster).runRounds(Duration.ofSeconds(30));
@@ -50,6 +51,7 @@ class BatchSimulationTest {
 
     cluster.await(callBatch());
 
+    assertThat(moveCount).isPositive();
     assertThat(completedCount).isGreaterThan(2);
     assertThat(
             cluster.runStatement(0, "SELECT batch_count, count(*) FROM counters GROUP BY 1").rows())
@@ -75,12 +77,12 @@ class BatchSimulationTest {
         cluster.pickSite(), node -> SqlSession.runTransaction(node, false, sql));
   }
 
-  private String formatPlacement() {
+  private CompletableFuture<Void> moveRows() {
     int firstId = cluster.getRandom().nextInt(ROW_COUNT);
-    return "CALL muro.place_rows('counters', '%d', '%d', '%s')"
-        .formatted(
-            firstId,
-            firstId + 2,
-            cluster.getSimulation().getTopology().getSiteName(new SiteId(cluster.pickSite())));
+    List<String> sites = cluster.pickSiteNames(3);
+    return submitStatement(
+            "CALL muro.place_rows('counters', '%d', '%d', '%s', '%s')"
+                .formatted(firstId, firstId + 2, sites.getFirst(), String.join(",", sites)))
+        .thenRun(() -> moveCount++);
   }
 }

@@ -2,7 +2,6 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.replica.Layout;
 import java.time.Duration;
@@ -110,14 +109,7 @@ class SequenceSimulationTest {
   }
 
   private String formatPlacement() {
-    List<String> sites =
-        cluster
-            .getRandom()
-            .ints(0, SqlCluster.SITE_COUNT)
-            .distinct()
-            .limit(3)
-            .mapToObj(site -> cluster.getSimulation().getTopology().getSiteName(new SiteId(site)))
-            .toList();
+    List<String> sites = cluster.pickSiteNames(3);
     return "CALL muro.place_rows('numbers', NULL, NULL, '%s', '%s', '%s')"
         .formatted(sites.getFirst(), String.join(",", sites), cluster.pickElement(sites));
   }

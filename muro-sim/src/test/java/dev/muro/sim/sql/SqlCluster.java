@@ -87,6 +87,15 @@ final class SqlCluster {
     return getRandom().nextInt(SITE_COUNT);
   }
 
+  List<String> pickSiteNames(int siteCount) {
+    return getRandom()
+        .ints(0, SITE_COUNT)
+        .distinct()
+        .limit(siteCount)
+        .mapToObj(site -> getSimulation().getTopology().getSiteName(new SiteId(site)))
+        .toList();
+  }
+
   void startStoppedNodes() {
     for (SimulatedNode machine : simulation.getNodes()) {
       if (!machine.isRunning()

@@ -1,7 +1,5 @@
 package dev.muro.sim.sql;
 
-import dev.muro.pgwire.engine.AuditLog;
-
 import dev.muro.allocator.PlannerAccess;
 import dev.muro.allocator.search.NodeResources;
 import dev.muro.catalog.Catalog;
@@ -18,6 +16,7 @@ import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.net.RelayingTransport;
 import dev.muro.net.Transport;
+import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.schema.store.CatalogCache;
@@ -85,7 +84,12 @@ final class SqlNode {
             executor,
             data,
             new SqlServices.Resources(
-                LIMITS, store, environment.disk(), HINT_BYTES, LocalStorage.TEMPORARY, AuditLog.NONE));
+                LIMITS,
+                store,
+                environment.disk(),
+                HINT_BYTES,
+                LocalStorage.TEMPORARY,
+                AuditLog.NONE));
     services = sql.engine();
     // Stops the platform threads of distributed queries. No statement here is distributed.
     services.queries().close();

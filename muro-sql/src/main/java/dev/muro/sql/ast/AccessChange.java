@@ -1,11 +1,11 @@
 package dev.muro.sql.ast;
 
+import dev.muro.catalog.access.Role;
+import dev.muro.catalog.access.SecuredObject;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
-import dev.muro.catalog.access.SecuredObject;
 
-import dev.muro.catalog.access.Role;
 /** The content of a {@link Statement.ChangeAccess}. */
 public sealed interface AccessChange {
   /** A name, or with {@code isKeyword} one of current_user, current_role and session_user. */
@@ -16,13 +16,26 @@ public sealed interface AccessChange {
    *
    * @param password empty for PASSWORD NULL
    */
-  record RoleOptions(Map<Role.Attribute, Boolean> attributes, @Nullable String password, @Nullable String validUntil) {}
+  record RoleOptions(
+      Map<Role.Attribute, Boolean> attributes,
+      @Nullable String password,
+      @Nullable String validUntil) {}
 
   /** A privilege in lower case, or "all". */
   record PrivilegeName(String name, List<String> columns) {}
 
   /** The keyword before the name of an object. */
-  enum TargetKind { TABLE, VIEW, SEQUENCE, FUNCTION, PROCEDURE, ROUTINE, TYPE, SCHEMA, DATABASE }
+  enum TargetKind {
+    TABLE,
+    VIEW,
+    SEQUENCE,
+    FUNCTION,
+    PROCEDURE,
+    ROUTINE,
+    TYPE,
+    SCHEMA,
+    DATABASE
+  }
 
   /** With {@code isWholeSchema}, {@code names} are the schemas of all objects of {@code kind}. */
   record Targets(TargetKind kind, boolean isWholeSchema, List<Statement.ObjectName> names) {}
@@ -30,7 +43,8 @@ public sealed interface AccessChange {
   /**
    * What all forms of GRANT and REVOKE share.
    *
-   * @param hasOption WITH GRANT OPTION or WITH ADMIN OPTION, or that REVOKE removes only this option
+   * @param hasOption WITH GRANT OPTION or WITH ADMIN OPTION, or that REVOKE removes only this
+   *     option
    */
   record Recipients(boolean isGrant, List<RoleName> roles, boolean hasOption, boolean cascade) {}
 
@@ -41,7 +55,8 @@ public sealed interface AccessChange {
   sealed interface ObjectChange extends AccessChange {}
 
   /** CREATE ROLE, with the {@code memberships} of IN ROLE, ROLE and ADMIN. */
-  record CreateRole(String name, RoleOptions options, List<ChangeMembers> memberships) implements RoleChange {}
+  record CreateRole(String name, RoleOptions options, List<ChangeMembers> memberships)
+      implements RoleChange {}
 
   /** ALTER ROLE. */
   record AlterRole(RoleName role, RoleOptions options) implements RoleChange {}
@@ -59,10 +74,17 @@ public sealed interface AccessChange {
   record SetPrivilegeAge(String interval) implements RoleChange {}
 
   /** GRANT or REVOKE of {@code privileges}. */
-  record ChangeGrants(List<PrivilegeName> privileges, Targets targets, Recipients recipients) implements ObjectChange {}
+  record ChangeGrants(List<PrivilegeName> privileges, Targets targets, Recipients recipients)
+      implements ObjectChange {}
 
   /** ALTER DEFAULT PRIVILEGES. */
-  record ChangeDefaults(List<RoleName> owners, List<String> schemas, List<PrivilegeName> privileges, SecuredObject.Kind kind, Recipients recipients) implements ObjectChange {}
+  record ChangeDefaults(
+      List<RoleName> owners,
+      List<String> schemas,
+      List<PrivilegeName> privileges,
+      SecuredObject.Kind kind,
+      Recipients recipients)
+      implements ObjectChange {}
 
   /** ALTER ... OWNER TO. */
   record ChangeOwner(Targets target, boolean ifExists, RoleName owner) implements ObjectChange {}

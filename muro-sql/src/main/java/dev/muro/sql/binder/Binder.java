@@ -1,8 +1,5 @@
 package dev.muro.sql.binder;
 
-import dev.muro.sql.binder.access.AccessContext;
-import dev.muro.sql.binder.access.SchemaPrivileges;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
@@ -11,6 +8,8 @@ import dev.muro.sql.BindException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlSyntaxException;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.access.AccessContext;
+import dev.muro.sql.binder.access.SchemaPrivileges;
 import dev.muro.sql.binder.ddl.SchemaBinder;
 import dev.muro.sql.binder.dml.DataStatementBinder;
 import dev.muro.sql.binder.dml.ModificationBinder;

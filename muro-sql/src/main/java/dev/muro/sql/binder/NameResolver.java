@@ -1,11 +1,5 @@
 package dev.muro.sql.binder;
 
-import java.util.Collection;
-import dev.muro.catalog.access.Privilege;
-import dev.muro.catalog.access.Requirement;
-import dev.muro.catalog.access.Requirements;
-import dev.muro.catalog.access.SecuredObject;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
@@ -15,6 +9,10 @@ import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
+import dev.muro.catalog.access.Requirements;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
@@ -31,6 +29,7 @@ import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.function.SystemRelations;
+import java.util.Collection;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -114,17 +113,28 @@ public final class NameResolver {
     return new Dependencies(dependencies, new Requirements(catalog, requirements));
   }
 
-  /** Records that the statement needs {@code privilege}. In a view's text, its owner needs those on relations. */
+  /**
+   * Records that the statement needs {@code privilege}. In a view's text, its owner needs those on
+   * relations.
+   */
   public void requirePrivilege(SecuredObject object, Privilege privilege, int columnIndex) {
     if (view == null && object.kind() != SecuredObject.Kind.SYSTEM) {
-      requirements.add(new Requirement(null, SecuredObject.PUBLIC_SCHEMA, Privilege.USAGE, Requirement.ANY_COLUMN));
+      requirements.add(
+          new Requirement(
+              null, SecuredObject.PUBLIC_SCHEMA, Privilege.USAGE, Requirement.ANY_COLUMN));
     }
-    String viewName = view != null && privilege != Privilege.EXECUTE && view.equals(catalog.views().get(view.name())) ? view.name() : null;
+    String viewName =
+        view != null
+                && privilege != Privilege.EXECUTE
+                && view.equals(catalog.views().get(view.name()))
+            ? view.name()
+            : null;
     requirements.add(new Requirement(viewName, object, privilege, columnIndex));
   }
 
   /** As above, for each of {@code columnIndexes}, or for any column if there is none. */
-  public void requireTablePrivilege(String relationName, Privilege privilege, Collection<Integer> columnIndexes) {
+  public void requireTablePrivilege(
+      String relationName, Privilege privilege, Collection<Integer> columnIndexes) {
     SecuredObject relation = SecuredObject.ofTable(relationName);
     requirePrivilege(relation, privilege, Requirement.ANY_COLUMN);
     columnIndexes.forEach(index -> requirePrivilege(relation, privilege, index));

@@ -1,27 +1,26 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.access.Role;
+import dev.muro.catalog.access.SecuredObject;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.AccessChange;
+import dev.muro.sql.ast.AccessChange.ChangeMembers;
+import dev.muro.sql.ast.AccessChange.PrivilegeName;
+import dev.muro.sql.ast.AccessChange.Recipients;
+import dev.muro.sql.ast.AccessChange.RoleName;
+import dev.muro.sql.ast.AccessChange.RoleOptions;
+import dev.muro.sql.ast.AccessChange.TargetKind;
+import dev.muro.sql.ast.AccessChange.Targets;
+import dev.muro.sql.ast.Statement;
 import java.util.ArrayList;
-import java.util.function.BooleanSupplier;
 import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import org.jspecify.annotations.Nullable;
-import dev.muro.catalog.access.SecuredObject;
-import dev.muro.sql.SqlErrors;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
-
-import dev.muro.sql.ast.AccessChange.RoleName;
-import dev.muro.sql.ast.AccessChange.RoleOptions;
-import dev.muro.sql.ast.AccessChange.PrivilegeName;
-import dev.muro.sql.ast.AccessChange.TargetKind;
-import dev.muro.sql.ast.AccessChange.Targets;
-import dev.muro.sql.ast.AccessChange.Recipients;
-import dev.muro.sql.ast.AccessChange.ChangeMembers;
-import dev.muro.catalog.access.Role;
-import dev.muro.sql.ast.Statement;
+import org.jspecify.annotations.Nullable;
 
 /** Parses the statements about roles, owners and privileges. */
 record AccessParser(TokenStream tokens, ObjectParser objects) {
@@ -36,11 +35,14 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
       }
       if (tokens.accept("drop", noun)) {
         boolean ifExists = tokens.accept("if", "exists");
-        return new Statement.ChangeAccess("DROP ROLE", new AccessChange.DropRoles(tokens.parseList(tokens::parseIdentifier), ifExists));
+        return new Statement.ChangeAccess(
+            "DROP ROLE",
+            new AccessChange.DropRoles(tokens.parseList(tokens::parseIdentifier), ifExists));
       }
     }
     if (tokens.isAt("grant") || tokens.isAt("revoke")) {
-      return new Statement.ChangeAccess(tokens.peek().text().toUpperCase(Locale.ROOT), parseGrant());
+      return new Statement.ChangeAccess(
+          tokens.peek().text().toUpperCase(Locale.ROOT), parseGrant());
     }
     if (tokens.accept("alter", "default", "privileges")) {
       return new Statement.ChangeAccess("ALTER DEFAULT PRIVILEGES", parseDefaults());
@@ -48,12 +50,14 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
     if (tokens.accept("reassign", "owned", "by")) {
       List<RoleName> oldOwners = tokens.parseList(this::parseRole);
       tokens.expect("to");
-      return new Statement.ChangeAccess("REASSIGN OWNED", new AccessChange.ReassignOwned(oldOwners, parseRole()));
+      return new Statement.ChangeAccess(
+          "REASSIGN OWNED", new AccessChange.ReassignOwned(oldOwners, parseRole()));
     }
     tokens.rejectUnsupported("drop", "owned");
     if (tokens.accept("alter", "system", "set", "muro", ".", "max_privilege_age")) {
       tokens.acceptAny("to", "=");
-      return new Statement.ChangeAccess("ALTER SYSTEM", new AccessChange.SetPrivilegeAge(tokens.expectKind(Token.Kind.STRING)));
+      return new Statement.ChangeAccess(
+          "ALTER SYSTEM", new AccessChange.SetPrivilegeAge(tokens.expectKind(Token.Kind.STRING)));
     }
     return isAtOwnerChange() ? parseOwnerChange() : null;
   }
@@ -61,17 +65,24 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
   private AccessChange parseCreateRole(boolean isUser) {
     String name = tokens.parseIdentifier();
     List<ChangeMembers> memberships = new ArrayList<>();
-    RoleOptions options = parseRoleOptions(isUser, () -> parseMembership(new RoleName(name, false), memberships));
+    RoleOptions options =
+        parseRoleOptions(isUser, () -> parseMembership(new RoleName(name, false), memberships));
     return new AccessChange.CreateRole(name, options, List.copyOf(memberships));
   }
 
   private boolean parseMembership(RoleName role, List<ChangeMembers> memberships) {
     boolean isAdmin = tokens.isAt("admin");
     if (tokens.accept("in", "role") || tokens.accept("in", "group")) {
-      return memberships.add(new ChangeMembers(tokens.parseList(this::parseRole), new Recipients(true, List.of(role), false, false)));
+      return memberships.add(
+          new ChangeMembers(
+              tokens.parseList(this::parseRole),
+              new Recipients(true, List.of(role), false, false)));
     }
     return tokens.acceptAny("role", "user", "admin")
-        && memberships.add(new ChangeMembers(List.of(role), new Recipients(true, tokens.parseList(this::parseRole), isAdmin, false)));
+        && memberships.add(
+            new ChangeMembers(
+                List.of(role),
+                new Recipients(true, tokens.parseList(this::parseRole), isAdmin, false)));
   }
 
   private AccessChange parseAlterRole() {
@@ -82,7 +93,9 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
     }
     boolean addsUsers = tokens.accept("add", "user");
     if (addsUsers || tokens.accept("drop", "user")) {
-      return new ChangeMembers(List.of(role), new Recipients(addsUsers, tokens.parseList(this::parseRole), false, false));
+      return new ChangeMembers(
+          List.of(role),
+          new Recipients(addsUsers, tokens.parseList(this::parseRole), false, false));
     }
     if (tokens.acceptAny("set", "reset", "in")) {
       throw SqlErrors.createUnsupported("ALTER ROLE ... SET");
@@ -96,7 +109,8 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
     Map<String, String> texts = new HashMap<>();
     while (!tokens.isAtStatementEnd()) {
       if (tokens.accept("password") || tokens.accept("encrypted", "password")) {
-        addOption(texts, "password", tokens.accept("null") ? "" : tokens.expectKind(Token.Kind.STRING));
+        addOption(
+            texts, "password", tokens.accept("null") ? "" : tokens.expectKind(Token.Kind.STRING));
       } else if (tokens.accept("valid", "until")) {
         addOption(texts, "until", tokens.expectKind(Token.Kind.STRING));
       } else if (tokens.accept("connection", "limit")) {
@@ -133,36 +147,54 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
 
   private RoleName parseRole() {
     String text = tokens.peek().text();
-    return tokens.acceptAny("current_user", "current_role", "session_user") ? new RoleName(text, true) : new RoleName(tokens.parseIdentifier(), false);
+    return tokens.acceptAny("current_user", "current_role", "session_user")
+        ? new RoleName(text, true)
+        : new RoleName(tokens.parseIdentifier(), false);
   }
 
   private AccessChange parseGrant() {
     boolean isGrant = tokens.next().is("grant");
-    boolean revokesOption = !isGrant && (tokens.accept("grant", "option", "for") || tokens.accept("admin", "option", "for"));
+    boolean revokesOption =
+        !isGrant
+            && (tokens.accept("grant", "option", "for") || tokens.accept("admin", "option", "for"));
     List<PrivilegeName> privileges = tokens.parseList(this::parsePrivilege);
     return tokens.accept("on")
-        ? new AccessChange.ChangeGrants(privileges, parseTargets(), parseRecipients(isGrant, revokesOption, "grant"))
-        : new ChangeMembers(privileges.stream().map(group -> new RoleName(group.name(), false)).toList(), parseRecipients(isGrant, revokesOption, "admin"));
+        ? new AccessChange.ChangeGrants(
+            privileges, parseTargets(), parseRecipients(isGrant, revokesOption, "grant"))
+        : new ChangeMembers(
+            privileges.stream().map(group -> new RoleName(group.name(), false)).toList(),
+            parseRecipients(isGrant, revokesOption, "admin"));
   }
 
   private PrivilegeName parsePrivilege() {
-    return new PrivilegeName(tokens.accept("all", "privileges") ? "all" : tokens.parseLabel(), tokens.parseOptionalColumnList());
+    return new PrivilegeName(
+        tokens.accept("all", "privileges") ? "all" : tokens.parseLabel(),
+        tokens.parseOptionalColumnList());
   }
 
   private Targets parseTargets() {
-    for (TargetKind kind : List.of(TargetKind.TABLE, TargetKind.SEQUENCE, TargetKind.FUNCTION, TargetKind.PROCEDURE, TargetKind.ROUTINE)) {
+    for (TargetKind kind :
+        List.of(
+            TargetKind.TABLE,
+            TargetKind.SEQUENCE,
+            TargetKind.FUNCTION,
+            TargetKind.PROCEDURE,
+            TargetKind.ROUTINE)) {
       if (tokens.accept("all", kind.name().toLowerCase(Locale.ROOT) + "s", "in", "schema")) {
         return new Targets(kind, true, tokens.parseList(this::parseTargetName));
       }
     }
     TargetKind kind = null;
     if (tokens.peek(1).isIdentifier()) {
-      if (Stream.of("type", "domain", "language", "large", "foreign", "tablespace", "parameter").anyMatch(tokens::isAt)) {
-        throw SqlErrors.createUnsupported("a privilege on " + tokens.peek().text().toUpperCase(Locale.ROOT));
+      if (Stream.of("type", "domain", "language", "large", "foreign", "tablespace", "parameter")
+          .anyMatch(tokens::isAt)) {
+        throw SqlErrors.createUnsupported(
+            "a privilege on " + tokens.peek().text().toUpperCase(Locale.ROOT));
       }
       kind = tokens.acceptConstant(TargetKind.values());
     }
-    return new Targets(kind == null ? TargetKind.TABLE : kind, false, tokens.parseList(this::parseTargetName));
+    return new Targets(
+        kind == null ? TargetKind.TABLE : kind, false, tokens.parseList(this::parseTargetName));
   }
 
   private Statement.ObjectName parseTargetName() {
@@ -171,13 +203,19 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
 
   private Recipients parseRecipients(boolean isGrant, boolean revokesOption, String optionName) {
     tokens.expect(isGrant ? "to" : "from");
-    List<RoleName> roles = tokens.parseList(() -> {
-      tokens.accept("group");
-      return parseRole();
-    });
+    List<RoleName> roles =
+        tokens.parseList(
+            () -> {
+              tokens.accept("group");
+              return parseRole();
+            });
     boolean hasOption = isGrant ? tokens.accept("with", optionName, "option") : revokesOption;
     tokens.rejectUnsupported("granted", "by");
-    return new Recipients(isGrant, roles, hasOption, !isGrant && !tokens.accept("restrict") && tokens.accept("cascade"));
+    return new Recipients(
+        isGrant,
+        roles,
+        hasOption,
+        !isGrant && !tokens.accept("restrict") && tokens.accept("cascade"));
   }
 
   private AccessChange parseDefaults() {
@@ -204,16 +242,24 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
     } else {
       tokens.expect("tables");
     }
-    return new AccessChange.ChangeDefaults(owners, schemas, privileges, kind, parseRecipients(isGrant, revokesOption, "grant"));
+    return new AccessChange.ChangeDefaults(
+        owners, schemas, privileges, kind, parseRecipients(isGrant, revokesOption, "grant"));
   }
 
-  /** Looks for OWNER TO at the end of an ALTER that neither renames a column called owner nor has several clauses. */
+  /**
+   * Looks for OWNER TO at the end of an ALTER that neither renames a column called owner nor has
+   * several clauses.
+   */
   private boolean isAtOwnerChange() {
     int length = 0;
-    while (tokens.isAt("alter") && !tokens.peek(length).is(";") && tokens.peek(length).kind() != Token.Kind.END) {
+    while (tokens.isAt("alter")
+        && !tokens.peek(length).is(";")
+        && tokens.peek(length).kind() != Token.Kind.END) {
       length++;
     }
-    return length >= 6 && tokens.peek(length - 3).is("owner") && tokens.peek(length - 2).is("to")
+    return length >= 6
+        && tokens.peek(length - 3).is("owner")
+        && tokens.peek(length - 2).is("to")
         && Stream.of("rename", "column", "constraint", ",").noneMatch(tokens.peek(length - 4)::is);
   }
 
@@ -228,6 +274,7 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
     tokens.accept("only");
     Targets target = new Targets(kind, false, List.of(parseTargetName()));
     tokens.expect("owner", "to");
-    return new Statement.ChangeAccess(commandTag, new AccessChange.ChangeOwner(target, ifExists, parseRole()));
+    return new Statement.ChangeAccess(
+        commandTag, new AccessChange.ChangeOwner(target, ifExists, parseRole()));
   }
 }

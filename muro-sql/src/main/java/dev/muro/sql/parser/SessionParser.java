@@ -1,11 +1,10 @@
 package dev.muro.sql.parser;
 
-import dev.muro.types.SessionValues;
-
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
 import dev.muro.types.Identifiers;
+import dev.muro.types.SessionValues;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 

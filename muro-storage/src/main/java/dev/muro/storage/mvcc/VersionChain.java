@@ -94,9 +94,14 @@ final class VersionChain {
     return value;
   }
 
-  /** Returns when the version of {@code stored} that a read at {@code timestamp} sees was written, or 0 for its oldest. */
+  /**
+   * Returns when the version of {@code stored} that a read at {@code timestamp} sees was written,
+   * or 0 for its oldest.
+   */
   static long findVersionTimestamp(Bytes stored, long timestamp) {
-    for (int offset = LINKS_OFFSET; offset < getValueOffset(stored); offset = getLinkEnd(stored, offset)) {
+    for (int offset = LINKS_OFFSET;
+        offset < getValueOffset(stored);
+        offset = getLinkEnd(stored, offset)) {
       if (VersionCodec.readLong(stored, offset) <= timestamp) {
         return VersionCodec.readLong(stored, offset);
       }

@@ -76,8 +76,17 @@ final class MvccTest {
       checkScan(drawSpan(), timestamp, Direction.REVERSE);
       checkCursor(timestamp);
       assertThat(KeyVersion.listVersions(store, key, timestamp))
-          .isEqualTo(model.getOrDefault(key, new TreeMap<>()).tailMap(timestamp, false).reversed().entrySet().stream()
-              .map(version -> new KeyVersion(key, version.getKey(), version.getValue().orElse(null))).toList());
+          .isEqualTo(
+              model
+                  .getOrDefault(key, new TreeMap<>())
+                  .tailMap(timestamp, false)
+                  .reversed()
+                  .entrySet()
+                  .stream()
+                  .map(
+                      version ->
+                          new KeyVersion(key, version.getKey(), version.getValue().orElse(null)))
+                  .toList());
     }
   }
 

@@ -1,7 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.api.SnapshotTooOldException;
-
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -12,6 +10,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.GroupUnavailableException;
+import dev.muro.txn.api.SnapshotTooOldException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.txn.api.UnprovenAgeException;
 import dev.muro.txn.api.WorkloadObserver;

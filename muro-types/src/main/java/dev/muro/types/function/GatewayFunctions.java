@@ -1,9 +1,5 @@
 package dev.muro.types.function;
 
-import dev.muro.types.CurrentRole;
-import dev.muro.types.PrivilegeAccess;
-import dev.muro.types.SessionValues;
-
 import static dev.muro.types.TypeKind.ANY;
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT8;
@@ -14,10 +10,12 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.CatalogAccess;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.PendingRowAccess;
+import dev.muro.types.PrivilegeAccess;
 import dev.muro.types.ReplacedRowAccess;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.RoutineSearchPath;
@@ -25,6 +23,7 @@ import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceAccess;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
+import dev.muro.types.SessionValues;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -86,11 +85,7 @@ public final class GatewayFunctions {
     functions.addVolatile("setval", List.of(TEXT, INT8), INT8, GatewayFunctions::setSequenceValue);
     functions.addVolatile(
         "setval", List.of(TEXT, INT8, BOOLEAN), INT8, GatewayFunctions::setSequenceValue);
-    functions.addVolatile(
-        "currval",
-        List.of(TEXT),
-        INT8,
-        GatewayFunctions::getCurrentValue);
+    functions.addVolatile("currval", List.of(TEXT), INT8, GatewayFunctions::getCurrentValue);
     functions.addVolatile(
         "lastval",
         List.of(),
@@ -164,7 +159,9 @@ public final class GatewayFunctions {
   }
 
   public static boolean isGatewayFunction(String name) {
-    return SEQUENCE_FUNCTION_NAMES.contains(name) || OTHER_NAMES.contains(name) || PrivilegeFunctions.NAMES.contains(name);
+    return SEQUENCE_FUNCTION_NAMES.contains(name)
+        || OTHER_NAMES.contains(name)
+        || PrivilegeFunctions.NAMES.contains(name);
   }
 
   public static boolean callsGatewayFunction(Expression expression) {
@@ -309,18 +306,29 @@ public final class GatewayFunctions {
   }
 
   /** Returns the name of the sequence in {@code values}, or fails with 42501. */
-  private static String authorizeSequence(String functionName, Object[] values, EvaluationContext context) {
+  private static String authorizeSequence(
+      String functionName, Object[] values, EvaluationContext context) {
     String name = parseRelationName((String) values[0]);
     int roleId = CurrentRole.getId(context);
     if (roleId != CurrentRole.BOOTSTRAP_ID) {
-      context.getAttachment(PrivilegeAccess.class).checkSequenceCall(roleId, functionName, context.getAttachment(SequenceAccess.class).getSequenceId(name));
+      context
+          .getAttachment(PrivilegeAccess.class)
+          .checkSequenceCall(
+              roleId,
+              functionName,
+              context.getAttachment(SequenceAccess.class).getSequenceId(name));
     }
     return name;
   }
 
   private static Object getCurrentValue(Object[] values, EvaluationContext context) {
-    long sequenceId = context.getAttachment(SequenceAccess.class).getSequenceId(authorizeSequence("currval", values, context));
-    return requireDefined(getSequenceValues(context).findCurrentValue(sequenceId), "currval of sequence " + values[0]);
+    long sequenceId =
+        context
+            .getAttachment(SequenceAccess.class)
+            .getSequenceId(authorizeSequence("currval", values, context));
+    return requireDefined(
+        getSequenceValues(context).findCurrentValue(sequenceId),
+        "currval of sequence " + values[0]);
   }
 
   private static Object takeNextValue(Object[] values, EvaluationContext context) {
@@ -363,8 +371,11 @@ public final class GatewayFunctions {
     if (!(values[0] instanceof String name)) {
       throw new MuroException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
     }
-    if (name.equalsIgnoreCase(SessionValues.ROLE) && context.findAttachment(CurrentRole.class) != null) {
-      throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "cannot set parameter \"role\" within security-definer function");
+    if (name.equalsIgnoreCase(SessionValues.ROLE)
+        && context.findAttachment(CurrentRole.class) != null) {
+      throw new MuroException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "cannot set parameter \"role\" within security-definer function");
     }
     RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
     if (routinePath != null
@@ -412,9 +423,15 @@ public final class GatewayFunctions {
       long processId, boolean terminates, EvaluationContext context) {
     SessionAccess session = context.getAttachment(SessionAccess.class);
     int roleId = CurrentRole.getId(context);
-    Integer userId = roleId == CurrentRole.BOOTSTRAP_ID ? Integer.valueOf(roleId) : session.findUserId((int) processId);
-    if (userId != null && roleId != userId && !context.getAttachment(PrivilegeAccess.class).controlsSessionsOf(roleId, userId)) {
-      throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to signal PID " + processId);
+    Integer userId =
+        roleId == CurrentRole.BOOTSTRAP_ID
+            ? Integer.valueOf(roleId)
+            : session.findUserId((int) processId);
+    if (userId != null
+        && roleId != userId
+        && !context.getAttachment(PrivilegeAccess.class).controlsSessionsOf(roleId, userId)) {
+      throw new MuroException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to signal PID " + processId);
     }
     prepareIrreversibleEffect(context);
     boolean exists = userId != null && session.signalSession((int) processId, terminates);

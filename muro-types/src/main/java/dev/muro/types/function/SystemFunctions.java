@@ -1,7 +1,5 @@
 package dev.muro.types.function;
 
-import dev.muro.types.CurrentRole;
-
 import static dev.muro.types.TypeKind.BOOLEAN;
 import static dev.muro.types.TypeKind.INT4;
 import static dev.muro.types.TypeKind.NAME;
@@ -9,6 +7,7 @@ import static dev.muro.types.TypeKind.TEXT;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SearchPath;
@@ -45,7 +44,8 @@ final class SystemFunctions {
           SearchPath path = getSearchPath(context);
           return SqlArray.of((Boolean) values[0] ? path.listSearchedSchemas() : path.schemas());
         });
-    functions.addStable("session_user", List.of(), NAME, (_, context) -> getSetting(SessionValues.USER, context));
+    functions.addStable(
+        "session_user", List.of(), NAME, (_, context) -> getSetting(SessionValues.USER, context));
     for (String name : List.of("current_user", "current_role", "user")) {
       functions.addStable(name, List.of(), NAME, (_, context) -> getCurrentUser(context));
     }
@@ -88,7 +88,9 @@ final class SystemFunctions {
   private static String getCurrentUser(EvaluationContext context) {
     CurrentRole definer = context.findAttachment(CurrentRole.class);
     String role = definer != null ? definer.name() : findSetting(SessionValues.ROLE, context);
-    return role == null || role.equals(SessionValues.NO_ROLE) ? getSetting(SessionValues.USER, context) : role;
+    return role == null || role.equals(SessionValues.NO_ROLE)
+        ? getSetting(SessionValues.USER, context)
+        : role;
   }
 
   private static SearchPath getSearchPath(EvaluationContext context) {

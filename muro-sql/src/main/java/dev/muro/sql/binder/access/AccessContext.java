@@ -1,38 +1,41 @@
 package dev.muro.sql.binder.access;
 
-import dev.muro.sql.ast.AccessChange;
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.Role;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.ast.AccessChange;
+import dev.muro.sql.ast.AccessChange.RoleName;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.catalog.Catalog;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
-import java.util.List;
-import java.util.Map;
-import dev.muro.common.MuroException;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SessionValues;
-import dev.muro.common.SqlState;
-
-import dev.muro.sql.ast.AccessChange.RoleName;
-import dev.muro.sql.ast.AccessChange.RoleOptions;
-import dev.muro.sql.ast.AccessChange.PrivilegeName;
-import dev.muro.sql.ast.AccessChange.TargetKind;
-import dev.muro.sql.ast.AccessChange.Targets;
-import dev.muro.sql.ast.AccessChange.Recipients;
-import dev.muro.sql.ast.AccessChange.ChangeMembers;
-import dev.muro.catalog.access.Role;
-import dev.muro.sql.ast.Statement;
+import java.util.List;
+import java.util.Map;
 
 /** The catalog that a statement about privileges changes, and the {@code session} that runs it. */
 public record AccessContext(BindContext binding, EvaluationContext session) {
-  /** Returns the change that applies {@code statement}, with all checks, to the catalog of {@code binding}. */
-  public static BoundStatement.SchemaChange bindChange(Statement.ChangeAccess statement, BindContext binding) {
+  /**
+   * Returns the change that applies {@code statement}, with all checks, to the catalog of {@code
+   * binding}.
+   */
+  public static BoundStatement.SchemaChange bindChange(
+      Statement.ChangeAccess statement, BindContext binding) {
     AccessContext context = new AccessContext(binding, binding.getTimeLiterals().getSession());
-    return new BoundStatement.ObjectChange(statement.commandTag(), List.of((_, _) -> switch (statement.change()) {
-      case AccessChange.RoleChange change -> new RoleEditor(context).applyChange(change).storeIn(context.getCatalog());
-      case AccessChange.ObjectChange change -> new PrivilegeEditor(context).applyChange(change);
-    }));
+    return new BoundStatement.ObjectChange(
+        statement.commandTag(),
+        List.of(
+            (_, _) ->
+                switch (statement.change()) {
+                  case AccessChange.RoleChange change ->
+                      new RoleEditor(context).applyChange(change).storeIn(context.getCatalog());
+                  case AccessChange.ObjectChange change ->
+                      new PrivilegeEditor(context).applyChange(change);
+                }));
   }
 
   Catalog getCatalog() {
@@ -54,7 +57,12 @@ public record AccessContext(BindContext binding, EvaluationContext session) {
   /** Returns the role that {@code role} denotes in {@code access}, or fails with 42704. */
   Role resolveRole(AccessControl access, RoleName role) {
     Map<String, String> settings = session.getSettings();
-    return access.getRole(role.isKeyword() ? access.getRoleName(role.name().equals("session_user") ? getUserId() : getRoleId(), settings) : role.name(), settings);
+    return access.getRole(
+        role.isKeyword()
+            ? access.getRoleName(
+                role.name().equals("session_user") ? getUserId() : getRoleId(), settings)
+            : role.name(),
+        settings);
   }
 
   void sendNotice(String severity, String sqlStateCode, String message) {

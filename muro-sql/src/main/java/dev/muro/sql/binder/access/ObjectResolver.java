@@ -2,28 +2,21 @@ package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumTypes;
-import java.util.List;
-import java.util.Locale;
-import dev.muro.common.MuroException;
-import dev.muro.sql.binder.NameResolver;
-import dev.muro.sql.binder.ddl.ObjectBinder;
-import java.util.Optional;
-import dev.muro.sql.ast.QualifiedName;
-import dev.muro.types.SearchPath;
 import dev.muro.catalog.access.SecuredObject;
-import dev.muro.types.SessionValues;
-import dev.muro.sql.SqlErrors;
+import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-
-import dev.muro.sql.ast.AccessChange.RoleName;
-import dev.muro.sql.ast.AccessChange.RoleOptions;
-import dev.muro.sql.ast.AccessChange.PrivilegeName;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.AccessChange.TargetKind;
 import dev.muro.sql.ast.AccessChange.Targets;
-import dev.muro.sql.ast.AccessChange.Recipients;
-import dev.muro.sql.ast.AccessChange.ChangeMembers;
-import dev.muro.catalog.access.Role;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.binder.ddl.ObjectBinder;
+import dev.muro.types.SearchPath;
+import dev.muro.types.SessionValues;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
 
 /** Finds the objects that a statement names. */
 record ObjectResolver(AccessContext context) {
@@ -33,7 +26,9 @@ record ObjectResolver(AccessContext context) {
       return targets.names().stream().map(name -> resolveObject(targets.kind(), name)).toList();
     }
     targets.names().forEach(name -> checkUserSchema(name.name().name()));
-    return SecuredObject.collectObjects(context.getCatalog()).stream().filter(object -> hasKind(object, targets.kind())).toList();
+    return SecuredObject.collectObjects(context.getCatalog()).stream()
+        .filter(object -> hasKind(object, targets.kind()))
+        .toList();
   }
 
   static void checkUserSchema(String name) {
@@ -45,14 +40,29 @@ record ObjectResolver(AccessContext context) {
 
   private SecuredObject resolveObject(TargetKind kind, Statement.ObjectName name) {
     SearchPath.checkSchemaExists(name.name().schema());
-    SecuredObject object = findObject(kind, name).orElseThrow(() -> switch (kind) {
-      case TABLE, VIEW, SEQUENCE -> NameResolver.createUndefinedRelationError(name.name());
-      case FUNCTION, PROCEDURE, ROUTINE -> ObjectBinder.createUndefinedError(Statement.ObjectKind.FUNCTION, name.name().name());
-      case TYPE, SCHEMA -> ObjectBinder.createUndefinedError(Statement.ObjectKind.valueOf(kind.name()), name.name().name());
-      case DATABASE -> new MuroException(SqlState.INVALID_CATALOG_NAME, "database \"" + name.name() + "\" does not exist");
-    });
-    if (!hasKind(object, kind) && !(kind == TargetKind.TABLE && object.kind() == SecuredObject.Kind.SEQUENCE)) {
-      throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is not a " + kind.name().toLowerCase(Locale.ROOT));
+    SecuredObject object =
+        findObject(kind, name)
+            .orElseThrow(
+                () ->
+                    switch (kind) {
+                      case TABLE, VIEW, SEQUENCE ->
+                          NameResolver.createUndefinedRelationError(name.name());
+                      case FUNCTION, PROCEDURE, ROUTINE ->
+                          ObjectBinder.createUndefinedError(
+                              Statement.ObjectKind.FUNCTION, name.name().name());
+                      case TYPE, SCHEMA ->
+                          ObjectBinder.createUndefinedError(
+                              Statement.ObjectKind.valueOf(kind.name()), name.name().name());
+                      case DATABASE ->
+                          new MuroException(
+                              SqlState.INVALID_CATALOG_NAME,
+                              "database \"" + name.name() + "\" does not exist");
+                    });
+    if (!hasKind(object, kind)
+        && !(kind == TargetKind.TABLE && object.kind() == SecuredObject.Kind.SEQUENCE)) {
+      throw new MuroException(
+          SqlState.WRONG_OBJECT_TYPE,
+          "\"" + name.name() + "\" is not a " + kind.name().toLowerCase(Locale.ROOT));
     }
     if (object.kind() == SecuredObject.Kind.TABLE && !object.name().equals(name.name().name())) {
       throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is an index");
@@ -65,13 +75,21 @@ record ObjectResolver(AccessContext context) {
     String text = name.name().name();
     return switch (kind) {
       case TABLE, VIEW, SEQUENCE -> findRelation(name.name());
-      case FUNCTION, PROCEDURE, ROUTINE -> new ObjectBinder(context.binding()).findAnyRoutine(context.getCatalog(), name).map(SecuredObject::of);
-      case TYPE -> EnumTypes.findEnum(context.getCatalog(), text).map(_ -> new SecuredObject(SecuredObject.Kind.TYPE, text));
+      case FUNCTION, PROCEDURE, ROUTINE ->
+          new ObjectBinder(context.binding())
+              .findAnyRoutine(context.getCatalog(), name)
+              .map(SecuredObject::of);
+      case TYPE ->
+          EnumTypes.findEnum(context.getCatalog(), text)
+              .map(_ -> new SecuredObject(SecuredObject.Kind.TYPE, text));
       case SCHEMA -> {
         checkUserSchema(text);
         yield Optional.of(SecuredObject.PUBLIC_SCHEMA);
       }
-      case DATABASE -> Optional.of(SecuredObject.DATABASE).filter(_ -> text.equals(context.session().getSettings().get(SessionValues.DATABASE)));
+      case DATABASE ->
+          Optional.of(SecuredObject.DATABASE)
+              .filter(
+                  _ -> text.equals(context.session().getSettings().get(SessionValues.DATABASE)));
     };
   }
 
@@ -82,7 +100,8 @@ record ObjectResolver(AccessContext context) {
     if (NameResolver.isSystemRelation(resolved) || names.findSystemView(resolved) != null) {
       throw SqlErrors.createUnsupported("a privilege on the system relation " + resolved);
     }
-    return NameResolver.isUserObject(resolved) && context.getCatalog().containsSettledName(resolved.name())
+    return NameResolver.isUserObject(resolved)
+            && context.getCatalog().containsSettledName(resolved.name())
         ? Optional.of(SecuredObject.ofRelation(context.getCatalog(), resolved.name()))
         : Optional.empty();
   }
@@ -92,8 +111,10 @@ record ObjectResolver(AccessContext context) {
     return switch (kind) {
       case VIEW -> catalog.views().containsKey(object.name());
       case ROUTINE -> object.kind() == SecuredObject.Kind.FUNCTION;
-      case FUNCTION, PROCEDURE -> object.kind() == SecuredObject.Kind.FUNCTION
-          && catalog.findRoutine(object.name()).orElseThrow().isProcedure() == (kind == TargetKind.PROCEDURE);
+      case FUNCTION, PROCEDURE ->
+          object.kind() == SecuredObject.Kind.FUNCTION
+              && catalog.findRoutine(object.name()).orElseThrow().isProcedure()
+                  == (kind == TargetKind.PROCEDURE);
       case TABLE, SEQUENCE, TYPE, SCHEMA, DATABASE -> object.kind().name().equals(kind.name());
     };
   }

@@ -1,38 +1,35 @@
 package dev.muro.sql.binder.access;
 
-import dev.muro.sql.ast.AccessChange;
 import dev.muro.catalog.access.AccessControl;
-import java.time.temporal.ChronoUnit;
-import dev.muro.types.CurrentRole;
-import dev.muro.types.DateTimes;
-import java.time.Duration;
-import java.time.Instant;
-import java.util.List;
-import java.util.Map;
-import dev.muro.common.MuroException;
+import dev.muro.catalog.access.Role;
 import dev.muro.catalog.access.ScramCredential;
-import dev.muro.types.SessionValues;
-import dev.muro.sql.SqlErrors;
+import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.types.SqlType;
-import java.util.stream.Stream;
-import dev.muro.types.format.TextFormat;
-
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.AccessChange;
+import dev.muro.sql.ast.AccessChange.ChangeMembers;
+import dev.muro.sql.ast.AccessChange.Recipients;
 import dev.muro.sql.ast.AccessChange.RoleName;
 import dev.muro.sql.ast.AccessChange.RoleOptions;
-import dev.muro.sql.ast.AccessChange.PrivilegeName;
-import dev.muro.sql.ast.AccessChange.TargetKind;
-import dev.muro.sql.ast.AccessChange.Targets;
-import dev.muro.sql.ast.AccessChange.Recipients;
-import dev.muro.sql.ast.AccessChange.ChangeMembers;
-import dev.muro.catalog.access.Role;
-import dev.muro.sql.ast.Statement;
+import dev.muro.types.CurrentRole;
+import dev.muro.types.DateTimes;
 import dev.muro.types.Interval;
+import dev.muro.types.SessionValues;
+import dev.muro.types.SqlType;
+import dev.muro.types.format.TextFormat;
 import java.security.SecureRandom;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
 /** Applies one statement that changes roles or their members, with PostgreSQL 15's permissions. */
 final class RoleEditor {
   private static final int MAX_ROLE_COUNT = 10_000;
-  private static final List<Role.Attribute> SUPERUSER_ATTRIBUTES = List.of(Role.Attribute.SUPERUSER, Role.Attribute.REPLICATION, Role.Attribute.BYPASSRLS);
+  private static final List<Role.Attribute> SUPERUSER_ATTRIBUTES =
+      List.of(Role.Attribute.SUPERUSER, Role.Attribute.REPLICATION, Role.Attribute.BYPASSRLS);
 
   private final AccessContext context;
   private final Map<String, String> settings;
@@ -45,15 +42,19 @@ final class RoleEditor {
     settings = context.session().getSettings();
     access = context.getAccess();
     isSuperuser = access.isSuperuser(context.getRoleId());
-    managesRoles = isSuperuser || access.hasAttribute(context.getRoleId(), Role.Attribute.CREATEROLE);
+    managesRoles =
+        isSuperuser || access.hasAttribute(context.getRoleId(), Role.Attribute.CREATEROLE);
   }
 
   AccessControl applyChange(AccessChange.RoleChange change) {
     switch (change) {
       case AccessChange.CreateRole create -> createRole(create);
-      case AccessChange.AlterRole(var role, var options) -> alterRole(context.resolveRole(access, role), options);
-      case AccessChange.RenameRole(var role, var newName) -> renameRole(context.resolveRole(access, role), newName);
-      case AccessChange.DropRoles(var names, var ifExists) -> names.forEach(name -> dropRole(name, ifExists));
+      case AccessChange.AlterRole(var role, var options) ->
+          alterRole(context.resolveRole(access, role), options);
+      case AccessChange.RenameRole(var role, var newName) ->
+          renameRole(context.resolveRole(access, role), newName);
+      case AccessChange.DropRoles(var names, var ifExists) ->
+          names.forEach(name -> dropRole(name, ifExists));
       case ChangeMembers members -> changeMembers(members);
       case AccessChange.SetPrivilegeAge(var interval) -> setPrivilegeAge(interval);
     }
@@ -62,13 +63,27 @@ final class RoleEditor {
 
   private void createRole(AccessChange.CreateRole create) {
     AccessContext.checkPermitted(
-        isSuperuser || (managesRoles && SUPERUSER_ATTRIBUTES.stream().noneMatch(attribute -> create.options().attributes().getOrDefault(attribute, false))),
+        isSuperuser
+            || (managesRoles
+                && SUPERUSER_ATTRIBUTES.stream()
+                    .noneMatch(
+                        attribute -> create.options().attributes().getOrDefault(attribute, false))),
         "permission denied to create role");
     checkNewName(create.name());
     if (access.roles().size() >= MAX_ROLE_COUNT) {
-      throw new MuroException(SqlState.PROGRAM_LIMIT_EXCEEDED, "a cluster can have at most " + MAX_ROLE_COUNT + " roles");
+      throw new MuroException(
+          SqlState.PROGRAM_LIMIT_EXCEEDED,
+          "a cluster can have at most " + MAX_ROLE_COUNT + " roles");
     }
-    applyOptions(new Role(access.nextRoleId(), create.name(), List.of(Role.Attribute.INHERIT), "", null, Map.of()), create.options());
+    applyOptions(
+        new Role(
+            access.nextRoleId(),
+            create.name(),
+            List.of(Role.Attribute.INHERIT),
+            "",
+            null,
+            Map.of()),
+        create.options());
     create.memberships().forEach(this::changeMembers);
   }
 
@@ -86,9 +101,16 @@ final class RoleEditor {
   }
 
   private void alterRole(Role role, RoleOptions options) {
-    boolean changesOwnPassword = role.id() == context.getRoleId() && options.attributes().isEmpty() && options.validUntil() == null;
-    boolean needsSuperuser = role.hasAttribute(Role.Attribute.REPLICATION) || SUPERUSER_ATTRIBUTES.stream().anyMatch(options.attributes()::containsKey);
-    AccessContext.checkPermitted(needsSuperuser ? isSuperuser : mayManage(role) || changesOwnPassword, "permission denied to alter role");
+    boolean changesOwnPassword =
+        role.id() == context.getRoleId()
+            && options.attributes().isEmpty()
+            && options.validUntil() == null;
+    boolean needsSuperuser =
+        role.hasAttribute(Role.Attribute.REPLICATION)
+            || SUPERUSER_ATTRIBUTES.stream().anyMatch(options.attributes()::containsKey);
+    AccessContext.checkPermitted(
+        needsSuperuser ? isSuperuser : mayManage(role) || changesOwnPassword,
+        "permission denied to alter role");
     checkNotBootstrap(role);
     applyOptions(role, options);
   }
@@ -100,18 +122,38 @@ final class RoleEditor {
   }
 
   private void applyOptions(Role role, RoleOptions options) {
-    access = access.putRole(new Role(role.id(), role.name(),
-        Stream.of(Role.Attribute.values()).filter(attribute -> options.attributes().getOrDefault(attribute, role.hasAttribute(attribute))).toList(),
-        options.password() == null ? role.verifier() : computeVerifier(options.password()),
-        options.validUntil() == null ? role.validUntilMicros() : Long.valueOf(DateTimes.toEpochMicros((Instant) TextFormat.parse(options.validUntil(), SqlType.TIMESTAMPTZ, context.session()))),
-        role.memberships()));
+    access =
+        access.putRole(
+            new Role(
+                role.id(),
+                role.name(),
+                Stream.of(Role.Attribute.values())
+                    .filter(
+                        attribute ->
+                            options
+                                .attributes()
+                                .getOrDefault(attribute, role.hasAttribute(attribute)))
+                    .toList(),
+                options.password() == null ? role.verifier() : computeVerifier(options.password()),
+                options.validUntil() == null
+                    ? role.validUntilMicros()
+                    : Long.valueOf(
+                        DateTimes.toEpochMicros(
+                            (Instant)
+                                TextFormat.parse(
+                                    options.validUntil(), SqlType.TIMESTAMPTZ, context.session()))),
+                role.memberships()));
   }
 
   private static String computeVerifier(String password) {
     if (password.matches("md5[0-9a-f]{32}")) {
       throw SqlErrors.createUnsupported("an MD5 password");
     }
-    return password.isEmpty() ? "" : ScramCredential.parseVerifier(password).orElseGet(() -> new ScramCredential(password, new SecureRandom())).formatVerifier();
+    return password.isEmpty()
+        ? ""
+        : ScramCredential.parseVerifier(password)
+            .orElseGet(() -> new ScramCredential(password, new SecureRandom()))
+            .formatVerifier();
   }
 
   private boolean isInUse(Role role) {
@@ -125,7 +167,15 @@ final class RoleEditor {
     checkNewName(newName);
     AccessContext.checkPermitted(mayManage(role), "permission denied to rename role");
     checkNotBootstrap(role);
-    access = access.putRole(new Role(role.id(), newName, role.attributes(), role.verifier(), role.validUntilMicros(), role.memberships()));
+    access =
+        access.putRole(
+            new Role(
+                role.id(),
+                newName,
+                role.attributes(),
+                role.verifier(),
+                role.validUntilMicros(),
+                role.memberships()));
   }
 
   private void dropRole(String name, boolean ifExists) {
@@ -140,7 +190,9 @@ final class RoleEditor {
     }
     AccessContext.checkPermitted(mayManage(role), "must be superuser to drop superusers");
     if (role.id() == CurrentRole.BOOTSTRAP_ID || access.hasDependentObjects(role.id())) {
-      throw new MuroException(SqlState.DEPENDENT_OBJECTS_STILL_EXIST, "role \"" + name + "\" cannot be dropped because it owns objects or has privileges");
+      throw new MuroException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "role \"" + name + "\" cannot be dropped because it owns objects or has privileges");
     }
     access = access.removeRole(role.id());
   }
@@ -151,14 +203,18 @@ final class RoleEditor {
     for (RoleName groupName : change.groups()) {
       Role group = context.resolveRole(access, groupName);
       AccessContext.checkPermitted(
-          mayManage(group) || (!group.hasAttribute(Role.Attribute.SUPERUSER) && access.hasAdminOption(context.getRoleId(), group.id())),
+          mayManage(group)
+              || (!group.hasAttribute(Role.Attribute.SUPERUSER)
+                  && access.hasAdminOption(context.getRoleId(), group.id())),
           "must have admin option on role \"" + groupName.name() + "\"");
       for (RoleName memberName : recipients.roles()) {
         Role member = context.resolveRole(access, memberName);
         if (recipients.isGrant()) {
           addMember(group, member, recipients.hasOption());
         } else if (member.memberships().containsKey(group.id())) {
-          access = access.putRole(member.withMembership(group.id(), recipients.hasOption() ? false : null));
+          access =
+              access.putRole(
+                  member.withMembership(group.id(), recipients.hasOption() ? false : null));
         } else {
           context.sendNotice("WARNING", "01000", member + " is not a member of " + group);
         }
@@ -168,17 +224,25 @@ final class RoleEditor {
 
   private void addMember(Role group, Role member, boolean hasAdminOption) {
     if (access.collectGroups(group.id(), false).contains(member.id())) {
-      throw new MuroException(SqlState.INVALID_GRANT_OPERATION, group + " is a member of " + member);
+      throw new MuroException(
+          SqlState.INVALID_GRANT_OPERATION, group + " is a member of " + member);
     }
-    access = access.putRole(member.withMembership(group.id(), hasAdminOption || member.memberships().getOrDefault(group.id(), false)));
+    access =
+        access.putRole(
+            member.withMembership(
+                group.id(),
+                hasAdminOption || member.memberships().getOrDefault(group.id(), false)));
   }
 
   private void setPrivilegeAge(String text) {
     AccessContext.checkPermitted(isSuperuser, "must be superuser to execute ALTER SYSTEM");
     Interval interval = (Interval) TextFormat.parse(text, SqlType.INTERVAL, context.session());
-    Duration age = Duration.ofDays(interval.getWholeDays()).plus(interval.getRemainderMicros(), ChronoUnit.MICROS);
+    Duration age =
+        Duration.ofDays(interval.getWholeDays())
+            .plus(interval.getRemainderMicros(), ChronoUnit.MICROS);
     if (age.isNegative()) {
-      throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, "muro.max_privilege_age must not be negative");
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE, "muro.max_privilege_age must not be negative");
     }
     access = access.withMaxPrivilegeAge(age);
   }

@@ -1,33 +1,31 @@
 package dev.muro.sql.binder.access;
 
-import dev.muro.catalog.access.AccessControl;
-import dev.muro.sql.plan.BoundStatement;
 import dev.muro.catalog.Catalog;
-import java.util.List;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.access.Privilege;
-import dev.muro.sql.ast.QualifiedName;
-import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.sql.ast.AccessChange.TargetKind;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
-import dev.muro.catalog.TableDescriptor;
+import dev.muro.sql.plan.BoundStatement;
+import java.util.List;
 
-import dev.muro.sql.ast.AccessChange.RoleName;
-import dev.muro.sql.ast.AccessChange.RoleOptions;
-import dev.muro.sql.ast.AccessChange.PrivilegeName;
-import dev.muro.sql.ast.AccessChange.TargetKind;
-import dev.muro.sql.ast.AccessChange.Targets;
-import dev.muro.sql.ast.AccessChange.Recipients;
-import dev.muro.sql.ast.AccessChange.ChangeMembers;
-import dev.muro.catalog.access.Role;
-import dev.muro.sql.ast.Statement;
-
-/** Checks that the current role may run a schema statement. An object that does not exist fails the statement later. */
+/**
+ * Checks that the current role may run a schema statement. An object that does not exist fails the
+ * statement later.
+ */
 public record SchemaPrivileges(AccessContext context) {
-  /** Fails with 42501 unless the role may run {@code statement}, whose bound form is {@code change}. */
-  public void checkStatement(Statement.SchemaStatement statement, BoundStatement.SchemaChange change) {
+  /**
+   * Fails with 42501 unless the role may run {@code statement}, whose bound form is {@code change}.
+   */
+  public void checkStatement(
+      Statement.SchemaStatement statement, BoundStatement.SchemaChange change) {
     if (context.getAccess().isSuperuser(context.getRoleId())) {
       return;
     }
@@ -35,8 +33,8 @@ public record SchemaPrivileges(AccessContext context) {
       case Statement.CreateTable create -> {
         checkCreate();
         if (!context.getCatalog().containsSettledName(create.name().name())) {
- checkReferences(create.constraints());
-}
+          checkReferences(create.constraints());
+        }
       }
       case Statement.CreateSequence create -> {
         checkCreate();
@@ -64,12 +62,17 @@ public record SchemaPrivileges(AccessContext context) {
       }
       case Statement.IfTableExists alter -> checkStatement(alter.alteration(), change);
       case Statement.SetTableParameters alter -> checkRelationOwner(alter.table());
-      case Statement.AddEnumLabel add -> checkOwner(Statement.ObjectKind.TYPE, new Statement.ObjectName(add.name(), null));
+      case Statement.AddEnumLabel add ->
+          checkOwner(Statement.ObjectKind.TYPE, new Statement.ObjectName(add.name(), null));
       case Statement.Comment comment -> checkOwner(comment.kind(), comment.name());
-      case Statement.DropObjects drop -> checkDrop(() -> drop.names().forEach(name -> checkOwner(drop.kind(), name)));
-      case Statement.DropTable drop -> checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
-      case Statement.DropView drop -> checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
-      case Statement.DropIndex drop -> checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
+      case Statement.DropObjects drop ->
+          checkDrop(() -> drop.names().forEach(name -> checkOwner(drop.kind(), name)));
+      case Statement.DropTable drop ->
+          checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
+      case Statement.DropView drop ->
+          checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
+      case Statement.DropIndex drop ->
+          checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
       case Statement.Truncate _ -> checkTruncate((BoundStatement.Truncate) change);
       // The first checks while it is applied, and the second skips other roles' tables.
       case Statement.ChangeAccess _, Statement.Maintenance _ -> {}
@@ -77,13 +80,16 @@ public record SchemaPrivileges(AccessContext context) {
   }
 
   private void checkCreate() {
-    context.getAccess().checkPrivilege(context.getRoleId(), SecuredObject.PUBLIC_SCHEMA, Privilege.CREATE);
+    context
+        .getAccess()
+        .checkPrivilege(context.getRoleId(), SecuredObject.PUBLIC_SCHEMA, Privilege.CREATE);
   }
 
   /** The schema's owner may drop any object. */
   private void checkDrop(Runnable ownerCheck) {
     AccessControl access = context.getAccess();
-    if (!access.hasPrivilegesOf(context.getRoleId(), access.getAcl(SecuredObject.PUBLIC_SCHEMA).ownerId())) {
+    if (!access.hasPrivilegesOf(
+        context.getRoleId(), access.getAcl(SecuredObject.PUBLIC_SCHEMA).ownerId())) {
       ownerCheck.run();
     }
   }
@@ -98,7 +104,10 @@ public record SchemaPrivileges(AccessContext context) {
   private void checkOwner(Statement.ObjectKind kind, Statement.ObjectName name) {
     switch (kind) {
       case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT -> checkRelationOwner(name.name());
-      case FUNCTION, PROCEDURE, TYPE, SCHEMA -> new ObjectResolver(context).findObject(TargetKind.valueOf(kind.name()), name).ifPresent(this::checkOwner);
+      case FUNCTION, PROCEDURE, TYPE, SCHEMA ->
+          new ObjectResolver(context)
+              .findObject(TargetKind.valueOf(kind.name()), name)
+              .ifPresent(this::checkOwner);
     }
   }
 
@@ -116,7 +125,14 @@ public record SchemaPrivileges(AccessContext context) {
   private void checkRoutineCreation(BoundStatement.ObjectChange change) {
     checkCreate();
     Catalog catalog = context.getCatalog();
-    String signature = change.edits().getFirst().applyTo(catalog, _ -> {}).listObjects(RoutineDescriptor.class).getLast().getSignature();
+    String signature =
+        change
+            .edits()
+            .getFirst()
+            .applyTo(catalog, _ -> {})
+            .listObjects(RoutineDescriptor.class)
+            .getLast()
+            .getSignature();
     catalog.findRoutine(signature).map(SecuredObject::of).ifPresent(this::checkOwner);
   }
 
@@ -132,15 +148,28 @@ public record SchemaPrivileges(AccessContext context) {
   private void checkReferences(List<TableConstraint> constraints) {
     for (TableConstraint constraint : constraints) {
       if (constraint instanceof TableConstraint.ForeignKey key) {
-        context.getCatalog().findTable(key.referencedTable().name()).ifPresent(table -> checkReferencedColumns(table, key.referencedColumns()));
+        context
+            .getCatalog()
+            .findTable(key.referencedTable().name())
+            .ifPresent(table -> checkReferencedColumns(table, key.referencedColumns()));
       }
     }
   }
 
   private void checkReferencedColumns(TableDescriptor table, List<String> columns) {
     SecuredObject object = SecuredObject.ofTable(table.name());
-    for (int index : columns.isEmpty() ? table.primaryKey() : columns.stream().map(table::getColumnIndex).toList()) {
-      if (!context.getAccess().hasPrivilege(context.getRoleId(), object, Privilege.REFERENCES, column -> column == index, false)) {
+    for (int index :
+        columns.isEmpty()
+            ? table.primaryKey()
+            : columns.stream().map(table::getColumnIndex).toList()) {
+      if (!context
+          .getAccess()
+          .hasPrivilege(
+              context.getRoleId(),
+              object,
+              Privilege.REFERENCES,
+              column -> column == index,
+              false)) {
         throw AccessControl.createDenial(object);
       }
     }
@@ -150,7 +179,9 @@ public record SchemaPrivileges(AccessContext context) {
     Catalog catalog = context.getCatalog();
     truncate.tableNames().forEach(name -> checkTruncatedTable(catalog.getTable(name), truncate));
     Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());
-    catalog.tables().values().stream().filter(table -> !result.tables().containsKey(table.id())).forEach(table -> checkTruncatedTable(table, truncate));
+    catalog.tables().values().stream()
+        .filter(table -> !result.tables().containsKey(table.id()))
+        .forEach(table -> checkTruncatedTable(table, truncate));
   }
 
   private void checkTruncatedTable(TableDescriptor table, BoundStatement.Truncate truncate) {

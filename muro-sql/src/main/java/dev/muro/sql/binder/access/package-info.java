@@ -1,4 +1,6 @@
-/** Owns the statements that change roles and grants, and the privileges that schema changes need. */
+/**
+ * Owns the statements that change roles and grants, and the privileges that schema changes need.
+ */
 @NullMarked
 package dev.muro.sql.binder.access;
 

@@ -315,9 +315,12 @@ public record ObjectBinder(BindContext context) {
   }
 
   /** Finds a function or a procedure. */
-  public Optional<RoutineDescriptor> findAnyRoutine(Catalog catalog, Statement.ObjectName objectName) {
+  public Optional<RoutineDescriptor> findAnyRoutine(
+      Catalog catalog, Statement.ObjectName objectName) {
     return new TargetResolver(createNameResolver(catalog))
-        .findRoutine(objectName.name(), objectName.parameters() == null ? null : bindParameters(objectName.parameters()));
+        .findRoutine(
+            objectName.name(),
+            objectName.parameters() == null ? null : bindParameters(objectName.parameters()));
   }
 
   private Optional<RoutineDescriptor> findRoutine(

@@ -1,7 +1,5 @@
 package dev.muro.sql.binder.ddl;
 
-import dev.muro.sql.binder.access.AccessContext;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
@@ -25,6 +23,7 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.access.AccessContext;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.plan.BoundStatement;

@@ -1,13 +1,12 @@
 package dev.muro.sql.binder.dml;
 
-import dev.muro.catalog.access.Privilege;
-import dev.muro.catalog.access.SecuredObject;
-
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -212,7 +211,11 @@ public final class ModificationBinder {
             "multiple assignments to same column \"" + assignment.column() + "\"");
       }
     }
-    targets.forEach(target -> context.getNames().requirePrivilege(SecuredObject.ofTable(table.name()), Privilege.UPDATE, target));
+    targets.forEach(
+        target ->
+            context
+                .getNames()
+                .requirePrivilege(SecuredObject.ofTable(table.name()), Privilege.UPDATE, target));
     List<Integer> indexes = List.copyOf(targets);
     List<Expression> values =
         bindColumnValues(

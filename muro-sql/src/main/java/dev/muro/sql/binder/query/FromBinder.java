@@ -1,14 +1,11 @@
 package dev.muro.sql.binder.query;
 
-import java.util.stream.IntStream;
-import dev.muro.catalog.access.Privilege;
-import dev.muro.catalog.access.Requirement;
-import dev.muro.types.SearchPath;
-import dev.muro.catalog.access.SecuredObject;
-
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -29,6 +26,7 @@ import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
@@ -46,6 +44,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the items of one FROM clause. */
@@ -122,7 +121,12 @@ public final class FromBinder {
     SystemView view = context.getNames().findSystemView(name);
     if (view != null) {
       if (!view.schema().equals(SearchPath.SYSTEM_SCHEMA)) {
-        context.getNames().requirePrivilege(new SecuredObject(SecuredObject.Kind.SYSTEM, name.toString()), Privilege.SELECT, Requirement.ANY_COLUMN);
+        context
+            .getNames()
+            .requirePrivilege(
+                new SecuredObject(SecuredObject.Kind.SYSTEM, name.toString()),
+                Privilege.SELECT,
+                Requirement.ANY_COLUMN);
       }
       List<String> names = view.columns().stream().map(ResultColumn::name).toList();
       return createSource(
@@ -146,7 +150,11 @@ public final class FromBinder {
         throw SqlErrors.createUnsupported("locking clause on a view");
       }
       Relation rows = new ViewBinder(context).bindReference(userView);
-      return requireSelectOnUse(createSource(rows, alias, userView.columnNames()), alias, userView.name(), IntStream.range(0, userView.columnNames().size()).boxed().toList());
+      return requireSelectOnUse(
+          createSource(rows, alias, userView.columnNames()),
+          alias,
+          userView.name(),
+          IntStream.range(0, userView.columnNames().size()).boxed().toList());
     }
     if (NameResolver.isUserObject(name)
         && context.getNames().getCatalog().findSequence(name.name()).isPresent()) {
@@ -187,19 +195,29 @@ public final class FromBinder {
     }
     List<ColumnReference> primaryKey =
         table.primaryKey().stream().map(scan.columns()::get).toList();
-    return requireSelectOnUse(new Source(scan, createScope(alias, names, columns, primaryKey)), alias, table.name(), columnIndexes);
+    return requireSelectOnUse(
+        new Source(scan, createScope(alias, names, columns, primaryKey)),
+        alias,
+        table.name(),
+        columnIndexes);
   }
 
   /** Returns {@code source} with a scope in which naming a column requires SELECT on it. */
-  private Source requireSelectOnUse(Source source, FromItem.Alias alias, String relationName, List<Integer> columnIndexes) {
+  private Source requireSelectOnUse(
+      Source source, FromItem.Alias alias, String relationName, List<Integer> columnIndexes) {
     NameResolver resolver = context.getNames();
     List<NamedValue> values = new ArrayList<>();
     for (NamedValue column : source.scope().columns()) {
       int columnIndex = columnIndexes.get(values.size());
-      values.add(new NamedValue(column.name(), column.value(), () -> {
-        column.useListener().run();
-        resolver.requirePrivilege(SecuredObject.ofTable(relationName), Privilege.SELECT, columnIndex);
-      }));
+      values.add(
+          new NamedValue(
+              column.name(),
+              column.value(),
+              () -> {
+                column.useListener().run();
+                resolver.requirePrivilege(
+                    SecuredObject.ofTable(relationName), Privilege.SELECT, columnIndex);
+              }));
     }
     return new Source(source.relation(), outer.createChild(alias.name(), List.copyOf(values)));
   }

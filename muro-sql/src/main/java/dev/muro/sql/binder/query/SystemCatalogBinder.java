@@ -1,8 +1,5 @@
 package dev.muro.sql.binder.query;
 
-import dev.muro.types.function.PrivilegeFunctions;
-import java.util.stream.Stream;
-
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -35,6 +32,7 @@ import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.CatalogFunctions;
 import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.PrivilegeFunctions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumSet;
@@ -42,6 +40,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Inlines the views and functions of {@code pg_catalog} and {@code information_schema}. */
@@ -144,7 +143,8 @@ public record SystemCatalogBinder(BindContext context) {
     } else if (call.name().equals("to_regtype")) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.TYPES);
     } else if (PrivilegeFunctions.NAMES.contains(call.name())) {
-      Stream.of(BaseTable.RELATIONS, BaseTable.ROLES, BaseTable.MEMBERS, BaseTable.GRANTS).forEach(context.getRoutineUsage()::recordCatalogRead);
+      Stream.of(BaseTable.RELATIONS, BaseTable.ROLES, BaseTable.MEMBERS, BaseTable.GRANTS)
+          .forEach(context.getRoutineUsage()::recordCatalogRead);
     } else if (call.name().equals("pg_get_serial_sequence")) {
       context.getRoutineUsage().recordCatalogRead();
     }

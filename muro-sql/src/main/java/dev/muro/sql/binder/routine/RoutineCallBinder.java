@@ -1,10 +1,9 @@
 package dev.muro.sql.binder.routine;
 
+import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Requirement;
 import dev.muro.catalog.access.SecuredObject;
-
-import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -127,7 +126,9 @@ public record RoutineCallBinder(BindContext context) {
       }
     }
     context.getNamedRelations().add(routine.getSignature());
-    context.getNames().requirePrivilege(SecuredObject.of(routine), Privilege.EXECUTE, Requirement.ANY_COLUMN);
+    context
+        .getNames()
+        .requirePrivilege(SecuredObject.of(routine), Privilege.EXECUTE, Requirement.ANY_COLUMN);
     context.editViewDefinition(definition -> definition.recordRoutineCall(call, routine));
     return createCall(routine, inputs);
   }
