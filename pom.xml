@@ -340,7 +340,7 @@
         <artifactId>maven-surefire-plugin</artifactId>
         <version>3.6.1</version>
         <configuration>
-          <argLine>-Xmx2g --add-opens=java.base/java.lang=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvmOptions}</argLine>
+          <argLine>-Xmx2g --add-opens=java.base/java.lang=ALL-UNNAMED --add-opens=java.base/sun.nio.ch=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${test.jvmOptions}</argLine>
           <environmentVariables>
             <XDG_STATE_HOME>${java.io.tmpdir}/muro-test-state-${user.name}</XDG_STATE_HOME>
           </environmentVariables>

@@ -10,14 +10,15 @@ import java.util.Arrays;
 
 /** Infrequent calls of C functions whose parameters and result are integers or addresses. */
 public final class CLibrary {
-  private static final int MAX_ARGUMENT_COUNT = 4;
+  private static final int MAX_ARGUMENT_COUNT = 5;
 
   /** The arguments travel in registers, and a function ignores those beyond its parameters. */
   @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
   private static final MethodHandle CALL =
       Linker.nativeLinker()
           .downcallHandle(
-              FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
+              FunctionDescriptor.of(
+                  JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_LONG));
 
   private CLibrary() {}
 
@@ -27,7 +28,7 @@ public final class CLibrary {
     long[] words = Arrays.copyOf(arguments, MAX_ARGUMENT_COUNT);
     MemorySegment function = Linker.nativeLinker().defaultLookup().findOrThrow(name);
     try {
-      return (long) CALL.invokeExact(function, words[0], words[1], words[2], words[3]);
+      return (long) CALL.invokeExact(function, words[0], words[1], words[2], words[3], words[4]);
     } catch (Throwable e) {
       throw new IllegalStateException("cannot call " + name, e);
     }

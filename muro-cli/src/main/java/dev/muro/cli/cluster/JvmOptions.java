@@ -139,6 +139,8 @@ public final class JvmOptions {
     List<String> options = new ArrayList<>(COMMON);
     // The SQL port schedules its own virtual threads.
     options.add("--add-opens=java.base/java.lang=ALL-UNNAMED");
+    // It also reads the TCP state of its sockets.
+    options.add("--add-opens=java.base/sun.nio.ch=ALL-UNNAMED");
     // Less inlining halves the time until a node is fully compiled. See journal/tail-latency.md.
     options.addAll(
         List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=120"));

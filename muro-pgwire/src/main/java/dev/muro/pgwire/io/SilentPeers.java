@@ -1,26 +1,18 @@
 package dev.muro.pgwire.io;
 
-import java.io.IOException;
-import java.net.InetAddress;
-import java.net.InetSocketAddress;
-import java.net.UnknownHostException;
-import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.HashSet;
-import java.util.HexFormat;
-import java.util.List;
-import java.util.Set;
+import dev.muro.common.CLibrary;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.reflect.Method;
+import java.nio.channels.SocketChannel;
 
 /**
- * Finds the clients that have stopped acknowledging output, in Linux's socket tables. TCP sends no
- * keep-alive probes to them, and retransmits for 15 minutes. {@code TCP_USER_TIMEOUT} would also
- * disconnect a healthy client that reads slowly.
+ * Finds the clients that have stopped acknowledging output. TCP sends no keep-alive probes to them,
+ * and retransmits for 15 minutes. {@code TCP_USER_TIMEOUT} would also disconnect a healthy client
+ * that reads slowly.
  */
 final class SilentPeers {
-  static final List<Path> SOCKET_TABLES =
-      List.of(Path.of("/proc/net/tcp"), Path.of("/proc/net/tcp6"));
 
   /** The timeout doubles from at least 0.2 s, so this many take at least 12 s. */
   static final int MAX_UNANSWERED_COUNT = 6;
@@ -28,42 +20,67 @@ final class SilentPeers {
   /** The same for a session with locks: 6 s, and the last one that was lost was sent after 3 s. */
   static final int MAX_UNANSWERED_COUNT_WITH_LOCKS = 5;
 
-  private static final int LOCAL_ADDRESS_FIELD = 1;
-  private static final int PEER_ADDRESS_FIELD = 2;
-  private static final int RETRANSMISSION_COUNT_FIELD = 6;
-  private static final int PROBE_COUNT_FIELD = 8;
+  private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
+
+  private static final int IPPROTO_TCP = 6;
+  private static final int TCP_INFO = 11;
+
+  // The start of Linux's struct tcp_info.
+  private static final int RETRANSMISSION_COUNT_OFFSET = 2;
+  private static final int PROBE_COUNT_OFFSET = 3;
+  private static final int INFO_BYTES = 4;
+
+  private static final Method DESCRIPTOR_GETTER = findDescriptorGetter();
 
   private SilentPeers() {}
 
-  /**
-   * Returns the peers of {@code localPort} in {@code socketTable} that have left {@code
-   * unansweredCount} packets unanswered.
-   */
-  static Set<InetSocketAddress> findPeers(Path socketTable, int localPort, int unansweredCount)
-      throws IOException {
-    Set<InetSocketAddress> peers = new HashSet<>();
-    String portSuffix = ":%04X".formatted(localPort);
-    for (String line : Files.readAllLines(socketTable)) {
-      String[] fields = line.strip().split(" +", PROBE_COUNT_FIELD + 2);
-      if (fields[LOCAL_ADDRESS_FIELD].endsWith(portSuffix)
-          && Math.max(
-                  HexFormat.fromHexDigits(fields[RETRANSMISSION_COUNT_FIELD]),
-                  Integer.parseInt(fields[PROBE_COUNT_FIELD]))
-              >= unansweredCount) {
-        peers.add(parseAddress(fields[PEER_ADDRESS_FIELD]));
-      }
-    }
-    return peers;
+  /** Fails at start-up, instead of at the first check, if the JVM lacks an option. */
+  static void checkSupported() {
+    DESCRIPTOR_GETTER.setAccessible(true);
   }
 
-  private static InetSocketAddress parseAddress(String text) throws UnknownHostException {
-    int colonIndex = text.indexOf(':');
-    ByteBuffer address = ByteBuffer.allocate(colonIndex / 2).order(ByteOrder.nativeOrder());
-    for (int index = 0; index < colonIndex; index += 2 * Integer.BYTES) {
-      address.putInt(HexFormat.fromHexDigits(text, index, index + 2 * Integer.BYTES));
+  /**
+   * Returns the consecutive retransmissions or probes that the peer has not answered; 0 if {@code
+   * channel} is closed, or on another system than Linux.
+   */
+  static int countUnansweredPackets(SocketChannel channel) {
+    if (!IS_LINUX) {
+      return 0;
     }
-    return new InetSocketAddress(
-        InetAddress.getByAddress(address.array()),
-        HexFormat.fromHexDigits(text.substring(colonIndex + 1)));
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment info = arena.allocate(INFO_BYTES);
+      MemorySegment length = arena.allocateFrom(ValueLayout.JAVA_INT, INFO_BYTES);
+      CLibrary.callFunction(
+          "getsockopt",
+          getDescriptor(channel),
+          IPPROTO_TCP,
+          TCP_INFO,
+          info.address(),
+          length.address());
+      // The descriptor of a closed channel may belong to another socket.
+      return channel.isOpen()
+          ? Math.max(
+              info.get(ValueLayout.JAVA_BYTE, RETRANSMISSION_COUNT_OFFSET),
+              info.get(ValueLayout.JAVA_BYTE, PROBE_COUNT_OFFSET))
+          : 0;
+    }
+  }
+
+  /** Returns the file descriptor of {@code channel}. Needs {@link #checkSupported}. */
+  static int getDescriptor(SocketChannel channel) {
+    try {
+      return (int) DESCRIPTOR_GETTER.invoke(channel);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("cannot get the file descriptor of " + channel, e);
+    }
+  }
+
+  /** The JDK has no public way to read {@code TCP_INFO}, or to get a socket's descriptor. */
+  private static Method findDescriptorGetter() {
+    try {
+      return Class.forName("sun.nio.ch.SelChImpl").getMethod("getFDVal");
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("JDK " + Runtime.version() + " is not supported; use 25", e);
+    }
   }
 }

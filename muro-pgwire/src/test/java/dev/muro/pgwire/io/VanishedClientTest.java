@@ -2,34 +2,55 @@ package dev.muro.pgwire.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.CLibrary;
 import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.net.InetSocketAddress;
+import java.nio.ByteBuffer;
+import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import jdk.net.ExtendedSocketOptions;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class VanishedClientTest {
-  @Test
-  void findsPeersThatAnswerNoRetransmissionOrProbe(@TempDir Path directory) throws IOException {
-    Path table =
-        Files.writeString(
-            directory.resolve("tcp"),
-            """
-          sl  local_address rem_address   st tx_queue rx_queue tr tm->when retrnsmt   uid  timeout inode
-           0: 0100007F:1538 0100007F:0001 01 00000010:00000000 01:00000500 00000006     0        0 11
-           1: 0100007F:1538 0100007F:0002 01 00000010:00000000 01:00000500 00000002     0        0 12
-           2: 0100007F:1539 0100007F:0003 01 00000010:00000000 01:00000500 0000000A     0        0 13
-           3: 0100007F:1538 0100007F:0004 01 00100000:00000000 04:00000500 00000000     0        0 14
-           4: 0000000000000000FFFF00000100007F:1538 0000000000000000FFFF00000100007F:0005 01 00100000:00000000 04:00000500 00000000 0 7 15
-        """);
+  private static final int SOL_SOCKET = 1;
+  private static final int SO_ATTACH_FILTER = 26;
+  private static final short BPF_RETURN_CONSTANT = 6;
 
-    assertThat(SilentPeers.findPeers(table, 5432, SilentPeers.MAX_UNANSWERED_COUNT))
-        .containsExactlyInAnyOrder(
-            new InetSocketAddress("127.0.0.1", 1), new InetSocketAddress("127.0.0.1", 5));
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @EnabledOnOs(OS.LINUX)
+  @Timeout(30)
+  void countsUnansweredRetransmissionsAndProbes(boolean hasFullWindow) throws Exception {
+    SilentPeers.checkSupported();
+    try (ServerSocketChannel listener =
+            ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0));
+        SocketChannel slowClient = SocketChannel.open(listener.getLocalAddress());
+        SocketChannel toSlowClient = listener.accept();
+        SocketChannel silentClient = SocketChannel.open(listener.getLocalAddress());
+        SocketChannel toSilentClient = listener.accept()) {
+      fillWindow(toSlowClient);
+      if (hasFullWindow) {
+        fillWindow(toSilentClient);
+      }
+      dropAllInput(silentClient);
+      toSilentClient.write(ByteBuffer.allocate(1));
+
+      while (SilentPeers.countUnansweredPackets(toSilentClient) < 2) {
+        Thread.sleep(20);
+      }
+
+      assertThat(SilentPeers.countUnansweredPackets(toSlowClient)).isLessThan(2);
+      assertThat(SilentPeers.countUnansweredPackets(slowClient)).isZero();
+    }
   }
 
   @Test
@@ -55,6 +76,33 @@ class VanishedClientTest {
       assertThat(getTimeoutSeconds(channel))
           .as("seconds until a silent host is disconnected")
           .isLessThanOrEqualTo(1);
+    }
+  }
+
+  private static void fillWindow(SocketChannel channel) throws IOException {
+    channel.configureBlocking(false);
+    ByteBuffer buffer = ByteBuffer.allocate(1 << 16);
+    while (channel.write(buffer) > 0) {
+      buffer.clear();
+    }
+  }
+
+  /** Attaches a filter of one instruction, which keeps 0 bytes of each packet. */
+  private static void dropAllInput(SocketChannel channel) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment instruction = arena.allocate(ValueLayout.JAVA_LONG);
+      instruction.set(ValueLayout.JAVA_SHORT, 0, BPF_RETURN_CONSTANT);
+      MemorySegment program = arena.allocateFrom(ValueLayout.JAVA_LONG, 1, instruction.address());
+      assertThat(
+              (int)
+                  CLibrary.callFunction(
+                      "setsockopt",
+                      SilentPeers.getDescriptor(channel),
+                      SOL_SOCKET,
+                      SO_ATTACH_FILTER,
+                      program.address(),
+                      program.byteSize()))
+          .isZero();
     }
   }
 
