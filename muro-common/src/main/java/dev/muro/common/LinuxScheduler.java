@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 final class LinuxScheduler {
   static final int NORMAL_POLICY = 0;
 
-  /** A thread runs until it blocks or one with a higher priority wakes. */
-  private static final int REAL_TIME_POLICY = 1;
-
   /** Like the normal policy, but a waking thread never preempts the running one. */
   static final int BATCH_POLICY = 3;
 
@@ -40,7 +37,7 @@ final class LinuxScheduler {
   private static final int POLICY_OFFSET = 4;
   private static final int FLAGS_OFFSET = 8;
   private static final int NICE_OFFSET = 16;
-  private static final int PRIORITY_OFFSET = 20;
+
   private static final int SLICE_OFFSET = 24;
   private static final long RESET_ON_FORK = 1;
 
@@ -66,16 +63,7 @@ final class LinuxScheduler {
    * @param sliceNanos 0 for the default
    */
   static boolean setPolicy(long threadId, int policy, int addedNiceness, long sliceNanos) {
-    return setAttributes(threadId, policy, addedNiceness, 0, sliceNanos);
-  }
 
-  /** Returns false without CAP_SYS_NICE or an RLIMIT_RTPRIO of at least {@code priority}. */
-  static boolean setRealTimePolicy(long threadId, int priority) {
-    return setAttributes(threadId, REAL_TIME_POLICY, 0, priority, 0);
-  }
-
-  private static boolean setAttributes(
-      long threadId, int policy, int addedNiceness, int realTimePriority, long sliceNanos) {
     CallNumbers numbers = Objects.requireNonNull(CALL_NUMBERS);
     long priority =
         CLibrary.callFunction("syscall", numbers.getPriority(), 0, ProcessHandle.current().pid());
@@ -85,7 +73,7 @@ final class LinuxScheduler {
       attributes.set(JAVA_INT, POLICY_OFFSET, policy);
       attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, PRIORITY_BIAS - (int) priority + addedNiceness);
-      attributes.set(JAVA_INT, PRIORITY_OFFSET, realTimePriority);
+
       attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
       return CLibrary.callFunction(
               "syscall", numbers.setAttributes(), threadId, attributes.address(), 0)

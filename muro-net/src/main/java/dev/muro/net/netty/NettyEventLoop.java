@@ -19,8 +19,10 @@ import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.RejectedExecutionHandlers;
+import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -81,7 +83,14 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
             ioHandlers,
             Integer.MAX_VALUE,
             RejectedExecutionHandlers.reject(),
-            TASK_QUANTUM_MILLIS);
+            TASK_QUANTUM_MILLIS) {
+          // Netty's queue spins in poll() until a producer has finished offer(), which a producer
+          // that this loop has preempted cannot do.
+          @Override
+          protected Queue<Runnable> newTaskQueue(int maxPendingTasks) {
+            return new ConcurrentLinkedQueue<>();
+          }
+        };
     logPool =
         Executors.newSingleThreadExecutor(ThreadClass.FOREGROUND.createFactory(name + "-log-"));
     readPool = createPool(name + "-read-", READ_THREAD_COUNT);
