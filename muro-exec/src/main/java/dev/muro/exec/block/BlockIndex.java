@@ -4,8 +4,6 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import it.unimi.dsi.fastutil.ints.Int2LongOpenHashMap;
-import java.util.ArrayList;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -19,45 +17,47 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A change is forgotten only when a block that contains it is installed, or when the minimum
  * sequence of its key space rises above it. So a block is installed only if its view is newer than
- * that minimum and than the blocks that it replaces.
+ * that minimum and than the blocks that it replaces. All changes of one key are in one list, in
+ * order.
  */
 final class BlockIndex {
   /**
    * What the index has at one key.
    *
    * @param block the block that contains the key, if any
-   * @param changedKeys the changed keys of that block, ascending
+   * @param changes the writes that this block may lack
    * @param nextStart the start of the following block, if any
    * @param minSequence no block is accepted from a view that was requested before this
    */
   record Lookup(
       @Nullable ColumnBlock block,
-      List<Bytes> changedKeys,
+      List<Change> changes,
       @Nullable Bytes nextStart,
       long minSequence) {}
 
-  private static final int CHANGE_BYTES = 112;
+  /** A key space whose changes are recorded. */
+  private static final class KeySpace {
+    private long minSequence;
+
+    /** The recent changes that lie in no block, for the blocks that are being built. */
+    private final ChangeList uncoveredChanges = new ChangeList();
+  }
 
   /** A younger block is not evicted for another, or a scan beyond the budget would hit nothing. */
   private static final long MIN_RESIDENCY_NANOS = TimeUnit.MINUTES.toNanos(2);
 
   /** Recording and patching a change costs about as much as building this many rows. */
-  private static final int BUILT_ROWS_PER_CHANGE = 12;
+  private static final int BUILT_ROWS_PER_CHANGE = 6;
 
   private final ChangeLog log;
   private final BlockLimits limits;
   private final NavigableMap<Bytes, ColumnBlock> blocks = new TreeMap<>();
 
-  /** For each key, a sequence from after its last change. */
-  private final NavigableMap<Bytes, Long> changes = new TreeMap<>();
+  private final NavigableMap<Integer, KeySpace> keySpaces = new TreeMap<>();
 
-  /** By tracked key space. */
-  private final NavigableMap<Integer, Long> minSequences = new TreeMap<>();
-
-  /** By key space, the changes since a scan last looked a block up. */
+  /** By key space, the changes of blocks since a scan last looked a block up. */
   private final Int2LongOpenHashMap unscannedChangeCounts = new Int2LongOpenHashMap();
 
-  private long appliedChangeCount;
   private long heapBytes;
   private long diskBytes;
   private long evictedAtNanos = System.nanoTime();
@@ -75,29 +75,34 @@ final class BlockIndex {
     return diskBytes;
   }
 
-  /** Returns how many written keys were recorded since the last call. */
-  synchronized long takeAppliedChangeCount() {
-    long count = appliedChangeCount;
-    appliedChangeCount = 0;
-    return count;
+  /**
+   * Returns the start of the first block above {@code key} with at least {@code minChangeCount}
+   * changes.
+   */
+  synchronized @Nullable Bytes findChangedBlock(Bytes key, int minChangeCount) {
+    for (ColumnBlock block : blocks.tailMap(key, false).values()) {
+      if (block.changes.size() >= minChangeCount) {
+        return block.span.start();
+      }
+    }
+    return null;
   }
 
   /** Starts to record the changes of {@code keySpaceId}. Call it before requesting a view. */
   synchronized void trackKeySpace(int keySpaceId) {
     applyChanges();
-    if (!minSequences.containsKey(keySpaceId)) {
-      minSequences.put(keySpaceId, 0L);
+    if (!keySpaces.containsKey(keySpaceId)) {
+      KeySpace keySpace = new KeySpace();
+      keySpaces.put(keySpaceId, keySpace);
       publishKeySpaces();
-      minSequences.put(keySpaceId, log.takeSequence());
+      keySpace.minSequence = log.takeSequence();
     }
   }
 
   /** Looks {@code key} up. Call it after opening the view that will resolve the changed keys. */
   synchronized Lookup findBlock(Bytes key, boolean isUse) {
     applyChanges();
-    Map.Entry<Bytes, ColumnBlock> floor = blocks.floorEntry(key);
-    ColumnBlock block =
-        floor != null && floor.getValue().span.contains(key) ? floor.getValue() : null;
+    ColumnBlock block = findContainingBlock(key);
     if (block != null && isUse) {
       block.usedAtNanos = System.nanoTime();
     }
@@ -106,7 +111,7 @@ final class BlockIndex {
     }
     return new Lookup(
         block,
-        block == null ? List.of() : new ArrayList<>(getChanges(block.span).keySet()),
+        block == null ? List.of() : block.changes.copyChanges(),
         blocks.higherKey(key),
         getMinSequence(key));
   }
@@ -136,15 +141,24 @@ final class BlockIndex {
         || (original != null && !replaced.equals(List.of(original)))) {
       return false;
     }
+    ChangeList changes = new ChangeList();
     for (ColumnBlock old : replaced) {
       if (block.span.contains(old.span)) {
         removeBlock(old, !old.base.equals(block.base));
+        old.changes.moveChanges(changes, _ -> true);
       } else {
         dropBlock(old);
       }
     }
-    removeChanges(getChanges(block.span), view.requestSequence());
-    newerKeys.forEach(key -> addChange(key, view.requestSequence()));
+    if (original == null) {
+      getKeySpace(block)
+          .uncoveredChanges
+          .moveChanges(changes, change -> block.span.contains(change.key()));
+    }
+    heapBytes -= changes.removeChangesBelow(view.requestSequence());
+    newerKeys.forEach(
+        key -> addChange(block.changes, new Change(key, null, view.requestSequence() - 1)));
+    changes.moveChanges(block.changes, _ -> true);
     block.usedAtNanos = original == null ? System.nanoTime() : original.usedAtNanos;
     blocks.put(block.span.start(), block);
     heapBytes += block.estimateHeapBytes();
@@ -156,7 +170,9 @@ final class BlockIndex {
   synchronized void dropBlock(ColumnBlock block) {
     if (block.equals(blocks.get(block.span.start()))) {
       removeBlock(block, true);
-      raiseMinSequence(StorageKeys.getKeySpaceId(block.span.start()), block.viewSequence);
+      KeySpace keySpace = getKeySpace(block);
+      block.changes.moveChanges(keySpace.uncoveredChanges, _ -> true);
+      keySpace.minSequence = Math.max(keySpace.minSequence, block.viewSequence);
     }
   }
 
@@ -180,31 +196,34 @@ final class BlockIndex {
       if (changeCount > limits.blockRowCount()
           && changeCount * BUILT_ROWS_PER_CHANGE
               > listBlocks(span).stream().mapToLong(block -> block.base.rowCount()).sum()) {
-        listBlocks(span).forEach(this::dropBlock);
-        removeChanges(getChanges(span), Long.MAX_VALUE);
-        minSequences.remove(keySpaceId);
-        publishKeySpaces();
+        dropKeySpace(keySpaceId);
       }
     }
-    unscannedChangeCounts.keySet().retainAll(minSequences.keySet());
   }
 
   /** Forgets the changes before {@code sequence} that lie in no block, and unused key spaces. */
   synchronized void forgetUncoveredChanges(long sequence) {
     applyChanges();
-    Bytes start = Span.ALL.start();
-    for (ColumnBlock block : blocks.values()) {
-      removeChanges(getChanges(new Span(start, block.span.start())), sequence);
-      start = block.span.end();
-    }
-    removeChanges(changes.tailMap(start, true), sequence);
-    minSequences
-        .entrySet()
-        .removeIf(
-            entry ->
-                entry.getValue() < sequence
-                    && listBlocks(getKeySpaceSpan(entry.getKey())).isEmpty());
-    minSequences.replaceAll((_, minimum) -> Math.max(minimum, sequence));
+    Map.copyOf(keySpaces)
+        .forEach(
+            (keySpaceId, keySpace) -> {
+              if (keySpace.minSequence < sequence
+                  && listBlocks(getKeySpaceSpan(keySpaceId)).isEmpty()) {
+                dropKeySpace(keySpaceId);
+              } else {
+                heapBytes -= keySpace.uncoveredChanges.removeChangesBelow(sequence);
+                keySpace.minSequence = Math.max(keySpace.minSequence, sequence);
+              }
+            });
+  }
+
+  private void dropKeySpace(int keySpaceId) {
+    listBlocks(getKeySpaceSpan(keySpaceId)).forEach(this::dropBlock);
+    heapBytes -=
+        Objects.requireNonNull(keySpaces.remove(keySpaceId))
+            .uncoveredChanges
+            .removeChangesBelow(Long.MAX_VALUE);
+    unscannedChangeCounts.remove(keySpaceId);
     publishKeySpaces();
   }
 
@@ -217,42 +236,51 @@ final class BlockIndex {
   }
 
   private long getMinSequence(Bytes key) {
-    return minSequences.getOrDefault(StorageKeys.getKeySpaceId(key), Long.MAX_VALUE);
+    KeySpace keySpace = keySpaces.get(StorageKeys.getKeySpaceId(key));
+    return keySpace == null ? Long.MAX_VALUE : keySpace.minSequence;
   }
 
-  private void raiseMinSequence(int keySpaceId, long sequence) {
-    minSequences.computeIfPresent(keySpaceId, (_, minimum) -> Math.max(minimum, sequence));
+  private KeySpace getKeySpace(ColumnBlock block) {
+    return Objects.requireNonNull(keySpaces.get(StorageKeys.getKeySpaceId(block.span.start())));
+  }
+
+  private @Nullable ColumnBlock findContainingBlock(Bytes key) {
+    Map.Entry<Bytes, ColumnBlock> floor = blocks.floorEntry(key);
+    return floor != null && floor.getValue().span.contains(key) ? floor.getValue() : null;
   }
 
   private void publishKeySpaces() {
-    log.setTrackedKeySpaces(minSequences.keySet().stream().mapToInt(Integer::intValue).toArray());
+    log.setTrackedKeySpaces(keySpaces.keySet().stream().mapToInt(Integer::intValue).toArray());
   }
 
   private void applyChanges() {
     ChangeLog.Changes taken = log.takeChanges();
-    long sequence = log.takeSequence();
-    for (Bytes key : taken.keys()) {
-      addChange(key, sequence);
-      unscannedChangeCounts.addTo(StorageKeys.getKeySpaceId(key), 1);
+    for (Change write : taken.writes()) {
+      int keySpaceId = StorageKeys.getKeySpaceId(write.key());
+      KeySpace keySpace = keySpaces.get(keySpaceId);
+      ColumnBlock block = findContainingBlock(write.key());
+      if (block != null) {
+        addChange(block.changes, heapBytes < limits.heapBytes() / 2 ? write : write.withoutEntry());
+        unscannedChangeCounts.addTo(keySpaceId, 1);
+      } else if (keySpace != null) {
+        addChange(keySpace.uncoveredChanges, write.withoutEntry());
+      }
     }
-    appliedChangeCount += taken.keys().size();
     taken.invalidSpans().forEach(this::invalidateSpan);
     if (heapBytes > limits.heapBytes()) {
       // Writes outpace the refresh, as in a bulk load. Building anew is cheaper than patching.
-      invalidateSpan(Span.ALL);
-      removeChanges(changes, Long.MAX_VALUE);
-      minSequences.clear();
-      publishKeySpaces();
+      List.copyOf(keySpaces.keySet()).forEach(this::dropKeySpace);
     }
   }
 
   private void invalidateSpan(Span span) {
     listBlocks(span).forEach(this::dropBlock);
-    for (int keySpaceId : List.copyOf(minSequences.keySet())) {
-      if (span.overlaps(getKeySpaceSpan(keySpaceId))) {
-        raiseMinSequence(keySpaceId, log.takeSequence());
-      }
-    }
+    keySpaces.forEach(
+        (keySpaceId, keySpace) -> {
+          if (span.overlaps(getKeySpaceSpan(keySpaceId))) {
+            keySpace.minSequence = log.takeSequence();
+          }
+        });
   }
 
   private List<ColumnBlock> listBlocks(Span span) {
@@ -262,25 +290,9 @@ final class BlockIndex {
         .toList();
   }
 
-  private NavigableMap<Bytes, Long> getChanges(Span span) {
-    return changes.subMap(span.start(), true, span.end(), false);
-  }
-
-  private void addChange(Bytes key, long sequence) {
-    int previousCount = changes.size();
-    changes.merge(key, sequence, Math::max);
-    heapBytes += changes.size() > previousCount ? CHANGE_BYTES + key.length() : 0;
-  }
-
-  private void removeChanges(Map<Bytes, Long> range, long maxSequence) {
-    for (Iterator<Map.Entry<Bytes, Long>> entries = range.entrySet().iterator();
-        entries.hasNext(); ) {
-      Map.Entry<Bytes, Long> entry = entries.next();
-      if (entry.getValue() <= maxSequence) {
-        heapBytes -= CHANGE_BYTES + entry.getKey().length();
-        entries.remove();
-      }
-    }
+  private void addChange(ChangeList changes, Change change) {
+    changes.addChange(change);
+    heapBytes += change.estimateHeapBytes();
   }
 
   private void removeBlock(ColumnBlock block, boolean deletesFile) {

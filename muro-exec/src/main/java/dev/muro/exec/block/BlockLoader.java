@@ -9,9 +9,10 @@ import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.column.VectorKind;
 import dev.muro.storage.mvcc.GetResult;
-import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.storage.mvcc.VersionCursor;
 import dev.muro.types.RowCodec;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +28,7 @@ final class BlockLoader implements AutoCloseable {
   static final long MAX_BLOCK_BYTES = 2 << 20;
 
   /** A patch is merged into the base when it has this fraction of a block's rows. */
-  private static final int MAX_PATCH_DIVISOR = 32;
+  private static final int MAX_PATCH_DIVISOR = 16;
 
   private static final Bytes EMPTY_ROW = RowCodec.encode(new Object[0]);
 
@@ -54,8 +55,8 @@ final class BlockLoader implements AutoCloseable {
   }
 
   /** Returns whether scanning the span is cheaper than patching, or the block should be cut. */
-  boolean isWorthRebuilding(ColumnBlock block, List<Bytes> changedKeys) {
-    return isTooManyToPatch(changedKeys)
+  boolean isWorthRebuilding(ColumnBlock block, List<Change> changes) {
+    return isTooManyToPatch(changes.size())
         || block.base.rowCount() > 2 * store.limits.blockRowCount();
   }
 
@@ -83,7 +84,7 @@ final class BlockLoader implements AutoCloseable {
     store.builtRowCount.addAndGet(rows.getRowCount());
     // Below a bulk write, the next scan would rebuild the block at any timestamp.
     BlockFile file =
-        !isTooManyToPatch(newerKeys) && store.index.makeRoom()
+        !isTooManyToPatch(newerKeys.size()) && store.index.makeRoom()
             ? store.writeFile(rows, codec, writer)
             : null;
     ColumnBlock block =
@@ -102,18 +103,18 @@ final class BlockLoader implements AutoCloseable {
   }
 
   /**
-   * Returns {@code block} with {@code changedKeys} applied, or null if its file is unreadable or
-   * their rows are too large.
+   * Returns {@code block} with the {@link Change#selectLatest latest} {@code changes} applied, or
+   * null if its file is unreadable or their rows are too large.
    */
-  @Nullable ColumnBlock openBlock(ColumnBlock block, List<Bytes> changedKeys, SourceView view) {
+  @Nullable ColumnBlock openBlock(ColumnBlock block, List<Change> changes, SourceView view) {
     reader.openBase(block.base, block.columns.length + 1);
     boolean isPatchTooNew = block.patch.timestamp() > view.timestamp();
-    if (changedKeys.isEmpty() && !isPatchTooNew) {
+    if (changes.isEmpty() && !isPatchTooNew) {
       reader.setPatch(block.patch);
       return block;
     }
     try {
-      BlockPatch patch = buildPatch(block, changedKeys, view, isPatchTooNew);
+      BlockPatch patch = buildPatch(block, changes, view, isPatchTooNew);
       if (patch == null) {
         store.index.dropBlock(block);
         return null;
@@ -186,8 +187,8 @@ final class BlockLoader implements AutoCloseable {
     reader.close();
   }
 
-  private boolean isTooManyToPatch(List<Bytes> keys) {
-    return keys.size() > store.limits.blockRowCount() / 4;
+  private boolean isTooManyToPatch(int keyCount) {
+    return keyCount > store.limits.blockRowCount() / 4;
   }
 
   private void startReading(long timestamp) {
@@ -230,29 +231,33 @@ final class BlockLoader implements AutoCloseable {
    * Returns null once the rows exceed {@link #MAX_BLOCK_BYTES}.
    */
   private @Nullable BlockPatch buildPatch(
-      ColumnBlock block, List<Bytes> changedKeys, SourceView view, boolean rereadsAll) {
-    List<BlockPatch.Entry> oldEntries = block.patch.entries();
-    List<BlockPatch.Entry> entries = new ArrayList<>(oldEntries.size() + changedKeys.size());
+      ColumnBlock block, List<Change> changes, SourceView view, boolean rereadsAll) {
+    BlockPatch old = block.patch;
+    int oldCount = old.entries().size();
+    IntList entries = new IntArrayList(oldCount + changes.size());
     ColumnBatch rows = new ColumnBatch(block.columns.length + 1);
-    startReading(block.patch.timestamp());
+    startReading(old.timestamp());
     int oldIndex = 0;
-    int changedIndex = 0;
-    while (oldIndex < oldEntries.size() || changedIndex < changedKeys.size()) {
+    int changeIndex = 0;
+    while (oldIndex < oldCount || changeIndex < changes.size()) {
       int order =
-          oldIndex == oldEntries.size()
+          oldIndex == oldCount
               ? 1
-              : changedIndex == changedKeys.size()
+              : changeIndex == changes.size()
                   ? -1
-                  : oldEntries.get(oldIndex).key().compareTo(changedKeys.get(changedIndex));
-      BlockPatch.Entry old = order <= 0 ? oldEntries.get(oldIndex++) : null;
-      if (old != null && order < 0 && !rereadsAll) {
-        entries.add(old);
-        rows.appendFrom(block.patch.rows(), oldIndex - 1);
+                  : BlockReader.compareKey(old.getKeys(), oldIndex, changes.get(changeIndex).key());
+      if (order < 0 && !rereadsAll) {
+        entries.add(old.entries().getInt(oldIndex));
+        rows.appendFrom(old.rows(), oldIndex++);
         continue;
       }
-      Bytes key = old != null ? old.key() : changedKeys.get(changedIndex);
-      changedIndex += order >= 0 ? 1 : 0;
-      GetResult version = Mvcc.get(view.store(), key, view.timestamp());
+      Change change =
+          order < 0
+              ? new Change(
+                  (Bytes) Objects.requireNonNull(old.getKeys().getValue(oldIndex)), null, 0)
+              : changes.get(changeIndex++);
+      Bytes key = change.key();
+      GetResult version = change.readVersion(view);
       if (recordVersion(version.newestTimestamp(), view)) {
         newerKeys.add(key);
       }
@@ -261,10 +266,10 @@ final class BlockLoader implements AutoCloseable {
       if (rowBytes > MAX_BLOCK_BYTES) {
         return null;
       }
-      int position = old != null ? old.basePosition() : reader.findBaseRow(key);
+      int position = order <= 0 ? old.getBasePosition(oldIndex) : reader.findBaseRow(key);
       boolean replacesBaseRow =
-          old != null ? old.replacesBaseRow() : reader.hasBaseKey(position, key);
-      entries.add(new BlockPatch.Entry(key, position, replacesBaseRow, version.value() == null));
+          order <= 0 ? old.replacesBaseRow(oldIndex++) : reader.hasBaseKey(position, key);
+      entries.add(BlockPatch.encodeEntry(position, replacesBaseRow, version.value() == null));
     }
     return new BlockPatch(entries, rows, maxTimestamp);
   }

@@ -1,22 +1,49 @@
 package dev.muro.exec.block;
 
-import dev.muro.common.Bytes;
 import dev.muro.exec.column.ColumnBatch;
-import java.util.List;
+import dev.muro.exec.column.Vector;
+import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
  * The rows of a block that changed after its base was written, in key order. Immutable.
  *
+ * @param entries the result of {@link #encodeEntry} for each changed key
  * @param rows one row per entry, in the block's columns and the key
  * @param timestamp a reader below this timestamp must not see the rows
  */
-record BlockPatch(List<Entry> entries, ColumnBatch rows, long timestamp) {
-  static final BlockPatch EMPTY = new BlockPatch(List.of(), new ColumnBatch(0), 0);
+record BlockPatch(IntList entries, ColumnBatch rows, long timestamp) {
+  static final BlockPatch EMPTY = new BlockPatch(IntList.of(), new ColumnBatch(1), 0);
 
-  /** A changed key. {@code basePosition} is the first row of the base that is not below it. */
-  record Entry(Bytes key, int basePosition, boolean replacesBaseRow, boolean isDeleted) {}
+  private static final int REPLACES_BASE_ROW = 1;
+  private static final int DELETED = 2;
+  private static final int FLAG_COUNT = 2;
+
+  /** {@code basePosition} is the first row of the base that is not below the entry's key. */
+  static int encodeEntry(int basePosition, boolean replacesBaseRow, boolean isDeleted) {
+    return basePosition << FLAG_COUNT
+        | (replacesBaseRow ? REPLACES_BASE_ROW : 0)
+        | (isDeleted ? DELETED : 0);
+  }
+
+  int getBasePosition(int index) {
+    return entries.getInt(index) >> FLAG_COUNT;
+  }
+
+  boolean replacesBaseRow(int index) {
+    return (entries.getInt(index) & REPLACES_BASE_ROW) != 0;
+  }
+
+  boolean isDeleted(int index) {
+    return (entries.getInt(index) & DELETED) != 0;
+  }
+
+  Vector getKeys() {
+    return rows.getColumn(rows.getWidth() - 1);
+  }
 
   long estimateHeapBytes() {
-    return rows.estimateHeapBytes() + 100L * entries.size() + 150L * rows.getWidth();
+    return rows.estimateHeapBytes()
+        + (long) Integer.BYTES * entries.size()
+        + 150L * rows.getWidth();
   }
 }

@@ -76,20 +76,11 @@ final class BlockReader implements AutoCloseable {
 
   /** Returns the first row of the base whose key is not below {@code key}. */
   int findBaseRow(Bytes key) {
-    int low = 0;
-    for (int high = base.rowCount(); low < high; ) {
-      int middle = (low + high) >>> 1;
-      if (compareBaseKey(middle, key) < 0) {
-        low = middle + 1;
-      } else {
-        high = middle;
-      }
-    }
-    return low;
+    return findRow(getBaseKeys(), base.rowCount(), key);
   }
 
   boolean hasBaseKey(int row, Bytes key) {
-    return row < base.rowCount() && compareBaseKey(row, key) == 0;
+    return row < base.rowCount() && compareKey(getBaseKeys(), row, key) == 0;
   }
 
   /**
@@ -103,16 +94,14 @@ final class BlockReader implements AutoCloseable {
     orderedRows = orderedRows.length < capacity ? new int[capacity + capacity / 8] : orderedRows;
     int count = 0;
     int baseRow = baseStart;
-    for (int index = 0; index < patch.entries().size(); index++) {
-      BlockPatch.Entry entry = patch.entries().get(index);
-      if (span.contains(entry.key())) {
-        for (int end = Math.min(entry.basePosition(), baseEnd); baseRow < end; baseRow++) {
-          orderedRows[count++] = baseRow;
-        }
-        baseRow += entry.replacesBaseRow() ? 1 : 0;
-        if (!entry.isDeleted()) {
-          orderedRows[count++] = patchOffset + index;
-        }
+    int patchEnd = findRow(patch.getKeys(), patch.entries().size(), span.end());
+    for (int index = findRow(patch.getKeys(), patchEnd, span.start()); index < patchEnd; index++) {
+      for (int end = Math.min(patch.getBasePosition(index), baseEnd); baseRow < end; baseRow++) {
+        orderedRows[count++] = baseRow;
+      }
+      baseRow += patch.replacesBaseRow(index) ? 1 : 0;
+      if (!patch.isDeleted(index)) {
+        orderedRows[count++] = patchOffset + index;
       }
     }
     for (; baseRow < baseEnd; baseRow++) {
@@ -138,8 +127,24 @@ final class BlockReader implements AutoCloseable {
     }
   }
 
-  private int compareBaseKey(int row, Bytes key) {
-    Vector keys = decodeColumn(columns.getWidth() - 1);
+  private Vector getBaseKeys() {
+    return decodeColumn(columns.getWidth() - 1);
+  }
+
+  private static int findRow(Vector keys, int rowCount, Bytes key) {
+    int low = 0;
+    for (int high = rowCount; low < high; ) {
+      int middle = (low + high) >>> 1;
+      if (compareKey(keys, middle, key) < 0) {
+        low = middle + 1;
+      } else {
+        high = middle;
+      }
+    }
+    return low;
+  }
+
+  static int compareKey(Vector keys, int row, Bytes key) {
     if (keys.getKind() == VectorKind.OBJECT) {
       return Values.compare(keys.getValue(row), key);
     }

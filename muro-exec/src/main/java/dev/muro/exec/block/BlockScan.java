@@ -129,18 +129,20 @@ public final class BlockScan implements AutoCloseable {
     SourceView current = Objects.requireNonNull(view, "view");
     BlockIndex.Lookup lookup = index.findBlock(position, true);
     ColumnBlock found = lookup.block();
-    if (current.requestSequence() < lookup.minSequence()
+    if (current.requestSequence()
+            < Math.max(lookup.minSequence(), source.store().getNextMinSequence())
         || (found != null && !current.isAtOrAfter(found))) {
       replaceView(position, end);
       current = Objects.requireNonNull(view, "view");
       lookup = index.findBlock(position, true);
       found = lookup.block();
     }
+    List<Change> changes = Change.selectLatest(lookup.changes(), current);
     if (found != null
         && !mustBuild
         && canServe(found, current)
-        && !loader.isWorthRebuilding(found, lookup.changedKeys())) {
-      ColumnBlock patched = loader.openBlock(found, lookup.changedKeys(), current);
+        && !loader.isWorthRebuilding(found, changes)) {
+      ColumnBlock patched = loader.openBlock(found, changes, current);
       if (patched != null
           && (!source.store().countOpenedBlock() || loader.verifyBlock(patched, current))) {
         return patched;

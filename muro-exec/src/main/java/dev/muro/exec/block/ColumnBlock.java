@@ -6,7 +6,8 @@ import java.util.BitSet;
 
 /**
  * The rows of a span: a base in a file, overridden by a patch on the heap. Apart from the keys that
- * the index lists as changed, these are the newest versions. Immutable except for its time of use.
+ * the index lists as changed, these are the newest versions. Immutable except for its time of use
+ * and its changes.
  */
 final class ColumnBlock {
   final Span span;
@@ -26,6 +27,9 @@ final class ColumnBlock {
 
   /** Guarded by the index. */
   long usedAtNanos;
+
+  /** Guarded by the index. */
+  final ChangeList changes = new ChangeList();
 
   ColumnBlock(
       Span span,

@@ -1,9 +1,11 @@
 package dev.muro.exec.block;
+import java.util.List;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
-import dev.muro.common.Span;
 import dev.muro.common.ThreadClass;
+import dev.muro.common.resource.BackgroundBudget;
+import dev.muro.common.resource.BackgroundClass;
 import dev.muro.exec.column.BatchCodec;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.storage.Store;
@@ -19,6 +21,7 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -28,13 +31,12 @@ import org.slf4j.LoggerFactory;
 public final class ColumnStore {
   private static final long MAINTENANCE_INTERVAL_MILLIS = 200;
 
-  /** With the interval above, maintenance takes at most a fortieth of a core. */
-  private static final long MAINTENANCE_NANOS = TimeUnit.MILLISECONDS.toNanos(5);
+  private static final long MAINTENANCE_STEP_NANOS = TimeUnit.MILLISECONDS.toNanos(30);
 
-  /** Keeps the search for blocks to patch in proportion to the writes. */
-  private static final int LISTED_KEYS_PER_CHANGE = 3;
+  /** A block whose build takes longer is not installed. Each build searches this long a list. */
+  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(2);
 
-  private static final long PURGE_INTERVAL_NANOS = TimeUnit.SECONDS.toNanos(20);
+  private static final long MIN_LOG_BYTES = 8 << 20;
   private static final long MAX_UNUSED_NANOS = TimeUnit.HOURS.toNanos(24);
 
   /** Bounds the disk that a block may take from a nearly full store. */
@@ -43,7 +45,7 @@ public final class ColumnStore {
   private static final Logger LOGGER = LoggerFactory.getLogger(ColumnStore.class);
 
   final BlockLimits limits;
-  final ChangeLog log = new ChangeLog();
+  final ChangeLog log;
   final BlockIndex index;
   final AtomicLong builtRowCount = new AtomicLong();
 
@@ -53,19 +55,20 @@ public final class ColumnStore {
   private final AtomicLong openedBlockCount = new AtomicLong();
   private final AtomicBoolean hasLoggedFailure = new AtomicBoolean();
 
-  /** These four belong to {@link #runMaintenance}. */
-  private Bytes refreshPosition = Span.USER.start();
+  /** These three are written by {@link #runMaintenance}. */
+  private Bytes refreshPosition = Bytes.EMPTY;
 
   private long purgedAtNanos = System.nanoTime();
-  private long purgeSequence;
-  private long listableKeyCount;
+  private volatile long purgeSequence;
 
   /** Creates an empty cache of {@code store}, and deletes what {@code directory} holds. */
   public ColumnStore(Store store, Path directory, BlockLimits limits) throws IOException {
-    this.store = new ObservedStore(store, log);
+    
     this.directory = Files.createDirectories(directory);
     this.limits = limits;
-    index = new BlockIndex(log, limits);
+    log = new ChangeLog(Math.max(MIN_LOG_BYTES, limits.heapBytes() / 4));
+    this.store = new ObservedStore(store, log);
+index = new BlockIndex(log, limits);
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         Files.delete(file);
@@ -92,7 +95,7 @@ public final class ColumnStore {
   }
 
   /** Starts a thread that calls {@link #runMaintenance} until the result is closed. */
-  public AutoCloseable startMaintenance() {
+  public AutoCloseable startMaintenance(BackgroundBudget budget) {
     ScheduledExecutorService thread =
         Executors.newSingleThreadScheduledExecutor(
             ThreadClass.BACKGROUND.createFactory("column-blocks-"));
@@ -100,7 +103,11 @@ public final class ColumnStore {
         thread.scheduleWithFixedDelay(
             () -> {
               try {
+                long startNanos = System.nanoTime();
                 runMaintenance();
+                LockSupport.parkNanos(
+                    budget.chargeWork(
+                        BackgroundClass.COLUMN_BLOCKS, System.nanoTime() - startNanos));
               } catch (RuntimeException e) {
                 LOGGER.warn("maintenance of the column blocks failed", e);
               }
@@ -121,20 +128,23 @@ public final class ColumnStore {
       purgedAtNanos = startNanos;
     }
     index.dropUnscannedKeySpaces();
-    listableKeyCount += LISTED_KEYS_PER_CHANGE * index.takeAppliedChangeCount();
+
     int minChangeCount = Math.max(1, limits.blockRowCount() / (isShortOfHeap() ? 512 : 64));
     try (BlockLoader loader = new BlockLoader(this)) {
       do {
-        BlockIndex.Lookup lookup = index.findBlock(refreshPosition, false);
-        listableKeyCount = Math.max(0, listableKeyCount - 1 - lookup.changedKeys().size());
-        if (lookup.changedKeys().size() >= minChangeCount) {
-          refreshBlock(loader);
+        Bytes start = index.findChangedBlock(refreshPosition, minChangeCount);
+        refreshPosition = Objects.requireNonNullElse(start, Bytes.EMPTY);
+        if (start == null) {
+          return;
         }
-        refreshPosition = Objects.requireNonNullElse(lookup.nextStart(), Span.USER.start());
-      } while (!refreshPosition.equals(Span.USER.start())
-          && listableKeyCount > 0
-          && System.nanoTime() - startNanos < MAINTENANCE_NANOS);
+        refreshBlock(loader);
+      } while (System.nanoTime() - startNanos < MAINTENANCE_STEP_NANOS);
     }
+  }
+
+  /** Returns the sequence below which the index will soon refuse the blocks of a view. */
+  long getNextMinSequence() {
+    return purgeSequence;
   }
 
   /** Counts a cached block that a scan has opened, and returns whether it must be verified. */
@@ -175,10 +185,11 @@ public final class ColumnStore {
         SourceView view =
             new SourceView(
                 storeView, block.span, Mvcc.MAX_TIMESTAMP, requestSequence, openedSequence);
-        if (loader.isWorthRebuilding(block, lookup.changedKeys())) {
+        List<Change> changes = Change.selectLatest(lookup.changes(), view);
+        if (loader.isWorthRebuilding(block, changes)) {
           index.dropBlock(block);
         } else if (view.isAtOrAfter(block)) {
-          var _ = loader.openBlock(block, lookup.changedKeys(), view);
+          var _ = loader.openBlock(block, changes, view);
         }
       }
     }

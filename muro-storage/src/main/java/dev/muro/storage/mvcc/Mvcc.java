@@ -37,6 +37,12 @@ public final class Mvcc {
     if (newest == null) {
       return NEVER_WRITTEN;
     }
+    return resolveEntry(reader, key, newest, timestamp);
+  }
+
+  /** Like {@link #get}, given the {@code newest} entry that {@code reader} has for {@code key}. */
+  public static GetResult resolveEntry(
+      StoreReader reader, Bytes key, Bytes newest, long timestamp) {
     return new GetResult(
         resolveValue(reader, key, newest, timestamp), VersionCodec.decodeTimestamp(newest));
   }
