@@ -1,6 +1,8 @@
 package dev.muro.exec;
 
+import dev.muro.common.resource.BackgroundBudget;
 import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.ResourceControls;
 import dev.muro.exec.distributed.QueryCpuClock;
 import java.util.function.LongSupplier;
 
@@ -18,17 +20,29 @@ public record ExecutionLimits(
     int cpuPermits,
     int maxTaskCount,
     LongSupplier javaCpuClock,
-    QueryCpuClock queryCpuClock) {
+    QueryCpuClock queryCpuClock,
+    BackgroundBudget background) {
   /** Creates limits under which tasks never yield to other work. */
   public ExecutionLimits(long memoryBytes, int cpuPermits, int maxTaskCount) {
-    this(new MemoryLedger(memoryBytes), cpuPermits, maxTaskCount, () -> 0, new QueryCpuClock());
+    this(
+        new MemoryLedger(memoryBytes),
+        cpuPermits,
+        maxTaskCount,
+        () -> 0,
+        new QueryCpuClock(),
+        new BackgroundBudget(() -> 0));
   }
 
   /** Returns the limits for this process's cores. */
-  public static ExecutionLimits createDefault(MemoryLedger memory) {
+  public static ExecutionLimits createDefault(ResourceControls controls) {
     Runtime runtime = Runtime.getRuntime();
     return new ExecutionLimits(
-        memory, runtime.availableProcessors(), 128, new JavaThreadCpuClock(), new QueryCpuClock());
+        controls.memory(),
+        runtime.availableProcessors(),
+        128,
+        new JavaThreadCpuClock(),
+        new QueryCpuClock(),
+        controls.background());
   }
 
   /** Returns the heap that all queries may use together. */

@@ -356,7 +356,7 @@ public final class MuroNode implements AutoCloseable {
             this::executeUnlessClosed,
             data,
             new SqlServices.Resources(
-                ExecutionLimits.createDefault(environment.controls().memory()),
+                ExecutionLimits.createDefault(environment.controls()),
                 columns.getObservedStore(),
                 new FileDisk(directory.getHintDirectory()),
                 Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR,
@@ -367,7 +367,7 @@ public final class MuroNode implements AutoCloseable {
     data.allocator()
         .attachPlanner(
             new PlannerAccess(services.engine().statements(), queries::createEnvironment));
-    register(columns.startMaintenance());
+    register(columns.startMaintenance(environment.controls().background()));
     services.refreshTasks().forEach(this::scheduleRefresh);
     return new SqlEngine(services.engine());
   }

@@ -12,7 +12,9 @@ public enum BackgroundClass {
   CACHE_LOADS(0.2),
   JOBS(0.05),
   HINTS(0.05),
-  STATISTICS(0.03),
+
+  /** Lets a table's sample be read within the timeout of its collection. */
+  STATISTICS(0.1),
   COLUMN_BLOCKS(0.02),
 
   /** Removes old versions and deleted data. */

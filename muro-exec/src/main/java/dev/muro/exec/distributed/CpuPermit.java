@@ -100,8 +100,7 @@ final class CpuPermit {
       LockSupport.parkNanos(
           throttle.computePauseNanos(
               Math.min(workNanos, 3 * TIME_SLICE_NANOS),
-              Math.min(queryCount.getAsInt(), permits.getWaiterCount() + 1),
-              nowNanos));
+              Math.min(queryCount.getAsInt(), permits.getWaiterCount() + 1)));
       settledWorkNanos += workNanos;
       earlierWorkNanos = 0;
       resumedAtNanos = clock.getAsLong();

@@ -18,6 +18,7 @@ import dev.muro.exec.schedule.Schedule;
 import dev.muro.exec.schedule.SchedulingContext;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.txn.api.KvSnapshot;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -53,9 +54,6 @@ public final class TaskService implements AutoCloseable {
   /** A query that has not heard from its gateway for this long is cancelled. */
   private static final long EXPIRY_NANOS = 10_000_000_000L;
 
-  /** From this load of other work on, tasks get only half of the permits. */
-  private static final double MAX_IDLE_LOAD = 0.2;
-
   private static final long MIN_TICK_MILLIS = 40;
 
   /** Larger queries report less often, so that a gateway gets at most 4,000 reports a second. */
@@ -73,7 +71,7 @@ public final class TaskService implements AutoCloseable {
   private final PermitQueue cpuPermits;
   private final LargeQueryGate largeQueries;
   private final QueryCpuClock queryClock;
-  private final CpuThrottle throttle;
+
   private final LoadMeter loadMeter;
   private final ChunkCutter cutter;
   private final NodeLoads loads = new NodeLoads();
@@ -104,9 +102,7 @@ public final class TaskService implements AutoCloseable {
 
     this.largeQueries =
         new LargeQueryGate(Math.max(4, 2 * coreCount), LargeQueryGate.DEFAULT_TIMEOUT);
-    this.throttle =
-        new CpuThrottle(
-            limits.javaCpuClock(), queryClock::readCpuNanos, coreCount, System.nanoTime());
+
     this.loadMeter = new LoadMeter(limits::readOtherCpuNanos, coreCount, System.nanoTime());
     this.cutter = new ChunkCutter(sampler);
     this.taskThreads =
@@ -194,7 +190,12 @@ public final class TaskService implements AutoCloseable {
   }
 
   CpuPermit createCpuPermit() {
-    return new CpuPermit(cpuPermits, throttle, queries::size, System::nanoTime);
+    return new CpuPermit(
+        cpuPermits,
+        new CpuThrottle(
+            limits.background(), ManagementFactory.getThreadMXBean()::getCurrentThreadCpuTime),
+        queries::size,
+        System::nanoTime);
   }
 
   /** Runs {@code task} on a thread of its own, or fails with 53000. */
@@ -412,7 +413,9 @@ public final class TaskService implements AutoCloseable {
     long nowNanos = System.nanoTime();
     loadMeter.updateLoad(nowNanos);
     cpuPermits.setPermitCount(
-        getLoad() < MAX_IDLE_LOAD ? limits.cpuPermits() : Math.max(1, limits.cpuPermits() / 2));
+        limits.background().isConstrained()
+            ? Math.max(1, limits.cpuPermits() / 2)
+            : limits.cpuPermits());
     for (LocalQuery query : queries.values()) {
       if (!query.getId().gateway().equals(node.nodeId())
           && query.getNanosSinceRenewal() > EXPIRY_NANOS) {

@@ -4,8 +4,10 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
+import dev.muro.common.resource.BackgroundClass;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableReader;
@@ -17,6 +19,7 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /** Sketches blocks of a table's rows on the node that stores them. Blocks its caller. */
@@ -24,9 +27,14 @@ final class BlockSketcher {
   /** Small, so that no read occupies a thread that transactions share for long. */
   private static final int ROWS_PER_READ = 512;
 
-  private final KvClient client;
+  /** A longer read has mostly waited. */
+  private static final long MAX_CHARGED_NANOS = 5_000_000;
 
-  BlockSketcher(KvClient client) {
+  private final KvClient client;
+  private final Environment environment;
+
+  BlockSketcher(KvClient client, Environment environment) {
+    this.environment = environment;
     this.client = client;
   }
 
@@ -62,13 +70,23 @@ final class BlockSketcher {
         .toList();
   }
 
+  private void pauseAfterWork(long workNanos) {
+    long pauseNanos =
+        environment
+            .controls()
+            .background()
+            .chargeWork(BackgroundClass.STATISTICS, Math.min(workNanos, MAX_CHARGED_NANOS));
+    LockSupport.parkNanos(pauseNanos);
+  }
+
   /** Returns the suffixes that it has read. */
-  private static Span sketchBlock(
+  private Span sketchBlock(
       TableCursor cursor,
       StatisticsMessage.Block block,
       StatisticsMessage.Sketch request,
       TableSketch sketch) {
     long readBytes = 0;
+    long startNanos = environment.clock().getMonotonicNanos();
     for (var matches = cursor.readNext(ROWS_PER_READ);
         matches != null;
         matches = cursor.readNext(ROWS_PER_READ)) {
@@ -77,6 +95,8 @@ final class BlockSketcher {
             (long) TableStatistics.ROW_OVERHEAD_BYTES
                 + sketch.addRow(match.getRow(), block.index() % 2 == 0);
       }
+      pauseAfterWork(environment.clock().getMonotonicNanos() - startNanos);
+      startNanos = environment.clock().getMonotonicNanos();
       if (readBytes >= request.maxBlockBytes() && !matches.isEmpty()) {
         @Nullable Object[] lastRow = matches.getLast().getRow();
         Bytes lastKey = (Bytes) Objects.requireNonNull(lastRow[lastRow.length - 1]);

@@ -20,6 +20,8 @@ record LoadTable(long version, List<Row> sites) {
   /** Utilization is rounded down to multiples of this many percent. */
   private static final int UTILIZATION_STEP_PERCENT = 20;
 
+  private static final int BUSY_PERCENT = 40;
+
   /** One site's processors and its links to each site. A capacity of 0 is unknown. */
   record Row(
       int queryCoreCount,
@@ -39,6 +41,10 @@ record LoadTable(long version, List<Row> sites) {
       rows.add(reports.isEmpty() ? previous : computeRow(reports, previous));
     }
     return rows;
+  }
+
+  boolean hasBusySite() {
+    return sites.stream().anyMatch(site -> site.cpuPercent() >= BUSY_PERCENT);
   }
 
   /** Returns {@code model} with the measured capacities and utilizations. */

@@ -42,8 +42,8 @@ final class StatisticsCollector {
   /** Well above the size below which the store reports uncompressed bytes. */
   private static final long BLOCK_BYTES = 3 << 19;
 
-  /** A table that is still being loaded is read again only after it has grown this much. */
-  private static final double CHANGING_SIZE_FACTOR = 4;
+  /** While a site is busy, a table is read again only after its size has changed this much. */
+  private static final double BUSY_SIZE_FACTOR = 2;
 
   private static final double STABLE_SIZE_FACTOR = 1.2;
 
@@ -52,6 +52,8 @@ final class StatisticsCollector {
 
   /** Updates can change the values without changing the size. */
   private static final long MAX_AGE_NANOS = Duration.ofHours(1).toNanos();
+
+  private static final long MAX_BUSY_AGE_NANOS = Duration.ofHours(12).toNanos();
 
   private final Supplier<Layout> layouts;
   private final GroupAdmin admin;
@@ -76,7 +78,7 @@ final class StatisticsCollector {
   }
 
   /** Measures all sizes, and collects the tables that are outdated or in {@code forcedNames}. */
-  void collectStatistics(Catalog catalog, List<String> forcedNames) {
+  void collectStatistics(Catalog catalog, List<String> forcedNames, boolean hasBusySite) {
     List<TableDescriptor> tables = List.copyOf(catalog.tables().values());
     List<Long> sizes =
         estimateSizes(
@@ -89,7 +91,7 @@ final class StatisticsCollector {
       TableDescriptor table = tables.get(index);
       sizesByName.put(table.name(), sizes.get(index));
       if (forcedNames.isEmpty()
-          ? isOutdated(table, sizes.get(index))
+          ? isOutdated(table, sizes.get(index), hasBusySite)
           : forcedNames.contains(table.name())) {
         outdated.add(table);
       }
@@ -107,7 +109,8 @@ final class StatisticsCollector {
     }
   }
 
-  private boolean isOutdated(TableDescriptor table, long storedBytes) {
+  /** A table that is being loaded waits for a stable size, which steady growth soon gives too. */
+  private boolean isOutdated(TableDescriptor table, long storedBytes, boolean hasBusySite) {
     PublishedTable published = cache.findPublished(table);
     if (published == null
         || published.tableId() != table.id()
@@ -119,10 +122,11 @@ final class StatisticsCollector {
         StatisticsCache.computeSizeFactor(
                 (double) cache.getStoredBytes(table), (double) storedBytes)
             < STABILITY_FACTOR;
-    return StatisticsCache.computeSizeFactor(published.storedBytes(), (double) storedBytes)
-            > (isStable ? STABLE_SIZE_FACTOR : CHANGING_SIZE_FACTOR)
+    return (isStable
+            && StatisticsCache.computeSizeFactor(published.storedBytes(), (double) storedBytes)
+                > (hasBusySite ? BUSY_SIZE_FACTOR : STABLE_SIZE_FACTOR))
         || nowNanos - collectedAtNanosByName.computeIfAbsent(table.name(), _ -> nowNanos)
-            > MAX_AGE_NANOS;
+            > (hasBusySite ? MAX_BUSY_AGE_NANOS : MAX_AGE_NANOS);
   }
 
   private TableStatistics collectTable(Catalog catalog, TableDescriptor table, long storedBytes) {

@@ -99,7 +99,7 @@ public final class StatisticsService implements StatisticsSource {
             (node, request) ->
                 rpc.call(node, request, TrafficClass.QUERY, COLLECTION_TIMEOUT_NANOS));
     this.prober = new LinkProber(topology, this::timeRoundTrip);
-    BlockSketcher sketcher = new BlockSketcher(client.withoutSampling());
+    BlockSketcher sketcher = new BlockSketcher(client.withoutSampling(), environment);
     rpc.serve(
         (_, request) ->
             request instanceof StatisticsMessage.Probe
@@ -160,7 +160,7 @@ public final class StatisticsService implements StatisticsSource {
     }
     int intervalRounds = Math.ceilDiv(layouts.get().getRoutes().size(), GROUPS_PER_ROUND);
     if (self.equals(coordinator) && roundCount++ % intervalRounds == 0) {
-      collector.collectStatistics(catalogs.get(), List.of());
+      collector.collectStatistics(catalogs.get(), List.of(), load.hasBusySite());
     }
   }
 
@@ -204,7 +204,7 @@ public final class StatisticsService implements StatisticsSource {
       case StatisticsMessage.Analyze(var catalog, var tableNames, var poll) -> {
         Catalog cached = catalogs.get();
         collector.collectStatistics(
-            cached.version() > catalog.version() ? cached : catalog, tableNames);
+            cached.version() > catalog.version() ? cached : catalog, tableNames, false);
         yield handleRequest(poll, sketcher);
       }
       case StatisticsMessage.Sketch sketch -> sketcher.sketchBlocks(sketch);

@@ -87,7 +87,8 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
 
     registerAdmissionGauges("writes", controls.admission());
     registerAdmissionGauges("reads", controls.readAdmission());
-Gauge.builder("muro.background.budget", controls.background()::getAvailableFraction).register(registry);
+    Gauge.builder("muro.background.budget", controls.background()::getAvailableFraction)
+        .register(registry);
   }
 
   private void registerAdmissionGauges(String name, AdmissionQueue queue) {

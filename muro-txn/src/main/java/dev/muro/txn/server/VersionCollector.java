@@ -2,6 +2,7 @@ package dev.muro.txn.server;
 
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
+import dev.muro.common.resource.BackgroundClass;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
@@ -31,6 +32,9 @@ final class VersionCollector {
 
   /** Limits the sweep of the newest versions to 1.3 MB and 640 trimmed keys per second. */
   private static final long SWEEP_STEP_PAUSE_NANOS = 100 * Timeouts.MILLISECOND;
+
+  /** A longer step has mostly waited for a core. */
+  private static final long MAX_CHARGED_NANOS = Timeouts.MILLISECOND;
 
   /** One bounded step of a pass. Runs off the node loop. */
   private interface GarbageFinder {
@@ -92,6 +96,7 @@ final class VersionCollector {
     Store store = group.replica().getStore();
     long threshold = group.getLimits().collectionThreshold();
     StoreView view = store.openScanView();
+    long startNanos = node.getMonotonicNanos();
     node.offloadRead(
         WorkClass.BACKGROUND,
         view,
@@ -108,7 +113,10 @@ final class VersionCollector {
               tasks.addFirst(new Task(task.server(), resumeSpan));
             }
           }
-          node.schedule(stepPauseNanos, this::runStep);
+          long workNanos = Math.min(node.getMonotonicNanos() - startNanos, MAX_CHARGED_NANOS);
+          long pauseNanos =
+              node.getControls().background().chargeWork(BackgroundClass.COMPACTION, workNanos);
+          node.schedule(Math.max(stepPauseNanos, pauseNanos), this::runStep);
         });
   }
 
