@@ -133,7 +133,7 @@ final class BlockIndex {
    * @param newerKeys the keys with a version above the view's timestamp; they stay changed
    */
   synchronized boolean installBlock(
-      ColumnBlock block, @Nullable ColumnBlock original, SourceView view, List<Bytes> newerKeys) {
+      ColumnBlock block, @Nullable ColumnBlock original, SourceView view, List<Change> newerKeys) {
     applyChanges();
     List<ColumnBlock> replaced = listBlocks(block.span);
     if (view.requestSequence() < getMinSequence(block.span.start())
@@ -156,8 +156,7 @@ final class BlockIndex {
           .moveChanges(changes, change -> block.span.contains(change.key()));
     }
     heapBytes -= changes.removeChangesBelow(view.requestSequence());
-    newerKeys.forEach(
-        key -> addChange(block.changes, new Change(key, null, view.requestSequence() - 1)));
+    newerKeys.forEach(change -> addChange(block.changes, change));
     changes.moveChanges(block.changes, _ -> true);
     block.usedAtNanos = original == null ? System.nanoTime() : original.usedAtNanos;
     blocks.put(block.span.start(), block);

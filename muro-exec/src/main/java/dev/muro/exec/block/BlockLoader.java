@@ -39,7 +39,7 @@ final class BlockLoader implements AutoCloseable {
   private ColumnBatch mergedRows = new ColumnBatch(0);
 
   /** The keys just read that have a version above the view's timestamp. */
-  private final List<Bytes> newerKeys = new ArrayList<>();
+  private final List<Change> newerKeys = new ArrayList<>();
 
   /** The highest version of the other keys just read. */
   private long maxTimestamp;
@@ -68,7 +68,7 @@ final class BlockLoader implements AutoCloseable {
     try (VersionCursor cursor = new VersionCursor(view.store(), span, view.timestamp())) {
       while (cursor.next()) {
         if (recordVersion(cursor.getNewestTimestamp(), view)) {
-          newerKeys.add(cursor.copyKey());
+          newerKeys.add(new Change(cursor.copyKey(), null, view.requestSequence() - 1));
         }
         BytesReader values = cursor.openValue();
         if (values != null) {
@@ -259,7 +259,7 @@ final class BlockLoader implements AutoCloseable {
       Bytes key = change.key();
       GetResult version = change.readVersion(view);
       if (recordVersion(version.newestTimestamp(), view)) {
-        newerKeys.add(key);
+        newerKeys.add(change);
       }
       Bytes row = Objects.requireNonNullElse(version.value(), EMPTY_ROW);
       appendRow(rows, block.columns, new BytesReader(key), new BytesReader(row));
