@@ -1,6 +1,7 @@
 package dev.muro.exec;
 
 import com.sun.management.ThreadMXBean;
+import dev.muro.common.IdlePolling;
 import java.lang.management.ManagementFactory;
 import java.util.HashMap;
 import java.util.Map;
@@ -26,6 +27,6 @@ final class JavaThreadCpuClock implements LongSupplier {
       current.put(threadIds[index], nanos[index]);
     }
     nanosByThreadId = current;
-    return totalNanos;
+    return totalNanos - IdlePolling.readPollingNanos();
   }
 }

@@ -1,17 +1,15 @@
 package dev.muro.server;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.muro.allocator.search.NodeResources;
-import java.lang.management.ManagementFactory;
+import dev.muro.common.IdlePolling;
 import java.nio.file.Path;
 
 /** Measures the node's cores, free disk space and CPU use. Confined to the node loop. */
 final class ResourceMeter {
-  private final OperatingSystemMXBean system =
-      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
   private final Path storeDirectory;
   private long lastNanos = System.nanoTime();
-  private long lastCpuNanos = system.getProcessCpuTime();
+  private long lastCpuNanos = IdlePolling.readWorkNanos();
 
   ResourceMeter(Path storeDirectory) {
     this.storeDirectory = storeDirectory;
@@ -21,7 +19,7 @@ final class ResourceMeter {
   NodeResources measureResources() {
     int coreCount = Runtime.getRuntime().availableProcessors();
     long nowNanos = System.nanoTime();
-    long cpuNanos = system.getProcessCpuTime();
+    long cpuNanos = Math.max(lastCpuNanos, IdlePolling.readWorkNanos());
     double utilization =
         (double) (cpuNanos - lastCpuNanos) / Math.max(1, nowNanos - lastNanos) / coreCount;
     lastNanos = nowNanos;

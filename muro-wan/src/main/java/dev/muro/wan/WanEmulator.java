@@ -7,6 +7,7 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.DefaultSelectStrategyFactory;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.RecvByteBufAllocator;
@@ -45,6 +46,9 @@ import org.slf4j.LoggerFactory;
  * have nanosecond resolution. The NIO fallback rounds each delay to a whole millisecond.
  */
 public final class WanEmulator implements AutoCloseable {
+  /** Set for an emulator whose threads have cores to spare for {@link BusyPolling}. */
+  public static final String BUSY_POLLING_PROPERTY = "muro.wan.busyPolls";
+
   private static final Logger LOG = LoggerFactory.getLogger(WanEmulator.class);
 
   /** Reads at most 32 KiB at once, which is how far one connection can overfill a buffer. */
@@ -71,7 +75,13 @@ public final class WanEmulator implements AutoCloseable {
             // The configuration may have been written on a larger machine.
             Math.min(config.threadCount(), Runtime.getRuntime().availableProcessors()),
             new DefaultThreadFactory("wan"),
-            useEpoll ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+            useEpoll
+                ? EpollIoHandler.newFactory(
+                    0,
+                    Boolean.getBoolean(BUSY_POLLING_PROPERTY)
+                        ? BusyPolling::new
+                        : DefaultSelectStrategyFactory.INSTANCE)
+                : NioIoHandler.newFactory());
     eventLoops.forEach(eventLoop -> timers.put(eventLoop, new DeliveryTimer(eventLoop)));
     if (!useEpoll) {
       LOG.warn("epoll is unavailable, so link delays are rounded to whole milliseconds");

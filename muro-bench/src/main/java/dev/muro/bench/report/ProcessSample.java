@@ -2,11 +2,13 @@ package dev.muro.bench.report;
 
 import dev.muro.bench.cluster.ClusterFile;
 import dev.muro.bench.cluster.CoreList;
+import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -15,6 +17,7 @@ import java.util.Set;
  * from its metrics.
  *
  * @param pid 0 for a node on another machine
+ * @param cpuSeconds without the node's idle polling
  * @param stealSeconds the time that the hypervisor has taken, as a mean over the node's cores; NaN
  *     if unknown
  * @param peakResidentKib 0 if unknown
@@ -32,15 +35,20 @@ record ProcessSample(
   static Optional<ProcessSample> readNode(ClusterFile.Node node) {
     Long pid = node.pid();
     if (pid != null && LOCAL_HOSTS.contains(node.host())) {
-      return readCpuTime(pid).map(cpuTime -> readLocalProcess(pid, cpuTime.toNanos() / 1e9));
+      return readCpuTime(pid)
+          .map(cpuTime -> readLocalProcess(pid, (cpuTime.toNanos() - readPollingNanos(pid)) / 1e9));
     }
     try {
       String text = NodeMetrics.fetchText(node);
+      String pollingName = "muro_idle_polling_seconds_total";
+      // Releases before this metric are measured too.
+      double pollingSeconds =
+          text.contains(pollingName) ? NodeMetrics.parseValue(text, pollingName) : 0;
       return Optional.of(
           new ProcessSample(
               0,
               System.nanoTime(),
-              NodeMetrics.parseValue(text, "process_cpu_time_ns_total") / 1e9,
+              NodeMetrics.parseValue(text, "process_cpu_time_ns_total") / 1e9 - pollingSeconds,
               NodeMetrics.parseValue(text, "muro_cpu_steal_seconds_total"),
               0));
     } catch (IOException _) {
@@ -50,6 +58,22 @@ record ProcessSample(
 
   static Optional<Duration> readCpuTime(long pid) {
     return ProcessHandle.of(pid).flatMap(process -> process.info().totalCpuDuration());
+  }
+
+  private static long readPollingNanos(long pid) {
+    long nanos = 0;
+    for (File task :
+        Objects.requireNonNullElse(new File("/proc/" + pid + "/task").listFiles(), new File[0])) {
+      try {
+        if (Files.readString(task.toPath().resolve("comm")).startsWith("idle-poller")) {
+          nanos +=
+              Long.parseLong(Files.readString(task.toPath().resolve("schedstat")).split(" ", 2)[0]);
+        }
+      } catch (IOException _) {
+        // Another thread than a poller has just ended.
+      }
+    }
+    return nanos;
   }
 
   private static ProcessSample readLocalProcess(long pid, double cpuSeconds) {

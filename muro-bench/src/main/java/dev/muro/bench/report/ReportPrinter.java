@@ -381,7 +381,7 @@ public final class ReportPrinter {
                   resources.nodes().stream().mapToDouble(NodeUsage::meanCores).sum()
                       * report.setup().seconds();
               printLine(
-                  "CPU: %,.0f us per operation over all nodes; busiest node %s, %.2f cores (peak %.2f)%s",
+                  "CPU: %,.0f us per operation over all nodes, without idle polling; busiest node %s, %.2f cores (peak %.2f)%s",
                   cpuSeconds * 1e6 / Math.max(1, report.tellers().countOperations()),
                   node.name(),
                   node.meanCores(),

@@ -3,6 +3,7 @@ package dev.muro.cli.cluster;
 import com.sun.management.OperatingSystemMXBean;
 import dev.muro.bench.cluster.CoreList;
 import dev.muro.common.MemoryPages;
+import dev.muro.wan.WanEmulator;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
@@ -69,6 +70,9 @@ public final class JvmOptions {
 
   private static final int SMALL_MACHINE_MAX_CORES = 4;
 
+  /** With fewer cores, a polling emulator would take one from the load generator. */
+  private static final int MIN_POLLING_EMULATOR_CORES = 8;
+
   private JvmOptions() {}
 
   /** Returns whether this machine has fewer cores than the demo has nodes. */
@@ -100,10 +104,7 @@ public final class JvmOptions {
       throws IOException {
     int machineCores = Runtime.getRuntime().availableProcessors();
     boolean isPinned = Files.exists(node.getCoresFile());
-    int coreCount =
-        isPinned
-            ? CoreList.parseCores(Files.readString(node.getCoresFile()).strip()).size()
-            : Math.min(CORES_PER_NODE, machineCores);
+    int coreCount = isPinned ? countPinnedCores(node) : Math.min(CORES_PER_NODE, machineCores);
     boolean isSmall =
         Files.exists(directory.getSmallNodesFile())
             || (!isPinned && nodeCount > 1 && nodeCount * CORES_PER_NODE > machineCores);
@@ -164,8 +165,13 @@ public final class JvmOptions {
   }
 
   /** The emulator keeps data in direct buffers; a small young generation keeps its pauses short. */
-  static List<String> createForEmulator() {
+  static List<String> createForEmulator(ManagedProcess emulator) throws IOException {
     List<String> options = createCommon();
+    options.add(
+        "-D"
+            + WanEmulator.BUSY_POLLING_PROPERTY
+            + "="
+            + (countPinnedCores(emulator) >= MIN_POLLING_EMULATOR_CORES));
     options.addAll(
         List.of(
             "-XX:+UseSerialGC",
@@ -176,6 +182,12 @@ public final class JvmOptions {
             "-XX:MaxTenuringThreshold=1",
             "-XX:MaxDirectMemorySize=1g"));
     return options;
+  }
+
+  private static int countPinnedCores(ManagedProcess process) throws IOException {
+    return Files.exists(process.getCoresFile())
+        ? CoreList.parseCores(Files.readString(process.getCoresFile()).strip()).size()
+        : 0;
   }
 
   private static long getMachineMib() {

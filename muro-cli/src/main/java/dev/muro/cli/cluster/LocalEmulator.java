@@ -60,7 +60,7 @@ final class LocalEmulator implements EmulatorProbe {
     }
     Process started =
         process.start(
-            JvmOptions.createForEmulator(), directory.getClassPathArgumentFile(), detached);
+            JvmOptions.createForEmulator(process), directory.getClassPathArgumentFile(), detached);
     WanControlClient client = createClient(process);
     if (!deadline.waitUntil(
         () -> {

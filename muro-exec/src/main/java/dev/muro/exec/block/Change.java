@@ -38,13 +38,13 @@ record Change(Bytes key, @Nullable Bytes storedEntry, long sequence) {
   /** Reads the key in {@code view}, for which {@link #selectLatest} has chosen this change. */
   GetResult readVersion(SourceView view) {
     if (storedEntry != null) {
-  GetResult version = Mvcc.resolveEntry(view.store(), key, storedEntry, view.timestamp());
-  // A view that may lack the write may also lack the history entry of the superseded version.
-  if (sequence < view.requestSequence() || version.newestTimestamp() <= view.timestamp()) {
-    return version;
-  }
-}
-return Mvcc.get(view.store(), key, view.timestamp());
+      GetResult version = Mvcc.resolveEntry(view.store(), key, storedEntry, view.timestamp());
+      // A view that may lack the write may also lack the history entry of the superseded version.
+      if (sequence < view.requestSequence() || version.newestTimestamp() <= view.timestamp()) {
+        return version;
+      }
+    }
+    return Mvcc.get(view.store(), key, view.timestamp());
   }
 
   Change withoutEntry() {

@@ -1,5 +1,4 @@
 package dev.muro.exec.block;
-import java.util.List;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
@@ -15,6 +14,7 @@ import dev.muro.storage.mvcc.ObservedStore;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -63,12 +63,12 @@ public final class ColumnStore {
 
   /** Creates an empty cache of {@code store}, and deletes what {@code directory} holds. */
   public ColumnStore(Store store, Path directory, BlockLimits limits) throws IOException {
-    
+
     this.directory = Files.createDirectories(directory);
     this.limits = limits;
     log = new ChangeLog(Math.max(MIN_LOG_BYTES, limits.heapBytes() / 4));
     this.store = new ObservedStore(store, log);
-index = new BlockIndex(log, limits);
+    index = new BlockIndex(log, limits);
     try (Stream<Path> files = Files.list(directory)) {
       for (Path file : files.toList()) {
         Files.delete(file);

@@ -2,6 +2,8 @@ package dev.muro.server.http;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.IdlePolling;
+import dev.muro.common.StealClock;
 import dev.muro.common.resource.AdmissionQueue;
 import dev.muro.common.resource.Event;
 import dev.muro.common.resource.MemoryUse;
@@ -9,6 +11,7 @@ import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
 import io.micrometer.core.instrument.Counter;
+import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Timer;
@@ -57,7 +60,12 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     new JvmMemoryMetrics().bindTo(registry);
     new FileDescriptorMetrics().bindTo(registry);
     new ProcessorMetrics().bindTo(registry);
-    new StealMetrics().bindTo(registry);
+    FunctionCounter.builder(
+            "muro.cpu.steal.seconds", this, _ -> StealClock.readStealSeconds(_ -> true))
+        .register(registry);
+    FunctionCounter.builder(
+            "muro.idle.polling.seconds", this, _ -> IdlePolling.readPollingNanos() / 1e9)
+        .register(registry);
     collectorMetrics.bindTo(registry);
     for (Timing timing : Timing.values()) {
       timers.put(timing, registry.timer(formatName(timing)));

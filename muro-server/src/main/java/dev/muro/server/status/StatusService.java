@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
+import dev.muro.common.IdlePolling;
 import dev.muro.common.MemberState;
 import dev.muro.common.NodeId;
 import dev.muro.net.Rpc;
@@ -89,7 +90,7 @@ public final class StatusService {
         replicas.getDiskSpace(),
         replicas.getHealth(),
         runtime.totalMemory() - runtime.freeMemory(),
-        ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO).toNanos(),
+        IdlePolling.readWorkNanos(),
         request.includesLinks() ? transport.getLinkStatistics() : List.of());
   }
 
