@@ -2,6 +2,8 @@ package dev.muro.pgwire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.CLibrary;
+import dev.muro.common.SharedCarrier;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.io.SocketListener;
 import dev.muro.pgwire.protocol.ClientConnection;
@@ -13,6 +15,7 @@ import java.net.Socket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -20,14 +23,19 @@ import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 final class SocketListenerTest {
   private static final int SPIN = 0;
   private static final int SLEEP = 1;
   private static final int ECHO = 2;
+  private static final int LEAVE_LOOP = 3;
+  private static final int BLOCK = 4;
 
   private volatile boolean spinning = true;
+  private final CompletableFuture<String> movedThreadName = new CompletableFuture<>();
   private final SocketListener listener =
       new SocketListener(
           new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
@@ -43,10 +51,11 @@ final class SocketListenerTest {
   }
 
   /** Connections are assigned to the loops in turn, so some share the spinning session's loop. */
-  @Test
-  void sessionThatNeverWaitsBlocksNoOther() throws IOException {
+  @ParameterizedTest
+  @ValueSource(ints = {SPIN, BLOCK})
+  void sessionThatNeverWaitsBlocksNoOther(int command) throws IOException {
     try (Socket spinner = connect()) {
-      assertThat(exchange(spinner, SPIN)).isEqualTo(SPIN);
+      assertThat(exchange(spinner, command)).isEqualTo(command);
       for (int count = 0; count <= Runtime.getRuntime().availableProcessors(); count++) {
         try (Socket socket = connect()) {
           assertThat(exchange(socket, ECHO)).isEqualTo(ECHO);
@@ -54,6 +63,15 @@ final class SocketListenerTest {
       }
       spinning = false;
       assertThat(exchange(spinner, ECHO)).isEqualTo(ECHO);
+    }
+  }
+
+  @Test
+  void sessionLeavesItsLoopOnRequest() throws IOException {
+    try (Socket socket = connect()) {
+      exchange(socket, LEAVE_LOOP);
+      assertThat(movedThreadName.join()).doesNotContain("sql-loop");
+      assertThat(exchange(socket, ECHO)).isEqualTo(ECHO);
     }
   }
 
@@ -98,6 +116,13 @@ final class SocketListenerTest {
             connection.write(buffer, connection.read(buffer, 0, 16, ClientConnection.NO_TIMEOUT));
             while (buffer[0] == SPIN && spinning) {
               Thread.onSpinWait();
+            }
+            while (buffer[0] == BLOCK && spinning) {
+              CLibrary.callFunction("usleep", 200_000);
+            }
+            if (buffer[0] == LEAVE_LOOP) {
+              SharedCarrier.leaveIfMounted();
+              movedThreadName.complete(Thread.currentThread().toString());
             }
             if (buffer[0] == SLEEP) {
               LockSupport.parkNanos(1_000_000);

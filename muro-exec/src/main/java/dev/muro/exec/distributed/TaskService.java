@@ -5,6 +5,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.SharedCarrier;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.common.ThreadClass;
@@ -257,6 +258,7 @@ public final class TaskService implements AutoCloseable {
       KvSnapshot snapshot,
       SchedulingContext context,
       Predicate<MuroException> restartPermission) {
+    SharedCarrier.leaveIfMounted();
     Schedule schedule = Schedule.create(definition.plan(), context);
     QuerySpecification specification =
         new QuerySpecification(

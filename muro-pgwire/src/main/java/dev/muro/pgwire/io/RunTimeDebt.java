@@ -22,6 +22,10 @@ final class RunTimeDebt {
     return debtNanos > LIMIT_NANOS;
   }
 
+  void raiseAboveLimit() {
+    debtNanos = Math.max(debtNanos, LIMIT_NANOS + 1);
+  }
+
   /** Returns whether the next run is worth the system calls that measure its CPU time. */
   boolean needsCpuTime() {
     return debtNanos > 0;

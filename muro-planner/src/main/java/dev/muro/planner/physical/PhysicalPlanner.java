@@ -2,6 +2,7 @@ package dev.muro.planner.physical;
 
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.SharedCarrier;
 import dev.muro.cost.Cost;
 import dev.muro.exec.plan.CopyPreference;
 import dev.muro.exec.plan.IndexAccess;
@@ -99,6 +100,7 @@ public final class PhysicalPlanner {
    * Searches once per choice of copies, and again if the best plan sends more than the baseline.
    */
   private Result searchAnalytic(boolean mayDistribute, EvaluationContext evaluation) {
+    SharedCarrier.leaveIfMounted();
     PlannerOptions options = PlannerOptions.parse(evaluation.getSettings());
     Estimator estimator = new Estimator(variables, columns, evaluation);
     Search.Mode mode = mayDistribute ? Search.Mode.DISTRIBUTED : Search.Mode.LOCAL;
