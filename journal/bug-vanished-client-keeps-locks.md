@@ -4,7 +4,7 @@
 - **Symptom:** the locks stayed for 20 s, or for the 15 minutes of `tcp_retries2` if output was unacknowledged. The contract says 1 s.
 - **Cause:** only TCP keep-alive revealed a silent host, and TCP sends no probes while it retransmits.
 - **Fix:** `KeepAlive` probes every second once a transaction has held locks for a second. `SilentPeers` finds unanswered retransmissions and
-  window probes in the kernel's socket tables. `TCP_USER_TIMEOUT` was rejected, since it also ends a healthy client that reads slowly.
+  window probes with `TCP_INFO`. It first parsed the kernel's socket tables, which took 1 to 3% of a core per node on a machine with 3,000 connections. `TCP_USER_TIMEOUT` was rejected, since it also ends a healthy client that reads slowly.
 - **Measured** on a node, once each, with a filter that drops all input of the client's socket: a waiting writer got the row after 3.2 and 4.0 s,
   and after 8.7 s with unacknowledged output. A transaction survived 1.9 s of silence, and a session without locks 9 s.
 - **Still open:** the 1 s. TCP sends its first probe after 1 s at the earliest, and the protocol has no heartbeat. A stopped process, or a proxy in
@@ -12,4 +12,4 @@
   client that had long stopped reading takes longer. An older transaction takes such locks at once.
 - **Cost:** one thread. A network outage of over 2 s can end a session with locks, and one of over 12 s another with unacknowledged output.
 - **Test:** `VanishedClientTest`, whose `silentHostIsDisconnectedWithinOneSecond` is an expected failure.
-  `SessionKeepAliveTest` reads the timers of a real session, with and without TLS. Neither drops packets.
+  `SessionKeepAliveTest` reads the timers of a real session, with and without TLS. The first drops a client's packets with a socket filter.
