@@ -1,6 +1,7 @@
 package dev.muro.common;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.regex.Matcher;
@@ -17,6 +18,7 @@ public final class MemoryPages {
    */
   public static final String PREALLOCATION_PROPERTY = "muro.preallocates";
 
+  private static final int ADVISE_DONT_NEED = 4;
   private static final int ADVISE_HUGE_PAGES = 14;
   private static final int ADVISE_POPULATE_WRITE = 23;
   private static final int ADVISE_COLLAPSE = 25;
@@ -26,7 +28,23 @@ public final class MemoryPages {
   private static final Pattern HEAP_MAPPING =
       Pattern.compile("^(\\w+)-(\\w+) rw-s .*/memfd:java_heap", Pattern.MULTILINE);
 
+  private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s+(\\d+) kB");
+
   private MemoryPages() {}
+
+  /** Returns the resident set size of this process, or 0 on other systems. */
+  public static long readResidentBytes() throws IOException {
+    Matcher size =
+        RESIDENT_SIZE.matcher(IS_LINUX ? Files.readString(Path.of("/proc/self/status")) : "");
+    return size.find() ? Long.parseLong(size.group(1)) << 10 : 0;
+  }
+
+  /** Returns the pages of {@code range} to the system, which discards their content. */
+  public static void releaseRange(MemorySegment range) {
+    if (range.isNative()) {
+      adviseRange(range.address(), range.byteSize(), ADVISE_DONT_NEED);
+    }
+  }
 
   /** Requests huge pages for a private range, and makes it resident if the node preallocates. */
   public static void prepareCacheRange(long address, long sizeBytes) {

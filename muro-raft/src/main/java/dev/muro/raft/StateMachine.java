@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 public interface StateMachine {
 
   void apply(long index, long term, Bytes command);
+
+  /** Announces the next {@code commands} to apply. The stream is valid only during the call. */
+  default void prefetchCommands(Stream<Bytes> commands) {}
 
   /** Returns false while applying an entry of {@code entryBytes} could block. It is polled. */
   default boolean canApply(int entryBytes) {

@@ -6,6 +6,7 @@ import dev.muro.common.Span;
 import dev.muro.storage.WriteBatch;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /**
  * The application that runs on one replica. All methods are called on the node loop.
@@ -33,6 +34,9 @@ public interface ReplicaStateMachine {
   default long getReservedBytes() {
     return 0;
   }
+
+  /** Announces the next {@code commands} to apply, while the store waits for its disk. */
+  default void prefetchCommands(Stream<Bytes> commands) {}
 
   /** Returns false to delay the committed entry at {@code index}. It is polled. */
   default boolean mayApply(long index) {

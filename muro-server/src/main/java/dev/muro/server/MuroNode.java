@@ -74,13 +74,7 @@ public final class MuroNode implements AutoCloseable {
   /** A stale transaction at a cut-off site reads the rows as of the last refresh. */
   private static final Duration CATALOG_REFRESH_INTERVAL = Duration.ofMillis(500);
 
-  /** Hints may take the heap's size divided by this, outside the heap. */
-  private static final int HINT_HEAP_DIVISOR = 2;
-
-  // The caches lie outside the heap too.
-  private static final double BLOCK_CACHE_HEAP_RATIO = 0.24;
-  private static final double ROW_CACHE_HEAP_RATIO = 0.4;
-
+  private final NodeMemory memory = NodeMemory.createForProcess();
   private final NodeConfig config;
 
   private final DataDirectory directory;
@@ -203,8 +197,8 @@ public final class MuroNode implements AutoCloseable {
         register(
             RocksStore.open(
                 directory.getStoreDirectory(),
-                (long) (Runtime.getRuntime().maxMemory() * BLOCK_CACHE_HEAP_RATIO),
-                (long) (Runtime.getRuntime().maxMemory() * ROW_CACHE_HEAP_RATIO),
+                memory.getBlockCacheBytes(),
+                memory.getRowCacheBytes(),
                 this::reportDamage));
     FileDisk logDisk = new FileDisk(directory.getLogDirectory());
     NodeIdentity identity = NodeIdentity.open(config, store, logDisk, directory.getAnchorFile());
@@ -263,6 +257,7 @@ public final class MuroNode implements AutoCloseable {
     ResourceControls controls =
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
+    metrics.registerCacheGauges(store.getRowCache());
     Environment environment =
         new Environment(
             nodeId, new SystemClock(), loop, base.logDisk(), new SplittableRandom(), controls);
@@ -303,6 +298,7 @@ public final class MuroNode implements AutoCloseable {
                 data.status(),
                 store.createVerifier())
             .registerWith(data.jobs()));
+    scheduleRefresh("memory account", () -> memory.balanceCache(store.getRowCache()));
     long hostId = new HostFingerprint(config).computeHostId();
     LocalWitness witness = SharedMemoryWitness.open(hostId, environment.clock().getBootId());
     loop.execute(
@@ -359,7 +355,7 @@ public final class MuroNode implements AutoCloseable {
                 ExecutionLimits.createDefault(environment.controls()),
                 columns.getObservedStore(),
                 new FileDisk(directory.getHintDirectory()),
-                Runtime.getRuntime().maxMemory() / HINT_HEAP_DIVISOR,
+                memory.getMaxHintBytes(),
                 new LocalStorage(
                     columns, directory.getSpillDirectory(), SpillExecutor.createThreaded()),
                 register(new AuditFiles(directory.getAuditDirectory()))));

@@ -161,6 +161,22 @@ class BankSimulationTest {
 
   @ParameterizedTest
   @MethodSource("listSeeds")
+  void prefetchesFromSlowDisksSurviveFaultsDuringLayoutChanges(long seed) {
+    BankFixture fixture =
+        new BankFixture(KvCluster.createWithMirrors(seed, StagingLimits.DEFAULT), seed);
+    fixture.cluster.simulateSlowDisks();
+    for (long delayNanos = 0;
+        delayNanos < RUN_TIME.toNanos();
+        delayNanos += Duration.ofMillis(100).toNanos()) {
+      fixture.cluster.schedule(delayNanos, fixture.cluster::clearRowCaches);
+    }
+
+    runBank(
+        fixture, seed, listFaultsWithoutDiskLoss(), true, RUN_TIME, () -> awaitSettling(fixture));
+  }
+
+  @ParameterizedTest
+  @MethodSource("listSeeds")
   void leasedReadsOfWritersSurviveFaults(long seed) {
     BankFixture fixture = new BankFixture(seed);
     fixture.bank.divideArrivalRate(8);

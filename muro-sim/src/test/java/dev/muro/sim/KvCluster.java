@@ -3,6 +3,7 @@ package dev.muro.sim;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
+import dev.muro.common.EventLoop;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -19,6 +20,7 @@ import dev.muro.simenv.SimulatedNetwork;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.Store;
 import dev.muro.storage.memory.MemoryStore;
+import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.CachePolicy;
 import dev.muro.txn.api.KvClient;
@@ -41,7 +43,8 @@ public final class KvCluster {
   public static final int SITE_COUNT = 5;
   public static final Duration AWAIT_TIMEOUT = Duration.ofSeconds(60);
 
-  private record Node(ReplicaManager replicas, TxnNode transactions, Store store) {}
+  private record Node(
+      ReplicaManager replicas, TxnNode transactions, MemoryStore store, EventLoop loop) {}
 
   final SimulatedDirectCalls directCalls = new SimulatedDirectCalls();
 
@@ -51,6 +54,8 @@ public final class KvCluster {
   private final CachePolicy cachePolicy;
   private final Map<NodeId, Node> nodes = new TreeMap<>();
   private final Map<NodeId, Duration> detectionDelayByNode = new TreeMap<>();
+  private boolean hasSlowDisks;
+  private int loopDiskReadCount;
   private Duration detectionDelay = Duration.ZERO;
 
   public KvCluster(long seed) {
@@ -70,6 +75,26 @@ public final class KvCluster {
   /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
   public KvCluster(long seed, StagingLimits stagingLimits) {
     this(seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, CachePolicy.DEFAULT);
+  }
+
+  /** Makes each miss of a row cache wait for the disk, also after a restart. */
+  void simulateSlowDisks() {
+    hasSlowDisks = true;
+    getNodeIds().forEach(node -> simulateSlowDisk(nodes.get(node).store(), nodes.get(node).loop()));
+  }
+
+  private void simulateSlowDisk(MemoryStore store, EventLoop loop) {
+    store.simulateSlowDisk(() -> loopDiskReadCount += loop.isInLoop() ? 1 : 0);
+  }
+
+  void clearRowCaches() {
+    getNodeIds().stream()
+        .filter(this::isRunning)
+        .forEach(node -> getStore(node).getRowCache().clearRanges(Mvcc.getStoreRanges(Span.USER)));
+  }
+
+  int getLoopDiskReadCount() {
+    return loopDiskReadCount;
   }
 
   /**
@@ -247,6 +272,9 @@ public final class KvCluster {
     if (!cachePolicy.equals(CachePolicy.DEFAULT)) {
       store.enableRowCache();
     }
+    if (hasSlowDisks) {
+      simulateSlowDisk(store, environment.loop());
+    }
     ReplicaManager replicas = new ReplicaManager(environment, topology, transport, store);
     TxnNode transactions =
         new TxnNode(
@@ -265,6 +293,6 @@ public final class KvCluster {
               transactions.start(replicas.getDirectory());
               replicas.start(transactions.getStateMachineFactory());
             });
-    return new Node(replicas, transactions, store);
+    return new Node(replicas, transactions, store, environment.loop());
   }
 }

@@ -18,8 +18,6 @@ import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
-import dev.muro.storage.Direction;
-import dev.muro.storage.cache.RowCache;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -258,10 +256,7 @@ class MirrorTest {
 
     for (int account = 1; account < 8; account++) {
       CompletableFuture<List<ReadResult>> read = readAt(HOME_NEIGHBOR, reads.apply(account));
-      // Their entries were stale before they could be sent. A write adds only a point entry.
-      assertThat(read.isDone())
-          .as("account %d", account)
-          .isEqualTo(!scans || (account != 4 && account != 5));
+      assertThat(read).as("account %d", account).isDone();
       assertThat(cluster.await(read))
           .isEqualTo(cluster.await(readAt(HOME_LEADER, reads.apply(account))));
     }
@@ -296,19 +291,13 @@ class MirrorTest {
 
     assertThat(List.of(HOME_LEADER, FOLLOWER, KvCluster.getNode(2, 0)))
         .map(
-            node -> {
-              RowCache cache = cluster.getStore(node).getRowCache();
-              long appendedBytes = cache.getAppendedBytes();
-              Mvcc.scan(
-                  cache,
-                  Span.ofPrefix(encodeAccountKey(5)),
-                  Mvcc.MAX_TIMESTAMP,
-                  Direction.REVERSE,
-                  3,
-                  4096);
-              return cache.getAppendedBytes() == appendedBytes;
-            })
-        .as("whether the scan was cached")
+            node ->
+                cluster
+                    .getStore(node)
+                    .getRowCache()
+                    .getResidentSpans()
+                    .isResident(Mvcc.getStoreRanges(Span.ofPrefix(encodeAccountKey(5))).getFirst()))
+        .as("whether the scanned keys are resident")
         .containsExactly(true, true, false);
   }
 

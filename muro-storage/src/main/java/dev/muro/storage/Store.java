@@ -34,6 +34,11 @@ public interface Store extends StoreReader, AutoCloseable {
     return this;
   }
 
+  /** Returns whether reads have lately waited for the disk. Only then does that reader throw. */
+  default boolean isWaitingForDisk() {
+    return false;
+  }
+
   /**
    * Returns false while earlier batches wait for the processor or the disk. A caller that must not
    * block then postpones its write of about {@code batchBytes}.

@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Reads raw store keys, which {@link StoreKeys} builds. User data is read through {@code Mvcc}. */
@@ -20,6 +21,9 @@ public interface StoreReader {
     keys.forEach(key -> values.add(get(key)));
     return values;
   }
+
+  /** Speeds up the point reads of the newest versions of {@code count} user keys that follow. */
+  default void prefetchRows(int count, IntFunction<Bytes> userKeys) {}
 
   /**
    * Opens an iterator that is positioned before the first entry of {@code range}. Only that of a

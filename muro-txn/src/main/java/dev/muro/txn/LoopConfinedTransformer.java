@@ -31,11 +31,6 @@ record LoopConfinedTransformer(ValueTransformer delegate, EventLoop loop)
   }
 
   @Override
-  public int findPrefixLength(Bytes key, Bytes example) {
-    return delegate.findPrefixLength(key, example);
-  }
-
-  @Override
   public Bytes addGuard(Bytes operation, Bytes guard) {
     return delegate.addGuard(operation, guard);
   }

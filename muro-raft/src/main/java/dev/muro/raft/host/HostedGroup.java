@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -151,6 +152,13 @@ final class HostedGroup implements RaftGroup {
       if (polledEntries.isEmpty()) {
         return;
       }
+      stateMachine.prefetchCommands(
+          polledEntries.stream()
+              .flatMap(
+                  entry ->
+                      entry.payload() instanceof Payload.Command command
+                          ? Stream.of(command.bytes())
+                          : Stream.empty()));
     }
     long nowNanos = host.getMonotonicNanos();
     long endNanos = applySchedule.computeTurnEndNanos(nowNanos, getRole() == Role.LEADER);

@@ -10,6 +10,7 @@ import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
+import dev.muro.storage.cache.RowCache;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -96,6 +97,13 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     registerAdmissionGauges("writes", controls.admission());
     registerAdmissionGauges("reads", controls.readAdmission());
     Gauge.builder("muro.background.budget", controls.background()::getAvailableFraction)
+        .register(registry);
+  }
+
+  public void registerCacheGauges(RowCache cache) {
+    Gauge.builder("muro.resident.span.bytes", cache.getResidentSpans()::getResidentBytes)
+        .register(registry);
+    Gauge.builder("muro.resident.span.limit.bytes", cache.getResidentSpans()::getResidentLimitBytes)
         .register(registry);
   }
 

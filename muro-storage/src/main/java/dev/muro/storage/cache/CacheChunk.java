@@ -3,90 +3,63 @@ package dev.muro.storage.cache;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
+import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
-import dev.muro.storage.StoreReader;
-import java.util.ArrayDeque;
+import dev.muro.storage.StoreView;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.UnaryOperator;
-import org.jspecify.annotations.Nullable;
 
 /**
- * The cache entries of consecutive keys. One pass reads them for a tenth of the cost of their
- * misses.
+ * The pages of consecutive keys, from the start of a requested range.
  *
- * @param remainder the store keys that were not read, or null
+ * @param pages empty if the first key is too long for a page
+ * @param remainingBytes the estimated size of the rest of the range
  */
-public record CacheChunk(List<CacheEntry> entries, @Nullable Span remainder) {
-
-  /** Reads the point entries of about the first {@code maxBytes} of {@code range}. */
-  public static CacheChunk readRows(StoreReader store, Span range, int maxBytes) {
-    List<CacheEntry> entries = new ArrayList<>();
-    long byteCount = 0;
-    try (StoreIterator iterator = store.openIterator(range, Direction.FORWARD)) {
-      while (iterator.next()) {
-        Bytes key = iterator.getKey();
-        if (byteCount >= maxBytes) {
-          return new CacheChunk(entries, new Span(key, range.end()));
-        }
-        entries.add(new CacheEntry(RowCache.POINT_KIND, key, iterator.getValue()));
-        byteCount += entries.getLast().getSizeBytes();
+public record CacheChunk(List<PageImage> pages, long remainingBytes) {
+  /**
+   * Reads about the first {@code maxBytes} of {@code range}. Each entry has a state that it had
+   * during the call. Blocking.
+   */
+  public static CacheChunk readChunk(Store store, Span range, int maxBytes) {
+    RowCache cache = store.getRowCache();
+    List<PageImage> pages;
+    if (cache != null && cache.getResidentSpans().isResident(range)) {
+      pages = readPages(cache.openResidentIterator(range), range, maxBytes);
+    } else {
+      try (StoreView view = store.openScanView()) {
+        pages = readPages(view.openIterator(range, Direction.FORWARD), range, maxBytes);
       }
     }
-    return new CacheChunk(entries, null);
+    Bytes end = pages.isEmpty() ? range.start() : pages.getLast().range().end();
+    return new CacheChunk(pages, store.estimateSizeBytes(new Span(end, range.end())));
   }
 
-  /**
-   * Like {@link #readRows}, for the first {@code maxEntryCount} entries of a scan of each prefix
-   * that {@code prefixFinder} returns for a key.
-   */
-  public static CacheChunk readScans(
-      StoreReader store,
-      Span range,
-      int maxBytes,
-      Direction direction,
-      int maxEntryCount,
-      UnaryOperator<Bytes> prefixFinder) {
-    List<CacheEntry> entries = new ArrayList<>();
-    long byteCount = 0;
-    try (StoreIterator iterator = store.openIterator(range, Direction.FORWARD)) {
-      Span unread = range;
-      Bytes key = iterator.next() ? iterator.getKey() : null;
-      while (key != null && byteCount < maxBytes) {
-        Bytes prefix = prefixFinder.apply(key);
-        // Otherwise the prefix may have keys that this pass does not see with it.
-        boolean isCacheable = unread.contains(Span.ofPrefix(prefix));
-        ArrayDeque<CachedScan.Entry> scanned = new ArrayDeque<>();
-        long keyCount = 0;
-        Bytes lastKey = key;
-        for (;
-            key != null && key.startsWith(prefix);
-            key = iterator.next() ? iterator.getKey() : null) {
-          CachedScan.Entry entry = new CachedScan.Entry(key, iterator.getValue());
-          if (direction == Direction.FORWARD) {
-            scanned.addLast(entry);
-          } else {
-            scanned.addFirst(entry);
-          }
-          isCacheable &= entry.value().length() <= RingTable.MAX_ENTRY_BYTES;
-          if (++keyCount > maxEntryCount) {
-            scanned.removeLast();
-          }
-          if (!isCacheable) {
-            scanned.clear();
-          }
-          byteCount += key.length() + entry.value().length();
-          lastKey = key;
+  private static List<PageImage> readPages(StoreIterator iterator, Span range, int maxBytes) {
+    List<PageImage> pages = new ArrayList<>();
+    List<PageImage.Entry> entries = new ArrayList<>();
+    Bytes start = range.start();
+    int pageBytes = 0;
+    long readBytes = 0;
+    try (iterator) {
+      while (iterator.next()) {
+        Bytes key = iterator.getKey();
+        boolean isLast = readBytes >= maxBytes || key.length() > PageImage.MAX_KEY_BYTES;
+        if (!entries.isEmpty() && (isLast || pageBytes >= PageImage.TARGET_BYTES)) {
+          pages.add(PageImage.encode(new Span(start, key), entries));
+          start = key;
+          entries.clear();
+          pageBytes = 0;
         }
-        unread = new Span(lastKey.successor(), range.end());
-        if (isCacheable) {
-          CachedScan scan = new CachedScan(List.copyOf(scanned), keyCount <= maxEntryCount);
-          entries.add(
-              new CacheEntry(
-                  RowCache.getKind(direction), prefix, Bytes.wrap(scan.encode(prefix.length()))));
+        if (isLast) {
+          return pages;
         }
+        Bytes value = iterator.getValue();
+        entries.add(PageImage.Entry.of(key, value));
+        pageBytes += entries.getLast().getSizeBytes();
+        readBytes += key.length() + value.length();
       }
-      return new CacheChunk(entries, key == null ? null : unread);
     }
+    pages.add(PageImage.encode(new Span(start, range.end()), entries));
+    return pages;
   }
 }

@@ -71,14 +71,6 @@ final class RingTable implements AutoCloseable {
             arena, Long.highestOneBit(capacityBytes / RING_BYTES_PER_BUCKET) * BUCKET_BYTES);
   }
 
-  long getHead() {
-    return head;
-  }
-
-  long getCapacityBytes() {
-    return capacityBytes;
-  }
-
   /** Returns a number that changes with each {@link #put}, {@link #touch} or removal of the key. */
   long getVersion(CacheKey key) {
     long version = buckets.get(JAVA_LONG, getBucket(key));

@@ -10,7 +10,12 @@ import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.WriteBatch;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.locks.ReentrantLock;
@@ -18,8 +23,12 @@ import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Caches point reads and short prefix scans of the newest versions. Writes update the cached
- * results instead of dropping them, because the rows that tellers read most are also written most.
+ * Holds the newest versions in memory: all of them in {@link ResidentSpan}s, and elsewhere the
+ * results of recent point reads and short prefix scans. Writes update both instead of dropping
+ * them, because the rows that tellers read most are also written most.
+ *
+ * <p>A write to a resident key skips the results, so a range's results are cleared when it stops
+ * being resident, and no scan that overlaps a resident part uses them.
  *
  * <p>Thread-safe, provided that no two threads write one key at once. Readers never wait. A result
  * from the store is cached only if the lock is free, and no write was reported for its key
@@ -28,6 +37,9 @@ import org.jspecify.annotations.Nullable;
 public final class RowCache implements StoreReader, AutoCloseable {
   /** Only this many entries of a scan are cached. */
   public static final int MAX_SCAN_ENTRY_COUNT = CachedScan.MAX_ENTRY_COUNT;
+
+  /** Outlasts a write to the page, unless the writer is preempted. The read then misses. */
+  static final int MAX_READ_ATTEMPTS = 32;
 
   static final int POINT_KIND = 0;
 
@@ -38,7 +50,8 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private static final ColdReadException MISS =
       new ColdReadException("the key is not cached", null);
 
-  private static final StoreReader REMOTE_STORE =
+  /** A source whose reads all throw {@link ColdReadException}. */
+  public static final StoreReader COLD_STORE =
       new StoreReader() {
         @Override
         public Bytes get(Bytes key) {
@@ -66,12 +79,17 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private final StoreReader store;
   private final RingTable table;
 
-  /** Held while the table is changed. */
+  private final PageMemory pageMemory;
+  private final ResidentSpans spans;
+  private final ReadSampler sampler = new ReadSampler();
+
+  /** Held while the table or a span is changed. */
   private final ReentrantLock lock;
 
   /** Added to each kind, so that caches can share a table. */
   private final int kindOffset;
 
+  private final NeighborReader neighbors = new NeighborReader(LENGTH_MASK_COUNT);
   private final ScanUpdater scanUpdater = new ScanUpdater();
 
   /**
@@ -92,12 +110,25 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private final AtomicLongArray prefixLengthMasks =
       new AtomicLongArray(DIRECTIONS.size() * LENGTH_MASK_COUNT);
 
-  /** Creates a cache of {@code store} that grows to {@code maxBytes} of native memory. */
-  public RowCache(StoreReader store, long maxBytes) {
-    this(store, new RingTable(maxBytes), new ReentrantLock(), 0);
+  /** Creates a cache of {@code store} with this much native memory for results and for spans. */
+  private RowCache(StoreReader store, long resultBytes, long residentBytes) {
+    this(store, new RingTable(resultBytes), new PageMemory(residentBytes), new ReentrantLock(), 0);
   }
 
-  private RowCache(StoreReader store, RingTable table, ReentrantLock lock, int kindOffset) {
+  /** Creates a cache of {@code store} that grows to {@code maxBytes} of native memory. */
+  public RowCache(StoreReader store, long maxBytes) {
+    // The rest is for the buckets of the results.
+    this(store, maxBytes / 5, maxBytes / 9 * 7);
+  }
+
+  private RowCache(
+      StoreReader store,
+      RingTable table,
+      PageMemory pageMemory,
+      ReentrantLock lock,
+      int kindOffset) {
+    this.pageMemory = pageMemory;
+    spans = new ResidentSpans(pageMemory, lock, table::clearRange);
     this.store = store;
     this.table = table;
     this.lock = lock;
@@ -105,13 +136,15 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   /**
-   * Returns an empty cache of another node's store, which shares this cache's memory and must not
-   * be closed. {@link #putEntry} fills it, and a miss throws {@link ColdReadException}.
+   * Returns an empty cache of another node's store, which shares this cache's memory and ends with
+   * {@link ResidentSpans#removeAllSpans} instead of {@link #close}. {@link #putEntry} fills it, and
+   * a miss throws {@link ColdReadException}.
    */
   public RowCache createRemoteCache() {
     return new RowCache(
-        REMOTE_STORE,
+        COLD_STORE,
         table,
+        pageMemory,
         lock,
         Math.multiplyExact(KIND_COUNT, remoteCacheCount.incrementAndGet()));
   }
@@ -125,6 +158,42 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (!isCacheable(key)) {
       return source.get(key);
     }
+    boolean isRemote = kindOffset > 0;
+    if (isRemote) {
+      sampler.recordRead(key, /* isScan= */ false);
+    }
+    Bytes value = readValue(key, source);
+    // A store's filters answer most reads of absent keys.
+    if (value != null && !isRemote) {
+      sampler.recordRead(key, /* isScan= */ false);
+    }
+    return value;
+  }
+
+  private @Nullable Bytes readValue(Bytes key, StoreReader source) {
+    ResidentSpan span = spans.findNearestSpan(key);
+    for (int attempt = 0; attempt < MAX_READ_ATTEMPTS; attempt++) {
+      Page page = span == null ? null : span.findPage(key, /* isExclusive= */ false);
+      if (page == null) {
+        return readResult(key, source);
+      }
+      int version = page.getVersion();
+      Bytes value;
+      try {
+        int index = page.findIndex(key);
+        value = index < 0 ? null : page.copyValue(index);
+      } catch (IndexOutOfBoundsException _) {
+        continue;
+      }
+      if (page.isUnchanged(version)) {
+        return value != null && value.isEmpty() ? source.get(key) : value;
+      }
+      Thread.onSpinWait();
+    }
+    return source.get(key);
+  }
+
+  private @Nullable Bytes readResult(Bytes key, StoreReader source) {
     CacheKey point = createKey(POINT_KIND, key, key.length());
     long version = table.getVersion(point);
     byte[] cached = findEntry(point, version);
@@ -144,7 +213,15 @@ public final class RowCache implements StoreReader, AutoCloseable {
 
   private StoreIterator openIterator(Span range, Direction direction, StoreReader source) {
     Bytes prefix = range.start();
-    if (!isCacheable(range)) {
+    if (!isCacheable(prefix)) {
+      return source.openIterator(range, direction);
+    }
+    sampler.recordRead(prefix, /* isScan= */ true);
+    ResidentSpan span = spans.findResidentSpan(range);
+    if (span != null) {
+      return new ResidentIterator(span, range, direction, source);
+    }
+    if (!isCacheable(range) || spans.mayOverlapResidentKeys(range)) {
       return source.openIterator(range, direction);
     }
     // Before the store is read, so that a write which the scan misses changes its version.
@@ -162,6 +239,22 @@ public final class RowCache implements StoreReader, AutoCloseable {
         scan -> fillEntry(scanKey, scan.encode(prefix.length()), version));
   }
 
+  /** Opens a forward iterator that is not sampled. */
+  StoreIterator openResidentIterator(Span range) {
+    ResidentSpan span = spans.findResidentSpan(range);
+    return span == null
+        ? store.openIterator(range, Direction.FORWARD)
+        : new ResidentIterator(span, range, Direction.FORWARD, store);
+  }
+
+  public ResidentSpans getResidentSpans() {
+    return spans;
+  }
+
+  public ReadSampler getSampler() {
+    return sampler;
+  }
+
   private void registerPrefix(Direction direction, Bytes prefix) {
     int maskIndex = getMaskIndex(direction, prefix);
     long lengthBit = 1L << prefix.length();
@@ -170,23 +263,47 @@ public final class RowCache implements StoreReader, AutoCloseable {
     }
   }
 
-  /** Speeds up the point reads of the newest versions of {@code count} user keys that follow. */
+  @Override
   public void prefetchRows(int count, IntFunction<Bytes> userKeys) {
+    prefetchRows(count, userKeys, store);
+  }
+
+  private void prefetchRows(int count, IntFunction<Bytes> userKeys, StoreReader source) {
+    Bytes first = CACHED_SECTION.start().concat(userKeys.apply(0));
+    if (!isCacheable(first) || spans.isResident(Span.ofKey(first))) {
+      return;
+    }
+    CacheKey[] points = new CacheKey[count];
     long[] hashes = new long[count];
-    for (int index = 0; index < hashes.length; index++) {
-      Bytes key = userKeys.apply(index);
-      hashes[index] = CacheKey.computeHash(kindOffset + POINT_KIND, key, 0, key.length());
+    for (int index = 0; index < count; index++) {
+      Bytes key = CACHED_SECTION.start().concat(userKeys.apply(index));
+      points[index] = createKey(POINT_KIND, key, key.length());
+      hashes[index] = points[index].hash();
     }
     table.prefetchEntries(hashes);
-  }
-
-  /** Returns the bytes ever added. An entry that is not read ends a capacity later. */
-  public long getAppendedBytes() {
-    return table.getHead();
-  }
-
-  public long getCapacityBytes() {
-    return table.getCapacityBytes();
+    List<CacheKey> misses = new ArrayList<>(Arrays.asList(points));
+    misses.removeIf(point -> !isCacheable(point.bytes()) || table.contains(point));
+    if (misses.size() >= NeighborReader.MIN_KEY_COUNT) {
+      misses.sort(Comparator.comparing(CacheKey::bytes));
+      long[] versions = misses.stream().mapToLong(table::getVersion).toArray();
+      Map<Integer, Bytes> valuesByIndex = new TreeMap<>();
+      neighbors.readKeys(
+          source,
+          getKeySpaceIndex(first),
+          misses.stream().map(CacheKey::bytes).toList(),
+          (value, index) -> valuesByIndex.put(index, value));
+      if (lock.tryLock()) {
+        try {
+          // All checks come first, since an addition changes the version of its whole bucket.
+          valuesByIndex
+              .keySet()
+              .removeIf(index -> table.getVersion(misses.get(index)) != versions[index]);
+          valuesByIndex.forEach((index, value) -> addEntry(misses.get(index), value.unwrap()));
+        } finally {
+          lock.unlock();
+        }
+      }
+    }
   }
 
   /** Returns a reader of this cache that sends its misses to {@code source}. */
@@ -195,6 +312,11 @@ public final class RowCache implements StoreReader, AutoCloseable {
       @Override
       public @Nullable Bytes get(Bytes key) {
         return RowCache.this.get(key, source);
+      }
+
+      @Override
+      public void prefetchRows(int count, IntFunction<Bytes> userKeys) {
+        RowCache.this.prefetchRows(count, userKeys, source);
       }
 
       @Override
@@ -238,6 +360,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private void clearRange(Span range) {
     if (range.overlaps(CACHED_SECTION)) {
       table.clearRange(range);
+      spans.removeOverlappingSpans(range);
     }
   }
 
@@ -247,12 +370,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   private void changeTable(Runnable change) {
-    lock.lock();
-    try {
-      change.run();
-    } finally {
-      lock.unlock();
-    }
+    spans.runLocked(change);
   }
 
   private byte @Nullable [] findEntry(CacheKey key, long version) {
@@ -304,7 +422,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   }
 
   private void applyWrite(Bytes key, @Nullable Bytes value, boolean mayAdd) {
-    if (!isCacheable(key)) {
+    if (spans.applyToSpan(key, value) || !isCacheable(key)) {
       return;
     }
     CacheKey point = createKey(POINT_KIND, key, key.length());

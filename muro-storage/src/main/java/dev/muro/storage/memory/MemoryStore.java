@@ -43,6 +43,7 @@ public final class MemoryStore implements Store {
 
   private final Disk disk;
   private @Nullable RowCache rowCache;
+  private @Nullable Runnable diskReadListener;
   private BooleanSupplier isColdRead = () -> false;
   private NavigableMap<Bytes, Bytes> entries = new TreeMap<>();
 
@@ -66,9 +67,22 @@ public final class MemoryStore implements Store {
     rowCache = new RowCache(new UncachedReader(), 0);
   }
 
+  /** Makes each miss of the row cache a read of the disk, and reports those of point reads. */
+  public void simulateSlowDisk(Runnable listener) {
+    diskReadListener = listener;
+  }
+
+  @Override
+  public boolean isWaitingForDisk() {
+    return diskReadListener != null;
+  }
+
   private final class UncachedReader implements StoreReader {
     @Override
     public @Nullable Bytes get(Bytes key) {
+      if (diskReadListener != null && RowCache.isCacheable(key)) {
+        diskReadListener.run();
+      }
       synchronized (MemoryStore.this) {
         return entries.get(key);
       }
@@ -274,6 +288,8 @@ public final class MemoryStore implements Store {
     if (isColdRead.getAsBoolean()) {
       throw new ColdReadException("the simulated read needs the disk", null);
     }
-    return this;
+    return rowCache != null && isWaitingForDisk()
+        ? rowCache.createReader(RowCache.COLD_STORE)
+        : this;
   }
 }

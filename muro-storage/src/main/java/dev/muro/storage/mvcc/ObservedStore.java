@@ -150,6 +150,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+  public boolean isWaitingForDisk() {
+    return store.isWaitingForDisk();
+  }
+
+  @Override
   public StoreReader getNonBlockingReader() {
     return store.getNonBlockingReader();
   }

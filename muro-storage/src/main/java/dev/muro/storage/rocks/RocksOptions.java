@@ -6,6 +6,7 @@ import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
 import org.rocksdb.CompressionType;
 import org.rocksdb.HyperClockCache;
+import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
 
@@ -55,6 +56,10 @@ final class RocksOptions implements AutoCloseable {
             .setBlockCache(blockCache)
             .setBlockSize(4096)
             .setFilterPolicy(bloomFilter)
+            // A miss then loads 4 KiB, instead of a file's whole index or filter.
+            .setIndexType(IndexType.kTwoLevelIndexSearch)
+            .setPartitionFilters(true)
+            .setPinTopLevelIndexAndFilter(true)
             .setOptimizeFiltersForMemory(true)
             .setCacheIndexAndFilterBlocks(true)
             .setCacheIndexAndFilterBlocksWithHighPriority(true)

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -93,6 +94,23 @@ final class RowCacheTest {
       cache.get(createKey(9));
       assertThat(scanPrefix(cache, createKey(5), Direction.REVERSE, 10)).hasSize(20);
       assertThat(storeReadCount).isEqualTo(3);
+    }
+  }
+
+  @Test
+  void neighboringRowsTakeOneSeek() {
+    try (Store store = RocksStore.open(directory);
+        RowCache cache = new RowCache(countReads(store), 1 << 20)) {
+      WriteBatch batch = store.createBatch();
+      IntStream.range(0, 40).forEach(index -> batch.put(createKey(7, index), Bytes.of(index)));
+      store.write(batch);
+
+      cache.prefetchRows(10, index -> createKey(7, 39 - 2 * index).slice(1, 7));
+
+      for (int index = 21; index < 40; index += 2) {
+        assertThat(cache.get(createKey(7, index))).isEqualTo(Bytes.of(index));
+      }
+      assertThat(storeReadCount).isOne();
     }
   }
 
@@ -206,15 +224,19 @@ final class RowCacheTest {
         random.ints(1 + random.nextInt(3), 0, KEY_BYTES.length).map(i -> KEY_BYTES[i]).toArray());
   }
 
-  private static Bytes createKey(int... suffix) {
+  static Bytes createKey(int... suffix) {
     return Bytes.of(StoreKeys.NEWEST_VERSION_SECTION, 0, 0, 0, 1).concat(Bytes.of(suffix));
   }
 
-  /** Returns keys and values in turn. */
   private static List<Bytes> scanPrefix(
       StoreReader reader, Bytes prefix, Direction direction, int limit) {
+    return scanRange(reader, Span.ofPrefix(prefix), direction, limit);
+  }
+
+  /** Returns keys and values in turn. */
+  static List<Bytes> scanRange(StoreReader reader, Span range, Direction direction, int limit) {
     List<Bytes> entries = new ArrayList<>();
-    try (StoreIterator iterator = reader.openIterator(Span.ofPrefix(prefix), direction)) {
+    try (StoreIterator iterator = reader.openIterator(range, direction)) {
       while (entries.size() < 2 * limit && iterator.next()) {
         entries.add(iterator.getKey());
         entries.add(iterator.getValue());

@@ -1,6 +1,5 @@
 package dev.muro.table.delta;
 
-import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -8,7 +7,6 @@ import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.Escrow;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.util.HashMap;
 import java.util.Map;
@@ -56,16 +54,6 @@ public final class RowTransformer implements ValueTransformer {
     reader.readBytes();
     RowCodec.readRow(reader);
     return RowOperation.appendExpected(operation, RowOperation.readExpected(reader));
-  }
-
-  @Override
-  public int findPrefixLength(Bytes key, Bytes example) {
-    int length = StorageKeys.KEY_SPACE_BYTES;
-    int exampleEnd = KeyCodec.skipValue(example, length);
-    for (; exampleEnd >= 0 && length >= 0; exampleEnd = KeyCodec.skipValue(example, exampleEnd)) {
-      length = KeyCodec.skipValue(key, length);
-    }
-    return length < 0 ? key.length() : length;
   }
 
   @Override

@@ -18,14 +18,6 @@ public interface ValueTransformer {
   /** Returns the part of {@code delta} that {@link #applyDelta} needs. */
   Bytes stripConditions(Bytes delta);
 
-  /**
-   * Returns the length of the prefix of {@code key} that has the fields of {@code example}.
-   * Thread-safe.
-   */
-  default int findPrefixLength(Bytes key, Bytes example) {
-    return Math.min(key.length(), example.length());
-  }
-
   /** Returns an escrow without pending deltas. */
   Escrow createEscrow();
 

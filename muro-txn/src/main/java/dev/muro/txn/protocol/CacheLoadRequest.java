@@ -1,11 +1,8 @@
 package dev.muro.txn.protocol;
 
-import dev.muro.common.GroupId;
-import dev.muro.common.Span;
-import dev.muro.txn.api.ReadRequest;
+import dev.muro.common.Bytes;
 
 /**
- * Asks for the results of all reads in {@code span} that have the form of {@code example}, unless
- * the span holds more than {@code maxBytes}.
+ * Tells a standby the {@code weight} of its leader's sampled reads of the span around {@code key}.
  */
-public record CacheLoadRequest(GroupId group, Span span, ReadRequest example, long maxBytes) {}
+public record CacheLoadRequest(Bytes key, double weight) {}

@@ -2,6 +2,7 @@ package dev.muro.txn.protocol;
 
 import dev.muro.common.Bytes;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.storage.cache.CacheChunk;
 import dev.muro.storage.cache.CacheEntry;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.state.SchemaFences;
@@ -18,8 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param scope replaces the previous scope, unless null
  * @param lease null to revoke the lease
  * @param entries the present results of the reads that missed
- * @param loadedEntries the next entries of the requested load
- * @param isLoading whether that load has more
+ * @param load the answer to the last request for a chunk, or null until it is ready
  */
 public record MirrorBatch(
     boolean clearsCache,
@@ -29,8 +29,9 @@ public record MirrorBatch(
     @Nullable Scope scope,
     @Nullable Lease lease,
     List<CacheEntry> entries,
-    List<CacheEntry> loadedEntries,
-    boolean isLoading) {
+    @Nullable Load load) {
+  /** A null {@code chunk} reports a failed read, or keys that have left the group. */
+  public record Load(@Nullable CacheChunk chunk) {}
 
   /** The keys and spans that one log entry writes, at or above {@code timestamp}. */
   public record PendingWrite(long id, long timestamp, List<Bytes> keys, List<KeyRange> spans) {}

@@ -274,13 +274,14 @@ public sealed interface Request {
    * Acknowledges {@code receivedCount} batches, and asks the leader for the next one.
    *
    * @param misses the reads whose results the mirror lacks
+   * @param load the store keys whose first chunk it asks for, or null
    */
   record PollMirror(
       GroupId group,
       long mirrorId,
       long receivedCount,
       List<ReadRequest> misses,
-      @Nullable CacheLoadRequest load)
+      @Nullable Span load)
       implements Request {}
 
   /** A busy leader tells the follower that would succeed it what to cache. */

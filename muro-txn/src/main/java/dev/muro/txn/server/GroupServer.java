@@ -13,18 +13,21 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import dev.muro.txn.server.read.FollowerSnapshots;
 import dev.muro.txn.server.read.LocalCopy;
+import dev.muro.txn.server.read.RowPrefetcher;
 import dev.muro.txn.state.UnresolvedPrepare;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The transaction service of one replica: it applies the log and dispatches requests by role. */
 public final class GroupServer implements ReplicaStateMachine {
   private final GroupContext group;
   private final LocalCopy copy;
+  private final RowPrefetcher prefetcher;
   private final FollowerSnapshots followerSnapshots;
   private final Consumer<GroupServer> closeListener;
   private @Nullable Leader leader;
@@ -36,6 +39,7 @@ public final class GroupServer implements ReplicaStateMachine {
 
   GroupServer(GroupContext group, Consumer<GroupServer> closeListener) {
     this.group = group;
+    prefetcher = new RowPrefetcher(group.node(), group.replica().getStore());
     this.closeListener = closeListener;
     copy = new LocalCopy(group);
     followerSnapshots = new FollowerSnapshots(group, copy);
@@ -81,30 +85,38 @@ public final class GroupServer implements ReplicaStateMachine {
   }
 
   void handleRequest(Request.ToGroup request, Call call) {
-    if (request instanceof Request.SnapshotRead read) {
-      if (read.mode() != SnapshotMode.PICK && read.mode() != SnapshotMode.CHECK) {
-        readSnapshot(read, call);
-        return;
+    switch (request) {
+      case Request.SnapshotRead read -> serveSnapshotRead(read, call);
+      case Request.GetStaleBounds probe -> {
+        Response bounds = copy.findStaleBounds(probe.maxStalenessNanos());
+        call.sendReply(bounds == null ? new Response.Unavailable() : bounds);
       }
-      group
-          .directReads()
-          .serveRequest(
-              read,
-              rows -> {
-                if (rows == null) {
-                  readSnapshot(read, call);
-                } else {
-                  call.sendReply(rows);
-                }
-              });
-    } else if (request instanceof Request.GetStaleBounds probe) {
-      Response bounds = copy.findStaleBounds(probe.maxStalenessNanos());
-      call.sendReply(bounds == null ? new Response.Unavailable() : bounds);
-    } else if (request instanceof Request.GetSnapshotTime probe) {
-      call.sendReply(copy.findSnapshotTime(probe));
-    } else if (request instanceof Request.LeasedRead read) {
-      call.sendReply(copy.getLeaseHolder().readRows(read));
-    } else if (leader != null && leader.hasLease()) {
+      case Request.GetSnapshotTime probe -> call.sendReply(copy.findSnapshotTime(probe));
+      case Request.LeasedRead read -> call.sendReply(copy.getLeaseHolder().readRows(read));
+      default -> prefetcher.runAfterPrefetch(request, () -> passToLeader(request, call));
+    }
+  }
+
+  private void serveSnapshotRead(Request.SnapshotRead read, Call call) {
+    if (read.mode() != SnapshotMode.PICK && read.mode() != SnapshotMode.CHECK) {
+      readSnapshot(read, call);
+      return;
+    }
+    group
+        .directReads()
+        .serveRequest(
+            read,
+            rows -> {
+              if (rows == null) {
+                readSnapshot(read, call);
+              } else {
+                call.sendReply(rows);
+              }
+            });
+  }
+
+  private void passToLeader(Request.ToGroup request, Call call) {
+    if (leader != null && leader.hasLease()) {
       leader.handleRequest(request, call);
     } else {
       call.sendReply(group.createNotLeader());
@@ -182,7 +194,7 @@ public final class GroupServer implements ReplicaStateMachine {
   @Override
   public void apply(long index, Bytes command, WriteBatch batch) {
     group.state().applyCommand(index, command, batch, group.node().getMonotonicNanos());
-    group.directReads().getCacheLoads().recordBatch(batch);
+
     if (leader != null) {
       leader.recordApplied(index, batch);
     }
@@ -194,8 +206,14 @@ public final class GroupServer implements ReplicaStateMachine {
   }
 
   @Override
+  public void prefetchCommands(Stream<Bytes> commands) {
+    prefetcher.prefetchCommands(commands);
+  }
+
+  @Override
   public boolean mayApply(long index) {
-    return leader == null || leader.getMirrors().mayApply(index);
+    return !prefetcher.isPrefetchingCommands()
+        && (leader == null || leader.getMirrors().mayApply(index));
   }
 
   @Override

@@ -248,7 +248,7 @@ public final class GroupState {
 
   /** Applies the log entry {@code encoded} by adding its effects to {@code batch}. */
   public void applyCommand(long index, Bytes encoded, WriteBatch batch, long nowNanos) {
-    switch (COMMAND_CODEC.decode(encoded)) {
+    switch (decodeCommand(encoded)) {
       case Command.Commit commit -> {
         applyWrites(commit.id(), commit.timestamp(), commit.writes(), batch);
         for (Write write : SortedWrites.listDeltaCandidates(commit.writes())) {
@@ -395,6 +395,10 @@ public final class GroupState {
     batch.put(
         encodeCommitKey(OUTCOME, id),
         Bytes.wrap(ByteBuffer.allocate(Long.BYTES).putLong(timestamp).array()));
+  }
+
+  public static Command decodeCommand(Bytes encoded) {
+    return COMMAND_CODEC.decode(encoded);
   }
 
   private void writeVersions(long timestamp, List<Write> writes, WriteBatch batch) {

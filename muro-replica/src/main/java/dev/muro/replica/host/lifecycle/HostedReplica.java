@@ -35,6 +35,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -161,6 +162,21 @@ public final class HostedReplica implements Replica, StateMachine {
     }
     if (changed && command instanceof Command.Freeze && leading) {
       host.finishMerge(this, /* inherited= */ false);
+    }
+  }
+
+  @Override
+  public void prefetchCommands(Stream<Bytes> commands) {
+    if (context.store().isWaitingForDisk()) {
+      getStateMachine()
+          .prefetchCommands(
+              commands
+                  .map(COMMAND_CODEC::decode)
+                  .flatMap(
+                      command ->
+                          command instanceof Command.Application application
+                              ? Stream.of(application.payload())
+                              : Stream.empty()));
     }
   }
 

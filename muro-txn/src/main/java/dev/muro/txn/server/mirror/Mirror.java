@@ -1,20 +1,23 @@
 package dev.muro.txn.server.mirror;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.common.resource.Event;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Store;
+import dev.muro.storage.cache.CacheChunk;
 import dev.muro.storage.cache.RowCache;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
-import dev.muro.txn.protocol.CacheLoadRequest;
 import dev.muro.txn.protocol.MirrorBatch;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.commit.PendingKeys;
-import dev.muro.txn.server.read.CacheLoads;
+import dev.muro.txn.server.read.CacheTarget;
 import dev.muro.txn.server.read.DirectRead;
 import dev.muro.txn.server.read.DirectReadPermit;
 import dev.muro.txn.server.read.DirectReads;
@@ -27,6 +30,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,7 +38,7 @@ import org.jspecify.annotations.Nullable;
  * node's {@link MirrorFeeds} keep it coherent, so a {@link DirectRead} can run against it under a
  * lease. Only the node loop changes it, in the order of the batches.
  */
-public final class Mirror {
+public final class Mirror implements CacheTarget {
 
   private static final int MAX_QUEUED_MISS_COUNT = 256;
 
@@ -42,6 +46,7 @@ public final class Mirror {
   private static final long CALL_COST_NANOS = 60_000;
 
   private static final long BATCH_COST_NANOS = 60_000;
+  private static final long STORE_READ_COST_NANOS = 15_000;
   private static final long KEY_COST_NANOS = 3_000;
 
   private final NodeServices node;
@@ -61,8 +66,8 @@ public final class Mirror {
   private MirrorBatch.@Nullable Scope scope;
   private long receivedCount;
   private long costNanos;
-  private @Nullable CacheLoadRequest unsentLoad;
-  private boolean isLoadSent;
+  private @Nullable Span unsentLoad;
+  private @Nullable Consumer<@Nullable CacheChunk> loadCallback;
   private boolean isClosed;
 
   Mirror(
@@ -79,7 +84,8 @@ public final class Mirror {
     this.store = store;
     this.permits = permits;
     cache = store.createRemoteCache();
-    permit = new DirectReadPermit(permits, cache, cache, pendingKeys, this);
+    permit = new DirectReadPermit(permits, cache, pendingKeys, this);
+    permits.getCacheLoads().addTarget(this);
   }
 
   /** Counts a round that was admitted here, and queues its reads if they missed. Thread-safe. */
@@ -90,7 +96,7 @@ public final class Mirror {
       return;
     }
     for (ReadRequest read : reads) {
-      ReadRequest cacheable = CacheLoads.limitToCacheable(read);
+      ReadRequest cacheable = limitToCacheable(read);
       if (cacheable != null && queuedMissCount.get() < MAX_QUEUED_MISS_COUNT) {
         queuedMissCount.incrementAndGet();
         misses.add(cacheable);
@@ -98,13 +104,45 @@ public final class Mirror {
     }
   }
 
-  /** Makes the next poll start a load. None may be running. */
-  public void requestLoad(CacheLoadRequest request) {
-    unsentLoad = request;
+  /** Returns {@code read} within the limits of a cached result, or null if none can serve it. */
+  private static @Nullable ReadRequest limitToCacheable(ReadRequest read) {
+    if (!(read instanceof ReadRequest.Scan scan)) {
+      return read;
+    }
+    int maxRows = Math.min(scan.maxRows(), RowCache.MAX_SCAN_ENTRY_COUNT);
+    return scan.span().end().equals(scan.span().start().prefixEnd())
+        ? new ReadRequest.Scan(
+            scan.span(), scan.reverse(), maxRows, scan.maxBytes(), scan.rowKeySpaceId())
+        : null;
   }
 
-  public boolean isLoading() {
-    return isLoadSent || unsentLoad != null;
+  @Override
+  public RowCache getCache() {
+    return cache;
+  }
+
+  @Override
+  public int getMissCost() {
+    return (int) (CALL_COST_NANOS / STORE_READ_COST_NANOS);
+  }
+
+  @Override
+  public @Nullable GroupDescriptor findGroup(Bytes userKey) {
+    return scope == null ? null : scope.descriptor();
+  }
+
+  @Override
+  public void readChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
+    unsentLoad = range;
+    loadCallback = callback;
+  }
+
+  private void finishLoad(@Nullable CacheChunk chunk) {
+    Consumer<@Nullable CacheChunk> callback = loadCallback;
+    loadCallback = null;
+    if (callback != null) {
+      callback.accept(chunk);
+    }
   }
 
   /** Returns the CPU time that was saved since the last call, over the time that was spent. */
@@ -127,6 +165,8 @@ public final class Mirror {
     if (!isClosed) {
       isClosed = true;
       permit.revokeTerms();
+      permits.getCacheLoads().removeTarget(this);
+      finishLoad(null);
       node.sendNotification(source, new Request.CloseMirror(groupId, id));
     }
   }
@@ -138,9 +178,8 @@ public final class Mirror {
       reads.add(read);
     }
     queuedMissCount.addAndGet(-reads.size());
-    CacheLoadRequest load = unsentLoad;
+    Span load = unsentLoad;
     unsentLoad = null;
-    isLoadSent |= load != null;
     long sentNanos = node.getMonotonicNanos();
     node.sendRequest(
         source,
@@ -159,8 +198,10 @@ public final class Mirror {
   private void applyBatch(MirrorBatch batch, long sentNanos) {
     if (batch.clearsCache()) {
       permit.revokeTerms();
+      permits.getCacheLoads().removeTarget(this);
       cache = store.createRemoteCache();
-      permit = new DirectReadPermit(permits, cache, cache, pendingKeys, this);
+      permits.getCacheLoads().addTarget(this);
+      permit = new DirectReadPermit(permits, cache, pendingKeys, this);
     }
     for (MirrorBatch.PendingWrite write : batch.addedWrites()) {
       pendingWritesById.put(write.id(), write);
@@ -176,8 +217,9 @@ public final class Mirror {
     }
     // After the lease, whose minTimestamp covers the deletions that were collected before them.
     batch.entries().forEach(cache::putEntry);
-    permits.getCacheLoads().putEntries(cache, batch.loadedEntries());
-    isLoadSent = batch.isLoading();
+    if (batch.load() != null) {
+      finishLoad(batch.load().chunk());
+    }
     costNanos +=
         BATCH_COST_NANOS + KEY_COST_NANOS * (batch.versions().size() + batch.entries().size());
   }

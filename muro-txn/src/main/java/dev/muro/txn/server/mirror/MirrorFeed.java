@@ -1,8 +1,10 @@
 package dev.muro.txn.server.mirror;
 
 import dev.muro.common.Cancellable;
+import dev.muro.common.Span;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Store;
-import dev.muro.storage.cache.CacheEntry;
+import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.protocol.MirrorBatch;
@@ -11,7 +13,6 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.commit.PendingWrites;
-import dev.muro.txn.server.read.CacheLoad;
 import dev.muro.txn.server.read.CacheLoads;
 import dev.muro.txn.server.read.DirectReadPermit;
 import java.util.ArrayList;
@@ -64,7 +65,11 @@ final class MirrorFeed {
 
   private @Nullable Consumer<Response> heldReply;
   private List<ReadRequest> misses = List.of();
-  private @Nullable CacheLoad load;
+
+  /** The store keys of the last requested chunk, and the result of its read until that is sent. */
+  private Span loadRange = Span.ALL;
+
+  private MirrorBatch.@Nullable Load load;
   private long pollNanos;
   private long dueNanos = NONE;
   private @Nullable Cancellable timer;
@@ -92,8 +97,14 @@ final class MirrorFeed {
     }
     heldReply = reply;
     misses = poll.misses();
-    if (poll.load() != null && load == null) {
-      load = loads.startLoad(poll.load());
+    if (poll.load() != null) {
+      loadRange = poll.load();
+      loads.readLocalChunk(
+          loadRange,
+          chunk -> {
+            load = new MirrorBatch.Load(chunk);
+            scheduleBatch(0);
+          });
     }
     pollNanos = node.getMonotonicNanos();
     unacknowledgedIndex = NONE;
@@ -197,7 +208,7 @@ final class MirrorFeed {
       lease = new MirrorBatch.Lease(terms.minTimestamp(), terms.readTimestamp(), maxTimestamp);
       leaseExpiryNanos = getRequestedExpiryNanos();
     }
-    List<CacheEntry> loaded = terms == null ? List.of() : continueLoad();
+
     MirrorBatch batch =
         new MirrorBatch(
             clearsCache,
@@ -207,8 +218,7 @@ final class MirrorFeed {
             scope,
             lease,
             terms == null ? List.of() : missReader.readEntries(misses, terms.descriptor()),
-            loaded,
-            load != null);
+            terms == null ? null : takeLoad(terms.descriptor()));
     lastBatchGrantedLease = lease != null;
     unacknowledgedIndex = unsentIndex;
     unsentIndex = NONE;
@@ -221,21 +231,19 @@ final class MirrorFeed {
     answerPoll(new Response.Mirrored(batch));
   }
 
-  private List<CacheEntry> continueLoad() {
-    if (load == null) {
-      return List.of();
-    }
-
-    List<CacheEntry> entries = load.takeEntries();
-    load = load.isFinished() ? null : load;
-    return entries;
+  /** Keys that the group has gained since the read need no check, since that clears the cache. */
+  private MirrorBatch.@Nullable Load takeLoad(GroupDescriptor descriptor) {
+    MirrorBatch.Load result = load;
+    load = null;
+    return result == null
+            || descriptor.spans().stream()
+                .anyMatch(span -> Mvcc.getStoreRanges(span).getFirst().contains(loadRange))
+        ? result
+        : new MirrorBatch.Load(null);
   }
 
   void close() {
     answerPoll(new Response.Unavailable());
-    if (load != null) {
-      load.cancel();
-    }
   }
 
   /** Sends {@code response} if a poll is held. */

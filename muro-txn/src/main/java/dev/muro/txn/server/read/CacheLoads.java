@@ -1,225 +1,341 @@
 package dev.muro.txn.server.read;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.common.StandbyRule;
+import dev.muro.common.WorkClass;
+import dev.muro.common.resource.BackgroundClass;
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.storage.Direction;
+import dev.muro.replica.GroupRoute;
 import dev.muro.storage.Store;
-import dev.muro.storage.WriteBatch;
-import dev.muro.storage.cache.CacheEntry;
+import dev.muro.storage.cache.CacheChunk;
+import dev.muro.storage.cache.ReadSampler;
 import dev.muro.storage.cache.RowCache;
-import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.protocol.CacheLoadRequest;
-import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.GroupServer;
-import dev.muro.txn.server.mirror.Mirror;
-import java.util.ArrayList;
-import java.util.HashMap;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Loads a key space's part of a group into the row cache or a mirror once it is read often, so that
- * a peak does not begin with the first read of every row. The follower that would succeed a busy
- * leader loads the same.
+ * Makes the spans with the most reads per byte resident, in the store's cache and in mirrors, one
+ * chunk at a time. The follower that would succeed a busy leader loads the same spans. Confined to
+ * the node loop. See journal/resident-spans.md.
  */
 public final class CacheLoads {
+  /** Each chunk waits for a turn of the node loop, so smaller ones stall on a saturated node. */
+  private static final int MAX_CHUNK_BYTES = 512 << 10;
 
-  private static final int SAMPLES_PER_LOAD = 8;
+  /** The CPU time of a read. On a saturated node, its duration is mostly a wait for a core. */
+  private static final long READ_NANOS_PER_BYTE = 10;
 
-  /** Every few seconds at thousands of reads per second. */
-  private static final int SAMPLES_PER_STANDBY_LOAD = 64;
+  /** A seek in the store costs about this many point reads. */
+  private static final int SCAN_WEIGHT = 3;
 
-  private static final long STEP_INTERVAL_NANOS = 5 * Timeouts.MILLISECOND;
+  private static final double MIN_LOAD_WEIGHT = 7.5;
 
-  /** Loads may replace half of the cache in this time, and one load a sixth. */
-  private static final long BUDGET_PERIOD_NANOS = 600_000 * Timeouts.MILLISECOND;
+  /** A load costs as much as one miss per 2 KiB. It starts earlier, to precede a peak. */
+  private static final double MAX_BYTES_PER_READ = 32 << 10;
 
-  /** The reads that one load serves. {@code direction} is null for point reads. */
-  record Shape(Span span, @Nullable Direction direction) {
-    static Shape of(CacheLoadRequest request) {
-      if (!(request.example() instanceof ReadRequest.Scan scan)) {
-        return new Shape(request.span(), null);
-      }
-      return new Shape(request.span(), scan.reverse() ? Direction.REVERSE : Direction.FORWARD);
-    }
-  }
+  /** Weights halve in a minute. */
+  private static final double DECAY_PER_TICK =
+      Math.pow(0.5, Timeouts.TICK_NANOS / (60_000.0 * Timeouts.MILLISECOND));
 
-  private record Sample(DirectReads.PermittedSpan permitted, ReadRequest read) {}
+  /** A span without resident keys is forgotten below this weight. */
+  private static final double MIN_RETAINED_WEIGHT = 0.5;
+
+  /**
+   * A span displaces another only with this multiple of its weight per byte, so none oscillates.
+   */
+  private static final double DISPLACEMENT_RATIO = 2;
+
+  /** A failover is rare, so a standby prefers its own reads at a similar rate. */
+  private static final double STANDBY_DISCOUNT = 0.25;
+
+  private static final int SAMPLES_PER_STANDBY_REPORT = 64;
+
+  /** An eviction frees the limit divided by this, and loads leave twice that for writes. */
+  private static final int EVICTION_DIVISOR = 64;
+
+  /** A mirror keeps tombstones for ever, so it reloads a span that writes have doubled by this. */
+  private static final long MIN_RELOAD_GROWTH_BYTES = 16 << 10;
+
+  private static final int MAX_CANDIDATE_COUNT = 4096;
+  private static final long RETRY_DELAY_NANOS = 3_000 * Timeouts.MILLISECOND;
 
   private final NodeServices node;
   private final Store store;
-  private final int roundsPerSample;
+  private final int readsPerSample;
   private final Map<GroupId, GroupServer> servers;
+  private final @Nullable CacheTarget localTarget;
 
-  /**
-   * The cache's appended bytes at each load for a leader. Nothing here reads those entries, so they
-   * age out.
-   */
-  private final Map<Shape, Long> standbyPositions = new HashMap<>();
+  /** Each target's disjoint candidates, by the start of their user keys. */
+  private final Map<CacheTarget, NavigableMap<Bytes, ResidencyCandidate>> candidatesByTarget =
+      new LinkedHashMap<>();
 
-  private final Queue<Sample> samples = new ConcurrentLinkedQueue<>();
-  private final List<CacheLoad> runningLoads = new ArrayList<>();
-  private @Nullable CacheLoad localLoad;
+  private final Set<CacheTarget> loadingTargets = new HashSet<>();
 
-  /** Any thread increments it, and a lost increment is harmless. */
-  private int roundCount;
+  private final class LocalTarget implements CacheTarget {
+    @Override
+    public RowCache getCache() {
+      return Objects.requireNonNull(store.getRowCache());
+    }
 
-  private long recentlyLoadedBytes;
-  private long capacityBytes;
+    @Override
+    public int getMissCost() {
+      return 1;
+    }
+
+    @Override
+    public @Nullable GroupDescriptor findGroup(Bytes userKey) {
+      GroupServer server = servers.get(node.getLayout().locateKey(userKey).getGroupId());
+      return server == null ? null : server.getContext().replica().getDescriptor();
+    }
+
+    @Override
+    public void readChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
+      readLocalChunk(range, callback);
+    }
+  }
 
   public CacheLoads(
-      NodeServices node, Store store, int roundsPerSample, Map<GroupId, GroupServer> servers) {
+      NodeServices node, Store store, int readsPerSample, Map<GroupId, GroupServer> servers) {
     this.node = node;
     this.store = store;
-    this.roundsPerSample = roundsPerSample;
+    this.readsPerSample = readsPerSample;
     this.servers = servers;
-  }
-
-  /** Returns {@code read} within the limits of a cached result, or null if none can serve it. */
-  public static @Nullable ReadRequest limitToCacheable(ReadRequest read) {
-    if (!(read instanceof ReadRequest.Scan scan)) {
-      return read;
-    }
-    int maxRows = Math.min(scan.maxRows(), RowCache.MAX_SCAN_ENTRY_COUNT);
-    return scan.span().end().equals(scan.span().start().prefixEnd())
-        ? new ReadRequest.Scan(
-            scan.span(), scan.reverse(), maxRows, scan.maxBytes(), scan.rowKeySpaceId())
-        : null;
-  }
-
-  /** Counts a round whose {@code reads} were admitted under {@code spans}. Thread-safe. */
-  void recordRound(ReadRequest[] reads, DirectReads.PermittedSpan[] spans) {
-    if (++roundCount % roundsPerSample == 0) {
-      int index = Math.floorMod(roundCount / roundsPerSample, reads.length);
-      samples.add(new Sample(spans[index], reads[index]));
+    localTarget = store.getRowCache() == null ? null : new LocalTarget();
+    if (localTarget != null) {
+      addTarget(localTarget);
     }
   }
 
-  /** Must be called with each batch that a replica applies. */
-  public void recordBatch(WriteBatch batch) {
-    for (int index = 0; index < runningLoads.size(); index++) {
-      runningLoads.get(index).recordBatch(batch);
-    }
+  /** Starts to sample the reads of the present cache of {@code target}. */
+  public void addTarget(CacheTarget target) {
+    target.getCache().getSampler().setReadsPerSample(readsPerSample);
+    candidatesByTarget.put(target, new TreeMap<>());
+  }
+
+  /** Frees the spans of the present cache of {@code target}. */
+  public void removeTarget(CacheTarget target) {
+    target.getCache().getResidentSpans().removeAllSpans();
+    candidatesByTarget.remove(target);
   }
 
   /**
-   * Returns a load from this node's store, which the caller must finish or cancel; or null without
-   * a replica.
+   * Reads a chunk of this node's store in the background. The callback gets null after a failure.
    */
-  public @Nullable CacheLoad startLoad(CacheLoadRequest request) {
-    GroupServer owner = servers.get(request.group());
-    if (owner == null) {
-      return null;
-    }
-    runningLoads.add(new CacheLoad(owner, request));
-    return runningLoads.getLast();
-  }
-
-  /** Leaves half of the budget to this node's own reads. The leader repeats its request. */
-  public void loadForStandby(CacheLoadRequest request) {
+  public void readLocalChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
     RowCache cache = store.getRowCache();
-    if (cache == null || localLoad != null) {
-      return;
-    }
-    capacityBytes = cache.getCapacityBytes();
-    long position = cache.getAppendedBytes();
-    standbyPositions.values().removeIf(loaded -> position - loaded > capacityBytes / 4 * 3);
-    if (recentlyLoadedBytes < capacityBytes / 4
-        && standbyPositions.putIfAbsent(Shape.of(request), position) == null) {
-      startLocalLoad(request, cache);
-    }
+    int maxBytes =
+        cache == null
+            ? MAX_CHUNK_BYTES
+            : (int) Math.min(MAX_CHUNK_BYTES, computeEvictionBytes(cache));
+    record PacedChunk(CacheChunk chunk, long pauseNanos) {}
+    // The view keeps the store open.
+    node.offloadRead(
+        WorkClass.REBALANCE,
+        store.openScanView(),
+        () -> {
+          long startNanos = node.getMonotonicNanos();
+          CacheChunk chunk = CacheChunk.readChunk(store, range, maxBytes);
+          return new PacedChunk(
+              chunk,
+              node.getControls()
+                  .background()
+                  .chargeWork(
+                      BackgroundClass.CACHE_LOADS,
+                      Math.min(
+                          node.getMonotonicNanos() - startNanos, maxBytes * READ_NANOS_PER_BYTE)));
+        },
+        paced -> {
+          if (paced == null) {
+            callback.accept(null);
+          } else {
+            node.schedule(paced.pauseNanos(), () -> callback.accept(paced.chunk()));
+          }
+        });
   }
 
-  /** Adds the {@code entries} of a load to {@code cache}. */
-  public void putEntries(RowCache cache, List<CacheEntry> entries) {
-    for (CacheEntry entry : entries) {
-      cache.putEntry(entry);
-      recentlyLoadedBytes += entry.getSizeBytes();
+  public void loadForStandby(CacheLoadRequest request) {
+    ResidencyCandidate candidate =
+        localTarget == null ? null : findOrAddCandidate(localTarget, request.key());
+    if (candidate != null) {
+      candidate.standbyWeight = request.weight() * STANDBY_DISCOUNT;
+      continueLoad(candidate.target);
     }
   }
 
   public void runTick() {
-    runningLoads.removeIf(CacheLoad::isFinished);
-    recentlyLoadedBytes -=
-        Math.min(
-            recentlyLoadedBytes, capacityBytes / 2 / (BUDGET_PERIOD_NANOS / Timeouts.TICK_NANOS));
-    for (Sample sample; (sample = samples.poll()) != null; ) {
-      RowCache cache = sample.permitted().permit().getCache();
-      boolean isUserKey = Span.USER.contains(KeyRange.ofRead(sample.read()).start());
-      ReadRequest example = isUserKey ? limitToCacheable(sample.read()) : null;
-      if (cache != null && example != null) {
-        countSample(sample.permitted(), cache, example);
-      }
+    candidatesByTarget.forEach(
+        (target, candidates) -> {
+          candidates.values().forEach(this::ageCandidate);
+          candidates.values().removeIf(candidate -> candidate.span.isRemoved());
+          target.getCache().getSampler().drainSamples(sample -> countSample(target, sample));
+        });
+    for (CacheTarget target : List.copyOf(candidatesByTarget.keySet())) {
+      RowCache cache = target.getCache();
+      var _ =
+          evictDownTo(
+              cache, cache.getResidentSpans().getResidentLimitBytes(), Double.POSITIVE_INFINITY);
+      continueLoad(target);
     }
   }
 
-  private void countSample(
-      DirectReads.PermittedSpan permitted, RowCache cache, ReadRequest example) {
-    capacityBytes = cache.getCapacityBytes();
-    Mirror mirror = permitted.permit().getMirror();
-    Span span =
-        permitted.span().intersect(PackedWrites.getKeySpace(KeyRange.ofRead(example).start()));
-    DirectReadPermit.Terms terms = permitted.findTerms();
-    if (span == null || terms == null) {
+  private void ageCandidate(ResidencyCandidate candidate) {
+    candidate.sampleWeight *= DECAY_PER_TICK;
+    candidate.standbyWeight *= DECAY_PER_TICK;
+    long sizeBytes = candidate.span.getSizeBytes();
+    boolean isUnused = sizeBytes == 0 && candidate.getWeight() < MIN_RETAINED_WEIGHT;
+    if (isUnused) {
+      candidate.spans.removeSpan(candidate.span);
+    } else if (!candidate.target.equals(localTarget)
+        && sizeBytes > 2 * candidate.loadedBytes + MIN_RELOAD_GROWTH_BYTES) {
+      candidate.evictBytes(sizeBytes);
+    }
+  }
+
+  private void countSample(CacheTarget target, ReadSampler.Sample sample) {
+    // A store key is a section byte and the user key.
+    Bytes key = sample.key().slice(1, sample.key().length());
+    ResidencyCandidate candidate = findOrAddCandidate(target, key);
+    if (candidate == null) {
       return;
     }
-    CacheLoadRequest request =
-        new CacheLoadRequest(terms.descriptor().groupId(), span, example, capacityBytes / 6);
-    Map<Shape, Long> sampleCounts = permitted.permit().getSampleCounts();
-    long count = sampleCounts.getOrDefault(Shape.of(request), 0L) + 1;
-    if (count == SAMPLES_PER_LOAD) {
-      if (recentlyLoadedBytes > capacityBytes / 2
-          || (mirror == null ? localLoad != null : mirror.isLoading())) {
-        return;
-      }
-      if (mirror == null) {
-        startLocalLoad(request, cache);
-      } else {
-        mirror.requestLoad(request);
-      }
-    } else if (mirror == null && count % SAMPLES_PER_STANDBY_LOAD == 0) {
-      notifyStandby(terms.descriptor(), request);
+    candidate.sampleWeight += sample.isScan() ? SCAN_WEIGHT : 1;
+    if (target.equals(localTarget)
+        && ++candidate.unreportedSampleCount >= SAMPLES_PER_STANDBY_REPORT) {
+      candidate.unreportedSampleCount = 0;
+      notifyStandby(key, candidate.sampleWeight);
     }
-    sampleCounts.put(Shape.of(request), count);
   }
 
-  private void notifyStandby(GroupDescriptor descriptor, CacheLoadRequest request) {
+  private @Nullable ResidencyCandidate findOrAddCandidate(CacheTarget target, Bytes key) {
+    NavigableMap<Bytes, ResidencyCandidate> candidates =
+        Objects.requireNonNull(candidatesByTarget.get(target));
+    Map.Entry<Bytes, ResidencyCandidate> floor = candidates.floorEntry(key);
+    if (floor != null && floor.getValue().userSpan.contains(key)) {
+      return floor.getValue();
+    }
+    GroupDescriptor group =
+        Span.USER.contains(key) && candidates.size() < MAX_CANDIDATE_COUNT
+            ? target.findGroup(key)
+            : null;
+    Span owned = group == null ? null : SpanSets.findContaining(group.spans(), key);
+    if (owned == null) {
+      return null;
+    }
+    // Candidates outlive splits and merges, so a new one fills only the gap between its neighbors.
+    Span gap =
+        new Span(
+            floor == null ? Span.USER.start() : floor.getValue().userSpan.end(),
+            Objects.requireNonNullElse(candidates.higherKey(key), Span.USER.end()));
+    Span span =
+        Objects.requireNonNull(
+            gap.intersect(Objects.requireNonNull(owned.intersect(PackedWrites.getKeySpace(key)))));
+    return candidates.computeIfAbsent(span.start(), _ -> new ResidencyCandidate(target, span));
+  }
+
+  private void notifyStandby(Bytes key, double weight) {
+    GroupRoute route = node.getLayout().locateKey(key);
+    if (!node.getSelf().equals(route.leader())
+        || !route.descriptor().readLeaseHolders().isEmpty()) {
+      return;
+    }
     Map<NodeId, Long> roundTripNanos = new TreeMap<>();
-    for (NodeId voter : descriptor.voters()) {
+    for (NodeId voter : route.descriptor().voters()) {
       if (!voter.equals(node.getSelf()) && node.isReachable(voter)) {
         roundTripNanos.put(voter, node.getRoundTripNanos(voter));
       }
     }
     NodeId standby = StandbyRule.chooseStandby(roundTripNanos);
-    if (standby != null && descriptor.readLeaseHolders().isEmpty()) {
-      node.sendNotification(standby, new Request.LoadStandbyCache(request));
+    if (standby != null) {
+      node.sendNotification(
+          standby, new Request.LoadStandbyCache(new CacheLoadRequest(key, weight)));
     }
   }
 
-  private void startLocalLoad(CacheLoadRequest request, RowCache cache) {
-    localLoad = startLoad(request);
-    if (localLoad != null) {
-      continueLocalLoad(localLoad, cache);
+  private void continueLoad(CacheTarget target) {
+    NavigableMap<Bytes, ResidencyCandidate> candidates = candidatesByTarget.get(target);
+    if (candidates == null || loadingTargets.contains(target)) {
+      return;
     }
+    RowCache cache = target.getCache();
+    long maxBytes =
+        cache.getResidentSpans().getResidentLimitBytes() - 2 * computeEvictionBytes(cache);
+    candidates.values().stream()
+        .filter(this::isWorthLoading)
+        .max(Comparator.comparingDouble(ResidencyCandidate::getWeightPerByte))
+        .filter(best -> evictDownTo(cache, maxBytes, best.getWeightPerByte() / DISPLACEMENT_RATIO))
+        .ifPresent(this::loadChunk);
   }
 
-  private void continueLocalLoad(CacheLoad load, RowCache cache) {
-    putEntries(cache, load.takeEntries());
-    if (load.isFinished()) {
-      localLoad = null;
-    } else {
-      node.schedule(STEP_INTERVAL_NANOS, () -> continueLocalLoad(load, cache));
+  private boolean isWorthLoading(ResidencyCandidate candidate) {
+    return candidate.getWeight() >= MIN_LOAD_WEIGHT
+        && candidate.getWeightPerByte() * readsPerSample * MAX_BYTES_PER_READ >= 1
+        && !candidate.span.isRemoved()
+        && !candidate.span.getRemainder().isEmpty()
+        && node.getMonotonicNanos() >= candidate.retryNanos;
+  }
+
+  /**
+   * Evicts spans below {@code maxWeightPerByte}. Returns whether at most {@code maxBytes} remain.
+   */
+  private boolean evictDownTo(RowCache cache, long maxBytes, double maxWeightPerByte) {
+    while (cache.getResidentSpans().getResidentBytes() > maxBytes) {
+      Optional<ResidencyCandidate> victim =
+          candidatesByTarget.values().stream()
+              .flatMap(candidates -> candidates.values().stream())
+              .filter(
+                  candidate ->
+                      candidate.span.getSizeBytes() > 0
+                          && candidate.getWeightPerByte() < maxWeightPerByte)
+              .min(Comparator.comparingDouble(ResidencyCandidate::getWeightPerByte));
+      if (victim.isEmpty()) {
+        return false;
+      }
+      victim.get().evictBytes(computeEvictionBytes(cache));
     }
+    return true;
+  }
+
+  private static long computeEvictionBytes(RowCache cache) {
+    return cache.getResidentSpans().getResidentLimitBytes() / EVICTION_DIVISOR;
+  }
+
+  private void loadChunk(ResidencyCandidate candidate) {
+    Span remainder = candidate.span.getRemainder();
+    loadingTargets.add(candidate.target);
+    candidate.spans.beginChunk(candidate.span);
+    candidate.target.readChunk(
+        remainder,
+        chunk -> {
+          loadingTargets.remove(candidate.target);
+          if (chunk == null) {
+            candidate.spans.removeSpan(candidate.span);
+            return;
+          }
+          candidate.appendChunk(chunk);
+          if (candidate.span.getRemainder().equals(remainder)) {
+            candidate.retryNanos = node.getMonotonicNanos() + RETRY_DELAY_NANOS;
+          }
+          continueLoad(candidate.target);
+        });
   }
 }

@@ -3,7 +3,6 @@ package dev.muro.txn.server.read;
 import dev.muro.common.BytesWriter;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.StoreReader;
-import dev.muro.storage.cache.RowCache;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
@@ -96,10 +95,9 @@ public final class DirectRead {
         return false;
       }
     }
-    permits.getCacheLoads().recordRound(readArray, admitted);
-    RowCache cache = admitted[0].permit().getCache();
-    if (cache != null && ranges.length >= MIN_OVERLAPPED_READ_COUNT && ranges[0].end() == null) {
-      cache.prefetchRows(ranges.length, index -> ranges[index].start());
+
+    if (ranges.length >= MIN_OVERLAPPED_READ_COUNT && ranges[0].end() == null) {
+      admitted[0].permit().getStore().prefetchRows(ranges.length, index -> ranges[index].start());
     }
     return true;
   }

@@ -2,13 +2,10 @@ package dev.muro.txn.server.read;
 
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.StoreReader;
-import dev.muro.storage.cache.RowCache;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.commit.PendingKeys;
 import dev.muro.txn.server.mirror.Mirror;
 import dev.muro.txn.state.SchemaFences;
-import java.util.HashMap;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -39,8 +36,6 @@ public final class DirectReadPermit {
   private final StoreReader store;
   private final PendingKeys pendingKeys;
   private final @Nullable Mirror mirror;
-  private final @Nullable RowCache cache;
-  private final Map<CacheLoads.Shape, Long> sampleCounts = new HashMap<>();
 
   /** The descriptor whose spans lead to this permit; null while it is revoked. */
   private @Nullable GroupDescriptor registered;
@@ -50,23 +45,15 @@ public final class DirectReadPermit {
 
   /** Creates a permit to read this node's store. */
   public DirectReadPermit(GroupContext group, PendingKeys pendingKeys) {
-    this(
-        group.directReads(),
-        group.replica().getStore().getNonBlockingReader(),
-        group.replica().getStore().getRowCache(),
-        pendingKeys,
-        null);
+    this(group.directReads(), group.replica().getStore().getNonBlockingReader(), pendingKeys, null);
   }
 
   public DirectReadPermit(
-      DirectReads permits,
-      StoreReader store,
-      @Nullable RowCache cache,
-      PendingKeys pendingKeys,
-      @Nullable Mirror mirror) {
+      DirectReads permits, StoreReader store, PendingKeys pendingKeys, @Nullable Mirror mirror) {
+
     this.permits = permits;
     this.store = store;
-    this.cache = cache;
+
     this.pendingKeys = pendingKeys;
     this.mirror = mirror;
   }
@@ -83,15 +70,6 @@ public final class DirectReadPermit {
   /** Returns a reader that throws {@link dev.muro.storage.ColdReadException} instead of waiting. */
   StoreReader getStore() {
     return store;
-  }
-
-  @Nullable RowCache getCache() {
-    return cache;
-  }
-
-  /** Returns the counts of {@link CacheLoads}, which are confined to the node loop. */
-  Map<CacheLoads.Shape, Long> getSampleCounts() {
-    return sampleCounts;
   }
 
   /** Returns null if the keys are in this node's store. */

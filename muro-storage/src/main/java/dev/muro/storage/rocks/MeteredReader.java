@@ -7,14 +7,14 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import org.jspecify.annotations.Nullable;
 
-/** Reads through {@code files} while that is quick, and otherwise only through {@code memory}. */
-record NonBlockingReader(StoreReader files, StoreReader memory, DiskWaitMeter meter)
+/** Reads through {@code files} while that is quick, and otherwise through {@code fallback}. */
+record MeteredReader(StoreReader files, StoreReader fallback, DiskWaitMeter meter)
     implements StoreReader {
   @Override
   public @Nullable Bytes get(Bytes key) {
     long startNanos = System.nanoTime();
     if (meter.isCold(startNanos)) {
-      return memory.get(key);
+      return fallback.get(key);
     }
     Bytes value = files.get(key);
     meter.recordRead(startNanos, System.nanoTime());
@@ -24,7 +24,7 @@ record NonBlockingReader(StoreReader files, StoreReader memory, DiskWaitMeter me
   @Override
   public StoreIterator openIterator(Span range, Direction direction) {
     if (meter.isCold(System.nanoTime())) {
-      return memory.openIterator(range, direction);
+      return fallback.openIterator(range, direction);
     }
     StoreIterator iterator = files.openIterator(range, direction);
     return new StoreIterator() {

@@ -1,0 +1,61 @@
+package dev.muro.txn.server.read;
+
+import dev.muro.common.Span;
+import dev.muro.storage.cache.CacheChunk;
+import dev.muro.storage.cache.ResidentSpan;
+import dev.muro.storage.cache.ResidentSpans;
+import dev.muro.storage.mvcc.Mvcc;
+
+/** One key space's part of a group in one cache, with the benefit and the cost of its residency. */
+final class ResidencyCandidate {
+  final CacheTarget target;
+  final ResidentSpans spans;
+  final Span userSpan;
+  final ResidentSpan span;
+
+  /** The sampled point reads, with scans as several. It decays. */
+  double sampleWeight;
+
+  /** The discounted weight that the leader has reported to its standby. It decays. */
+  double standbyWeight;
+
+  int unreportedSampleCount;
+
+  /** The estimated size of the part that is not resident; 0 before the first chunk. */
+  long remainingBytes;
+
+  /** The growth of {@link #span} that is due to chunks instead of writes. */
+  long loadedBytes;
+
+  /** No chunk is read before this time. */
+  long retryNanos = Long.MIN_VALUE;
+
+  ResidencyCandidate(CacheTarget target, Span userSpan) {
+    this.target = target;
+    this.userSpan = userSpan;
+    spans = target.getCache().getResidentSpans();
+    span = spans.addSpan(Mvcc.getStoreRanges(userSpan).getFirst());
+  }
+
+  double getWeight() {
+    return Math.max(sampleWeight, standbyWeight);
+  }
+
+  double getWeightPerByte() {
+    return getWeight() * target.getMissCost() / Math.max(1, span.getSizeBytes() + remainingBytes);
+  }
+
+  void appendChunk(CacheChunk chunk) {
+    long previousBytes = span.getSizeBytes();
+    spans.appendChunk(span, chunk);
+    loadedBytes += span.getSizeBytes() - previousBytes;
+    remainingBytes = chunk.remainingBytes();
+  }
+
+  void evictBytes(long minBytes) {
+    long previousBytes = span.getSizeBytes();
+    spans.evictFromSpan(span, minBytes);
+    remainingBytes += previousBytes - span.getSizeBytes();
+    loadedBytes = Math.min(loadedBytes, span.getSizeBytes());
+  }
+}
