@@ -13,6 +13,8 @@
 | A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. |
 | `LATE_REFUSAL` of a stale read, after 7.1 s | It waits 3.4 s for a group, rejects its stale snapshot and opens a fresh one. Rounds that meet stuck prepares take 0.4 s each, so it passes 5 s and gets a new timeout. Not tried: reusing the incomplete fresh snapshot that `SnapshotOpener.openStale` discards. |
 | 57P03 and 40003 without a fault | Seen once, while a build used the same cores. |
+| `SLOW_RECOVERY` after `outage-restart` | At load averages of 90 to 150 on 32 cores, the process needed 9.2, 14.6 and 16.8 s to open its port. Service followed 1.6, 4.1 and 0.2 s later. |
+| `LATE_REFUSAL` of a fresh statement, after up to 10.7 s | Mostly at or beside a node that had just started, under the same load. Not diagnosed. |
 | A stale read exceeds 20 s | Seen twice at 01402755 and before, and in none of the runs below. The cause is unknown. |
 
 Two reports were errors of the checker. A client can read a killed process's last answer after its exit, and so loses the connection only in its next
@@ -38,3 +40,6 @@ All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in
 | The same | 811 | Passed |
 | The same | 61 | 1 `LATE_REFUSAL` of a stale read, 3 audit timeouts |
 | dd50a7aa | 61, 64 | Passed |
+| Before c152625c, load average about 90 | 901 on 3 × 1: slow nodes, joins and `outage-restart` | 1 `SLOW_RECOVERY` |
+| c152625c, about 140 | 903 on 3 × 1: four kinds of faults | 2 `SLOW_RECOVERY`, 4 `LATE_REFUSAL` |
+| The same | 902 on 5 × 1: one round of all 15 faults | 21 `CONNECTION_LOST`, 4 `LATE_REFUSAL`, 4 `UNJUSTIFIED_REFUSAL` |
