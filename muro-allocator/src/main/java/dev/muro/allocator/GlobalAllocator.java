@@ -62,6 +62,12 @@ final class GlobalAllocator {
   /** The search's memory is stored after each decision, and otherwise this often. */
   private static final int MEMORY_SAVE_ROUNDS = 15;
 
+  /**
+   * A larger memory is stored only periodically, since some group then has a decision in every
+   * round.
+   */
+  private static final int MAX_EAGERLY_SAVED_GROUP_COUNT = 256;
+
   /** A node that is silent for this long gets no new copies, and its groups no decisions. */
   private static final double SUSPECT_AFTER_SECONDS = 4;
 
@@ -258,7 +264,8 @@ final class GlobalAllocator {
                       // The links are idle between the stages of a repair.
                       lastFailoverTick = tickCount + FAILOVER_TICKS;
                     }
-                    if (!result.decisions().isEmpty()
+                    if ((!result.decisions().isEmpty()
+                            && result.memory().groups().size() <= MAX_EAGERLY_SAVED_GROUP_COUNT)
                         || (++roundCount % MEMORY_SAVE_ROUNDS == 0
                             && !workload.batches().isEmpty())) {
                       var _ = dependencies.store().writeMemory(result.memory());

@@ -96,14 +96,8 @@ final class ReliefPlanner {
             .orElse(current);
     double gain = scorer.applyAsDouble(current) - scorer.applyAsDouble(target);
     if (gain > 0 && round.placeGroup(state, target, "relieve a site near saturation", gain)) {
-      round
-          .histories
-          .getHistory(state)
-          .recordMove(
-              current,
-              target,
-              group.traffic().getRequestsPerSecondFrom(target.leader()),
-              round.times.nowSeconds());
+      // The new site has proven nothing, so the group follows its clients without a back-off.
+      round.histories.getHistory(state).recordInterimMove();
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.allocator.workload.OperationSample;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
+import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -62,6 +63,24 @@ class HotSiteTest extends SyntheticClusterTestBase {
     assertThat(getRegionPlacement(hotSite).leader()).isEqualTo(new SiteId(hotSite));
     cluster.setUtilization(hotSite, 0.6);
     assertThat(cluster.run(100, payday)).isEmpty();
+  }
+
+  @Test
+  void reliefDuringTheFirstRequestsDoesNotDelayTheRegions() {
+    cluster = new SyntheticCluster(SITE_COUNT, 2, 20_000_000);
+    for (long region = 1; region < SITE_COUNT; region++) {
+      cluster.splitOff(
+          Families.toSpans(
+              SyntheticBank.FAMILIES.getFirst(),
+              KeyCodec.encode(region),
+              KeyCodec.encode(region + 1)));
+    }
+    cluster.setUtilization(0, 1);
+    assertThat(cluster.run(20, List.of(new Source(0, 50, bank::drawProductRead)))).isEmpty();
+
+    cluster.run(30, createPaydayLoad(PEAK_RATE, 0));
+
+    assertRegionalLayout();
   }
 
   @Test

@@ -173,6 +173,9 @@ public final class SkewCommand implements Callable<Integer> {
     statement.execute(
         "SET muro.skew_splitting = %1$s; SET muro.work_reassignment = %1$s"
             .formatted(variant.hasRemedy() ? "on" : "off"));
+    statement.execute(
+        "SET muro.partial_aggregation = "
+            + (variant.query().allowsPartialAggregation() ? "auto" : "off"));
     List<String> rows = new ArrayList<>();
     try (NodeSlowdown _ = variant.hasSlowNode() ? startSlowdown(variant, slowNode) : null) {
       long[] startCpuMillis = readCpuMillis();
