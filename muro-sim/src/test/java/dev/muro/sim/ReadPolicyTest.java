@@ -25,18 +25,12 @@ class ReadPolicyTest {
   private final KvCluster cluster = fixture.cluster;
   private final KvTransaction reader = cluster.getClient(HOME_NEIGHBOR).begin(1, null);
 
-  @ParameterizedTest
-  @CsvSource({
-    "SNAPSHOT, 170",
-    "TRY_LOCK, 300",
-    "LOCK_UNTIL_IDLE, 900",
-    "LOCK_FOR_UPDATE_UNTIL_IDLE, 900"
-  })
-  void idleReaderAdmitsAWriterAndKeepsItsSnapshot(ReadPolicy policy, int maxTransferMillis) {
-    reader.setReadPolicy(policy);
+  @Test
+  void idleReaderAdmitsAWriterAndKeepsItsSnapshot() {
+    reader.setReadPolicy(ReadPolicy.SNAPSHOT);
     assertThat(cluster.await(readBalance(HOME_ACCOUNT))).isEqualTo(1000);
     var transfer = runFarTransfer();
-    assertThat(cluster.measureDuration(transfer).toMillis()).isLessThan(maxTransferMillis);
+    assertThat(cluster.measureDuration(transfer).toMillis()).isLessThan(170);
     cluster.await(transfer);
     assertThat(cluster.await(readBalance(FAR_ACCOUNT))).isEqualTo(1000);
     assertThat(cluster.await(readBalance(HOME_ACCOUNT))).isEqualTo(1000);
@@ -44,10 +38,9 @@ class ReadPolicyTest {
     cluster.await(reader.commit());
   }
 
-  @ParameterizedTest
-  @EnumSource(names = "LOCK", mode = EnumSource.Mode.EXCLUDE)
-  void writeAfterAChangedReadFails(ReadPolicy policy) {
-    reader.setReadPolicy(policy);
+  @Test
+  void writeAfterAChangedReadFails() {
+    reader.setReadPolicy(ReadPolicy.SNAPSHOT);
     cluster.await(readBalance(HOME_ACCOUNT));
     cluster.await(runFarTransfer());
     reader.setReadPolicy(ReadPolicy.LOCK);
@@ -68,22 +61,9 @@ class ReadPolicyTest {
 
   @Test
   void briefHomeReaderMakesNoWideAreaTrip() {
-    reader.setReadPolicy(ReadPolicy.TRY_LOCK);
     var commit = readBalance(HOME_ACCOUNT).thenCompose(_ -> reader.commit());
     assertThat(cluster.measureDuration(commit).toMillis()).isZero();
     cluster.await(commit);
-  }
-
-  @Test
-  void readerThatMeetsALockContinuesOnASnapshot() {
-    KvTransaction writer = cluster.getClient(HOME_LEADER).begin(1, null);
-    cluster.await(
-        writer.reserveDelta(BankKeys.encodeAccountKey(HOME_ACCOUNT), BankKeys.encodeAmount(1)));
-    reader.setReadPolicy(ReadPolicy.TRY_LOCK);
-    cluster.await(readBalance(FAR_ACCOUNT));
-    assertThat(cluster.await(readBalance(HOME_ACCOUNT))).isEqualTo(1000);
-    cluster.await(runFarTransfer());
-    assertThat(cluster.await(readBalance(FAR_ACCOUNT))).isEqualTo(1000);
   }
 
   @Test
@@ -92,9 +72,7 @@ class ReadPolicyTest {
     List<ReadRequest> home = List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(HOME_ACCOUNT)));
     List<ReadRequest> near =
         List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(BankFixture.NEAR_ACCOUNT)));
-    List.of(reader, other).forEach(transaction -> transaction.setReadPolicy(ReadPolicy.TRY_LOCK));
     cluster.await(CompletableFuture.allOf(reader.read(home), other.read(near)));
-    List.of(reader, other).forEach(transaction -> transaction.setReadPolicy(ReadPolicy.LOCK));
     assertThat(
             cluster
                 .measureDuration(

@@ -20,6 +20,8 @@ class TellerRoundTripTest {
   /** For hops inside a site and log writes. It is far below one wide-area trip. */
   private static final long LOCAL_MILLIS = 6;
 
+  private static final List<String> SALARY_FORMS = List.of("home", "home interactive", "cross-region", "cross-region interactive", "address");
+
   private static final int EMPLOYER = 0;
   private static final int HOME_ACCOUNT = 1;
   private static final int REMOTE_ACCOUNT = 10;
@@ -52,8 +54,15 @@ class TellerRoundTripTest {
     assertThat(excessMillis).filteredOn(excess -> excess >= LOCAL_MILLIS).hasSizeLessThan(3);
     assertThat(excessMillis.stream().mapToLong(Long::longValue).average().orElseThrow())
         .isLessThan(2);
+    for (int formIndex = 0; formIndex < SALARY_FORMS.size(); formIndex++) {
+      assertThat(IntStream.iterate(formIndex, index -> index < excessMillis.size(), index -> index + SALARY_FORMS.size())
+              .mapToLong(excessMillis::get).average().orElseThrow())
+          .as("mean excess of the form %s", SALARY_FORMS.get(formIndex))
+          .isLessThan(3);
+    }
   }
 
+  /** Returns one value for each of {@link #SALARY_FORMS} in each round. */
   private List<Long> measureSalaryExcessMillis() {
     long crossMillis = REMOTE_MILLIS + REPLICATION_MILLIS;
     List<CompletableFuture<Long>> excessMillis = new ArrayList<>();

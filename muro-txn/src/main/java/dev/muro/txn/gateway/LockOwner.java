@@ -24,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction's identity in the leaders' lock tables. Confined to the node loop. */
 final class LockOwner {
-  /** A holder that can't be wounded ends after this time, since a validation can make it wait. */
-  private static final long MAX_TRY_LOCK_NANOS = 1000 * Timeouts.MILLISECOND;
-
   private final GatewayContext gateway;
   private final Set<GroupId> lockedGroups = new LinkedHashSet<>();
   private volatile long schemaVersion;
@@ -42,9 +39,6 @@ final class LockOwner {
 
   /** Null before the first request, and after the locks were released. */
   private @Nullable TransactionId id;
-
-  /** Present while the current holder is that of {@link #getTryLockContender}. */
-  private @Nullable Cancellable tryLockExpiry;
 
   /** Creates an owner; a {@code priority} of 0 is replaced by the time of the first request. */
   LockOwner(GatewayContext gateway, long schemaVersion, long priority) {
@@ -95,21 +89,6 @@ final class LockOwner {
         id, priority, Math.max(1, lockTimeoutNanos - failedReadCount), savepointNumber.get());
   }
 
-  /** Like {@link #getContender}, for a request that neither waits nor can be wounded. */
-  Contender getTryLockContender() {
-    if (tryLockExpiry == null) {
-      tryLockExpiry = gateway.node().schedule(MAX_TRY_LOCK_NANOS, this::releaseLocks);
-    }
-    return getContender().withoutWaiting();
-  }
-
-  /** Ends the holder of {@link #getTryLockContender}, if any. It would deadlock if it waited. */
-  void releaseTryLocks() {
-    if (tryLockExpiry != null) {
-      releaseLocks();
-    }
-  }
-
   /** Starts the transaction's age, unless it has one. */
   void assignPriority() {
     if (priority == 0) {
@@ -124,10 +103,6 @@ final class LockOwner {
 
   /** Ends the current lock holder. A later request starts a new one with the same priority. */
   void releaseLocks() {
-    if (tryLockExpiry != null) {
-      tryLockExpiry.cancel();
-      tryLockExpiry = null;
-    }
     TransactionId released = id;
     if (released != null) {
       id = null;

@@ -37,12 +37,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The node loop's side of a read-write transaction. It runs the reads and the commit in order. */
 final class LockingSession {
-  /** How long an idle transaction keeps the locks of {@link ReadPolicy#TRY_LOCK}. */
-  private static final long TRY_LOCK_IDLE_NANOS = 50 * Timeouts.MILLISECOND;
-
-  /** The same for the other provisional policies, under which a release risks a conflict. */
-  private static final long LOCK_IDLE_NANOS = 200 * Timeouts.MILLISECOND;
-
   /** Bounds the keys that one prepare adds to chains. */
   private static final int MAX_CHAINED_READ_COUNT = 64;
 
@@ -62,7 +56,6 @@ final class LockingSession {
   /** Whether the running read asks for the transaction's first lock and no other. */
   private boolean isOnlyLock;
 
-  private long readCount;
 
   /** The reads up to the last one that turned an operation into a write, which no undo reverts. */
   private int operationReadCount;
@@ -88,7 +81,7 @@ final class LockingSession {
     this.gateway = gateway;
     this.owner = owner;
     readSet = new ReadSet(gateway);
-    snapshot = new TransactionSnapshot(gateway, owner, readSet, this::isProvisional);
+    snapshot = new TransactionSnapshot(gateway, owner, readSet);
   }
 
   static MuroException createCancellation() {
@@ -371,40 +364,12 @@ final class LockingSession {
         outcome);
     lastRead = outcome;
     GatewayContext.forwardResult(outcome, result);
-    long number = ++readCount;
-    if (isProvisional() && !snapshot.isRequested()) {
-      long idleNanos = policy == ReadPolicy.TRY_LOCK ? TRY_LOCK_IDLE_NANOS : LOCK_IDLE_NANOS;
-      gateway
-          .node()
-          .getLoop()
-          .onComplete(
-              result,
-              (_, failure) -> {
-                if (failure == null) {
-                  gateway.node().schedule(idleNanos, () -> handleIdleTimeout(number));
-                }
-              });
-    }
     return result;
-  }
-
-  private void handleIdleTimeout(long readNumber) {
-    if (isProvisional() && readNumber == readCount) {
-      // The next read reports a failure.
-      var _ = snapshot.open();
-    }
-  }
-
-  private boolean isProvisional() {
-    return policy != ReadPolicy.LOCK && !cancelled;
   }
 
   private <T> CompletableFuture<T> afterLastRead(Supplier<CompletableFuture<T>> operation) {
     Invariants.check(
         gateway.node().getLoop().isInLoop(), "a locking session was used outside the node loop");
-    if (policy == ReadPolicy.LOCK) {
-      owner.releaseTryLocks();
-    }
     CompletableFuture<Void> validation = readSet.getLastValidation();
     return lastRead.isDone() && validation.isDone()
         ? operation.get()
@@ -466,29 +431,12 @@ final class LockingSession {
 
   private CompletableFuture<List<ReadResult>> startRead(
       List<ReadRequest> requests, boolean exclusive) {
-    ReadPolicy current = policy;
-    isOnlyLock = requests.size() == 1 && owner.getLockedGroups().isEmpty();
-    if (current == ReadPolicy.SNAPSHOT || (current != ReadPolicy.LOCK && snapshot.isRequested())) {
+    if (policy == ReadPolicy.SNAPSHOT) {
       return snapshot.read(requests);
     }
-    boolean waits = current != ReadPolicy.TRY_LOCK;
-    boolean forUpdate = exclusive || current == ReadPolicy.LOCK_FOR_UPDATE_UNTIL_IDLE;
-    CompletableFuture<List<ReadResult>> locked =
-        ReadFanOut.readAll(
-            gateway.node(),
-            requests,
-            (route, reads, _) ->
-                usesLeases && !exclusive && current == ReadPolicy.LOCK
-                    ? readUnderLease(route, reads)
-                    : readGroup(route, reads, forUpdate, waits));
-    return waits
-        ? locked
-        : locked.exceptionallyCompose(
-            failure ->
-                Futures.unwrap(failure) instanceof MuroException coded
-                        && coded.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
-                    ? snapshot.read(requests)
-                    : CompletableFuture.failedFuture(failure));
+    isOnlyLock = requests.size() == 1 && owner.getLockedGroups().isEmpty();
+    return ReadFanOut.readAll(gateway.node(), requests,
+        (route, reads, _) -> usesLeases && !exclusive ? readUnderLease(route, reads) : readGroup(route, reads, exclusive));
   }
 
   /** Reads at a lease holder in this site if that can serve {@code reads}, and else with locks. */
@@ -497,14 +445,14 @@ final class LockingSession {
     LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
     NodeId holder = leased.findHolder(route);
     if (holder == null || hasManyReads()) {
-      return readGroup(route, reads, false, true);
+      return readGroup(route, reads, false);
     }
     return leased
         .readRows(holder, route.getGroupId(), reads)
         .thenCompose(
             rows -> {
               if (rows.isEmpty()) {
-                return readGroup(route, reads, false, true);
+                return readGroup(route, reads, false);
               }
               readSet.recordRows(ReadSet.listReadRanges(reads, rows.get().results()), rows.get());
               return CompletableFuture.completedFuture(rows.get().results());
@@ -516,7 +464,7 @@ final class LockingSession {
   }
 
   private CompletableFuture<List<ReadResult>> readGroup(
-      GroupRoute route, List<ReadRequest> reads, boolean exclusive, boolean waits) {
+      GroupRoute route, List<ReadRequest> reads, boolean exclusive) {
     BooleanSupplier isUnnecessary = watchRunningRead();
     if (isUnnecessary.getAsBoolean()) {
       return CompletableFuture.failedFuture(createCancellation());
@@ -532,18 +480,15 @@ final class LockingSession {
         new Request.LockedRead(
             group,
             owner.getSchemaVersion(),
-            waits ? owner.getContender() : owner.getTryLockContender(),
+            owner.getContender(),
             exclusive ? chooseExclusiveMode(reads) : Request.LockedRead.Mode.SHARED,
             reads,
             coveringSpans);
-    // A conflict in another group of the round may have led to the snapshot.
-    BooleanSupplier abandoned =
-        () -> isUnnecessary.getAsBoolean() || (!waits && snapshot.isRequested());
     return gateway
-        .callGroup(request, CallOptions.DEFAULT.withCancellation(abandoned))
+        .callGroup(request, CallOptions.DEFAULT.withCancellation(isUnnecessary))
         .thenApply(
             response -> {
-              if (abandoned.getAsBoolean()) {
+              if (isUnnecessary.getAsBoolean()) {
                 throw createCancellation();
               }
               return switch (response) {

@@ -31,11 +31,6 @@ public record Contender(
     this(id, priority, NO_TIMEOUT);
   }
 
-  /** Returns a contender that never waits. It is in no deadlock, so it may be the oldest of all. */
-  public Contender withoutWaiting() {
-    return new Contender(id, 0, 0);
-  }
-
   @Override
   public int compareTo(Contender other) {
     return ORDER.compare(this, other);
