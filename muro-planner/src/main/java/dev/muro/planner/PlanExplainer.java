@@ -3,7 +3,7 @@ package dev.muro.planner;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.cost.Cost;
-import dev.muro.exec.RowModifier;
+import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.distributed.ExecutionActuals;
 import dev.muro.exec.distributed.StageActuals;
 import dev.muro.exec.operator.Counter;

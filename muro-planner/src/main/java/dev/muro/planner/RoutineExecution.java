@@ -7,7 +7,7 @@ import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.exec.ReplacedRowTracker;
+import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.memory.MemoryAccount;

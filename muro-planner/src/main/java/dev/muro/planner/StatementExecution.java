@@ -1,14 +1,17 @@
 package dev.muro.planner;
 
+import dev.muro.exec.modify.WritePipeline;
+import dev.muro.exec.modify.WriteStrategy;
+
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
-import dev.muro.exec.ReplacedRowTracker;
+import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
-import dev.muro.exec.RowChanges;
-import dev.muro.exec.RowModifier;
+import dev.muro.exec.modify.RowChanges;
+import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.distributed.DistributedExecution;
 import dev.muro.exec.distributed.ExecutionActuals;
 import dev.muro.exec.distributed.NodeServices;
@@ -207,17 +210,14 @@ final class StatementExecution {
 
   private ResultCursor executeActions(
       KvTransaction transaction, KvReader reader, boolean deferChecks, boolean runsOnDemand) {
+    WritePipeline pipeline = new WritePipeline(plan.getCatalog(), transaction, node.hints(), evaluation,
+        deferChecks ? WriteStrategy.LateFailure.REPLAY : WriteStrategy.LateFailure.FORBIDDEN, postponedChecks, pendingChanges.allowsOrphans());
     DeferredUpdate update = plan.getDeferredUpdate();
     OptionalInt rowCount =
         update == null
             ? OptionalInt.empty()
-            : update.tryExecute(transaction, deferChecks, node.hints(), evaluation);
-    if (update != null && rowCount.isPresent()) {
-      ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
-      if (tracker != null && rowCount.getAsInt() > 0) {
-        tracker.recordReplacement(
-            plan.listModifiers().getFirst().getTable(), update.evaluatePrimaryKey(evaluation));
-      }
+            : pipeline.tryUpdateAtLeader(update);
+    if (rowCount.isPresent()) {
       return ResultCursor.ofRows(List.of(), rowCount.getAsInt(), memory::close);
     }
 
@@ -231,7 +231,7 @@ final class StatementExecution {
               deferChecks,
               postponedChecks,
               pendingChanges,
-              modifier -> createWriter(modifier, transaction, deferChecks),
+              pipeline, plan.getEffects(),
               (pointPlan, arguments) ->
                   runPointUpdate(pointPlan, arguments, transaction, deferChecks))
           .runSteps(this::closeSnapshot);
@@ -243,7 +243,7 @@ final class StatementExecution {
           ? new ResultCursor(source, 0, this::releaseResources)
           : ResultCursor.ofRows(Rows.readAll(source, context), 0, memory::close);
     }
-    TableWriter writer = createWriter(modifier, transaction, deferChecks);
+    TableWriter writer = pipeline.openWriter(modifier.getShape(plan.getEffects()));
     RowChanges changes =
         modifier.computeChanges(
             source,
@@ -256,7 +256,7 @@ final class StatementExecution {
                     pending, writer, () -> pending.writePendingRows(writer, false)));
     closeSnapshot();
     changes.writePendingRows(writer, false);
-    postponedChecks.finishChecks();
+    pipeline.finishStatement();
     return ResultCursor.ofRows(changes.getReturnedRows(), changes.getRowCount(), memory::close);
   }
 
@@ -366,27 +366,6 @@ final class StatementExecution {
     }
     return new TaskContext(
         evaluation, reader, node.systemViews(), memory, cancellationCheck::run, counters);
-  }
-
-  private TableWriter createWriter(
-      RowModifier modifier, KvTransaction transaction, boolean deferChecks) {
-    // A routine in the statement would act on rows that ON CONFLICT only assumes to be absent.
-    TableWriter writer =
-        new TableWriter(
-            plan.getCatalog(),
-            transaction,
-            node.hints(),
-            evaluation,
-            deferChecks
-                    && modifier.isInsertOnly()
-                    && !(modifier.resolvesConflicts() && plan.getEffects().callsRoutines())
-                ? DeferredChecks.ALL
-                : DeferredChecks.NONE);
-    writer.setPostponedChecks(postponedChecks);
-    if (pendingChanges.allowsOrphans()) {
-      writer.allowOrphans();
-    }
-    return writer;
   }
 
   /** Returns false only if memory is short and the violation of {@code rows} is already final. */

@@ -7,7 +7,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.Span;
 import dev.muro.cost.CostModel;
-import dev.muro.exec.RowModifier;
+import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
 import dev.muro.exec.operator.scan.PointQuery;

@@ -1,6 +1,6 @@
 package dev.muro.planner;
 
-import dev.muro.exec.RowModifier;
+import dev.muro.exec.modify.RowModifier;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
 import dev.muro.planner.physical.PlanningEnvironment;

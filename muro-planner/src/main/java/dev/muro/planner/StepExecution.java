@@ -1,14 +1,17 @@
 package dev.muro.planner;
 
+import dev.muro.sql.plan.FunctionEffects;
+import dev.muro.exec.modify.WritePipeline;
+
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.exec.ModifiedRows;
+import dev.muro.exec.modify.ModifiedRows;
 import dev.muro.exec.ResultCursor;
-import dev.muro.exec.RowChanges;
-import dev.muro.exec.RowModifier;
+import dev.muro.exec.modify.RowChanges;
+import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
@@ -47,7 +50,8 @@ final class StepExecution {
   private final boolean deferChecks;
   private final PostponedChecks postponedChecks;
   private final PendingChanges pendingChanges;
-  private final Function<RowModifier, TableWriter> writers;
+  private final WritePipeline pipeline;
+  private final FunctionEffects statementEffects;
   private final BiPredicate<StatementPlan, EvaluationContext> pointUpdater;
   private final ModifiedRows modified;
   private TaskContext context;
@@ -65,14 +69,15 @@ final class StepExecution {
       boolean deferChecks,
       PostponedChecks postponedChecks,
       PendingChanges pendingChanges,
-      Function<RowModifier, TableWriter> writers,
+      WritePipeline pipeline, FunctionEffects statementEffects,
       BiPredicate<StatementPlan, EvaluationContext> pointUpdater) {
     this.plans = plans;
     this.context = context;
     this.deferChecks = deferChecks;
     this.postponedChecks = postponedChecks;
     this.pendingChanges = pendingChanges;
-    this.writers = writers;
+    this.pipeline = pipeline;
+this.statementEffects = statementEffects;
     this.pointUpdater = pointUpdater;
     this.modified = new ModifiedRows(context, plans.conflictTableIds());
   }
@@ -103,7 +108,7 @@ final class StepExecution {
       postponedChecks.retryChecks();
       results.get(index).writer().run();
     }
-    postponedChecks.finishChecks();
+    pipeline.finishStatement();
     return ResultCursor.ofRows(
         requireNonNull(mainResult).rows(), mainResult.affectedRowCount(), context.memory()::close);
   }
@@ -126,7 +131,7 @@ final class StepExecution {
     if (modifier == null) {
       return new StepResult(Rows.readAll(source, context), 0, () -> {});
     }
-    TableWriter writer = writers.apply(modifier);
+    TableWriter writer = pipeline.openWriter(modifier.getShape(statementEffects));
     boolean writesAncestor =
         pendingChanges.allowsOrphans()
             || writesAncestor(modifier.getTable(), step.plan().getCatalog());

@@ -9,7 +9,7 @@ import dev.muro.common.SqlState;
 import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
-import dev.muro.exec.ReplacedRowTracker;
+import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.EngineSavepoint;

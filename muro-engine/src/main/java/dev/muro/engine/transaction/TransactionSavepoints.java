@@ -1,6 +1,6 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.exec.ReplacedRowTracker;
+import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.StoredCatalog;

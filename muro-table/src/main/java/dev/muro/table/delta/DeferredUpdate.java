@@ -196,16 +196,8 @@ public final class DeferredUpdate {
     return key;
   }
 
-  /** Returns the row count, or empty if the update needs the ordinary execution. */
-  public OptionalInt tryExecute(
-      KvTransaction transaction,
-      boolean deferChecks,
-      KeyHints hints,
-      EvaluationContext evaluation) {
-    if (deferChecks) {
-      return bufferUpdate(transaction, hints, evaluation) ? OptionalInt.of(1) : OptionalInt.empty();
-    }
-    return reserveUpdate(transaction, hints, evaluation);
+  public TableDescriptor getTable() {
+    return table;
   }
 
   /** Adds the update to {@code transaction}, or returns false and changes nothing. */
@@ -237,7 +229,7 @@ public final class DeferredUpdate {
    *
    * @throws MuroException 23514 if it is declined because of a CHECK constraint
    */
-  private OptionalInt reserveUpdate(
+  public OptionalInt reserveUpdate(
       KvTransaction transaction, KeyHints hints, EvaluationContext evaluation) {
     EncodedOperation encoded =
         increments.isEmpty() ? null : encodeOperation(transaction, hints, evaluation);

@@ -1,4 +1,4 @@
-package dev.muro.exec;
+package dev.muro.exec.modify;
 
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.IndexDescriptor;

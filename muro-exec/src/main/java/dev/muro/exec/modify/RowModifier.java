@@ -1,4 +1,4 @@
-package dev.muro.exec;
+package dev.muro.exec.modify;
 
 import static java.util.Objects.requireNonNull;
 
@@ -123,9 +123,11 @@ public final class RowModifier {
     return effects.needsGateway() && effects.readSpans().isEmpty() && !hasSideEffects;
   }
 
-  /** Returns whether it changes no stored row, so that its checks can wait for the commit. */
-  public boolean isInsertOnly() {
-    return kind == Kind.INSERT && assignedColumns.length == 0;
+  /** Returns its shape at the gateway, in a statement with {@code effects}. */
+  public WriteStrategy.Shape getShape(FunctionEffects effects) {
+    // A routine in the statement would act on rows that ON CONFLICT only assumes to be absent.
+    return kind == Kind.INSERT && assignedColumns.length == 0 && !(resolvesConflicts() && effects.callsRoutines())
+        ? WriteStrategy.Shape.INSERTION : WriteStrategy.Shape.GENERAL;
   }
 
   /**

@@ -1,4 +1,4 @@
-package dev.muro.exec;
+package dev.muro.exec.modify;
 
 import dev.muro.common.Bytes;
 import it.unimi.dsi.fastutil.bytes.ByteArrayList;
