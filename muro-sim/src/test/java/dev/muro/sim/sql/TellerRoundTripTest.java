@@ -1,5 +1,7 @@
 package dev.muro.sim.sql;
 
+import java.util.Collections;
+
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -81,6 +83,16 @@ class TellerRoundTripTest {
     }
 
     return cluster.await(Futures.collectAll(excessMillis));
+  }
+
+  @Test
+  void interactiveTransferThatUpdatesTheRemoteAccountFirstTakesOnlyItsBaseline() {
+    createBank();
+    cluster.getSimulation().runFor(Duration.ofMillis(200));
+    List<String> statements = new ArrayList<>(listTransfer(REMOTE_ACCOUNT));
+    Collections.swap(statements, 0, 1);
+
+    assertThat(cluster.await(measureExcess(3 * REMOTE_MILLIS + REPLICATION_MILLIS, true, statements))).isBetween(0L, LOCAL_MILLIS);
   }
 
   @Test

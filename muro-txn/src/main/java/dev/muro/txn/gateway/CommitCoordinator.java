@@ -174,7 +174,7 @@ final class CommitCoordinator {
         .node()
         .getLoop()
         .onComplete(
-            owner.tryLockPart(part, readSet.getNewestTimestamp(), cancelled),
+            owner.tryLockPart(part, readSet.getNewestTimestamp(), cancelled, _ -> {}),
             (_, failure) -> handleLockingResult(failure));
   }
 

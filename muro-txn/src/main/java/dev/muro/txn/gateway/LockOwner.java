@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import java.util.function.Consumer;
+
 import dev.muro.common.Cancellable;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
@@ -146,8 +148,8 @@ final class LockOwner {
 
   /** Like {@link #lockPart}, but returns false if a key is absent. */
   CompletableFuture<Boolean> tryLockPart(
-      CommitPart whole, long readTimestamp, BooleanSupplier cancelled) {
-    return lockPart(whole, readTimestamp, cancelled)
+      CommitPart whole, long readTimestamp, BooleanSupplier cancelled, Consumer<Response.Admitted> admissionListener) {
+    return lockPart(whole, readTimestamp, cancelled, admissionListener)
         .thenApply(_ -> true)
         .exceptionallyCompose(
             failure ->
@@ -159,7 +161,7 @@ final class LockOwner {
 
   /** Sends {@link Request.LockPart} for {@code whole} in one parallel round, following splits. */
   CompletableFuture<Void> lockPart(
-      CommitPart whole, long readTimestamp, BooleanSupplier cancelled) {
+      CommitPart whole, long readTimestamp, BooleanSupplier cancelled, Consumer<Response.Admitted> admissionListener) {
     if (cancelled.getAsBoolean()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
@@ -181,6 +183,7 @@ final class LockOwner {
                           response -> {
                             switch (response) {
                               case Response.Done _ -> {}
+case Response.Admitted admitted -> admissionListener.accept(admitted);
                               case Response.WrongGroup _ -> staleGroups.add(group);
                               default ->
                                   result.completeExceptionally(
@@ -194,7 +197,7 @@ final class LockOwner {
                 _ ->
                     staleGroups.isEmpty() || result.isDone()
                         ? CompletableFuture.completedFuture(null)
-                        : lockPart(whole, readTimestamp, cancelled)),
+                        : lockPart(whole, readTimestamp, cancelled, admissionListener)),
         result);
     return result;
   }

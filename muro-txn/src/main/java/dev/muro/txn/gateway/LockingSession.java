@@ -220,7 +220,7 @@ final class LockingSession {
             ? readSet.getNewestTimestamp()
             : Math.max(readSet.getNewestTimestamp(), gateway.node().getClock().getTimestamp());
     return owner
-        .tryLockPart(part, timestamp, watchRunningRead())
+        .tryLockPart(part, timestamp, watchRunningRead(), reservations::recordInterval)
         .thenApply(
             isLocked -> {
               if (isLocked) {

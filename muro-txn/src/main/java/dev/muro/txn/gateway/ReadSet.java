@@ -254,7 +254,7 @@ final class ReadSet {
         reads.stream().filter(read -> !validity.isValid(read.stamp(), timestamp)).toList();
     lastValidation =
         owner
-            .lockPart(new CommitPart(List.of(), List.of(), older), timestamp, cancelled)
+            .lockPart(new CommitPart(List.of(), List.of(), older), timestamp, cancelled, _ -> {})
             .thenRun(
                 () -> {
                   validity.recordValidation(timestamp);

@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.protocol.Response;
+
 import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
@@ -11,14 +13,19 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deltas whose admission a transaction has reported. An admission or decline shows a row's
- * state without a timestamp, so it agrees with the transaction's other results only if those still
- * hold after it. Confined to the node loop.
+ * The deltas whose admission a transaction has reported. Admissions agree with each other if their intervals share a timestamp. Otherwise an admission or
+ * decline agrees with the transaction's other results only if those still hold after it. Confined to the node loop.
  */
 final class ReservedDeltas {
   private final Map<Bytes, Write> deltas = new TreeMap<>();
   private volatile boolean confirmed = true;
   private boolean followsReads;
+
+  /** The intersection of all intervals. A read, or a request that gets no interval, empties it for good. */
+  private long firstTimestamp;
+
+  private long lastTimestamp = Long.MAX_VALUE;
+  private boolean awaitsInterval;
 
   /** The key of the last request, if that was for one delta, which then needs no confirmation. */
   private @Nullable Bytes newestKey;
@@ -32,6 +39,10 @@ final class ReservedDeltas {
   void recordRequest(CommitPart part, boolean hasReads) {
     long deltaCount = part.writes().stream().filter(Write::isDelta).count();
     if (deltaCount > 0) {
+      if (hasReads || awaitsInterval || !part.isSingleDelta()) {
+        discardIntervals();
+      }
+      awaitsInterval = true;
       followsReads |= hasReads;
       newestKey = part.writes().size() == 1 ? part.writes().getFirst().key() : null;
       if (hasReads || deltaCount + deltas.size() > 1) {
@@ -40,11 +51,26 @@ final class ReservedDeltas {
     }
   }
 
+  /** Records the answer to the last request. */
+  void recordInterval(Response.Admitted interval) {
+    firstTimestamp = Math.max(firstTimestamp, interval.firstTimestamp());
+    lastTimestamp = Math.min(lastTimestamp, interval.lastTimestamp());
+    awaitsInterval = false;
+  }
+
+  private void discardIntervals() {
+    lastTimestamp = Long.MIN_VALUE;
+  }
+
   void recordAdmission(CommitPart part) {
     part.writes().stream().filter(Write::isDelta).forEach(delta -> deltas.put(delta.key(), delta));
+    if (!awaitsInterval && firstTimestamp <= lastTimestamp) {
+      confirmed = true;
+    }
   }
 
   void recordRead() {
+    discardIntervals();
     newestKey = null;
     if (!deltas.isEmpty()) {
       confirmed = false;
@@ -60,6 +86,8 @@ final class ReservedDeltas {
    * Returns what the leaders must confirm. A delta that has lost its reservation is admitted again.
    */
   CommitPart toUnconfirmedPart(List<Condition> conditions, List<ObservedRead> reads) {
+    // The answers to a confirmation say nothing about the last request.
+    discardIntervals();
     return new CommitPart(
         deltas.values().stream().filter(delta -> !delta.key().equals(newestKey)).toList(),
         conditions,

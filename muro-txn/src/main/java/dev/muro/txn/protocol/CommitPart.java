@@ -27,4 +27,9 @@ public record CommitPart(
     writes.forEach(write -> ranges.add(KeyRange.ofKey(write.key())));
     return ranges;
   }
+
+  /** Returns whether the part consists of one delta and nothing else. */
+  public boolean isSingleDelta() {
+    return writes.size() == 1 && writes.getFirst().isDelta() && conditions.isEmpty() && reads.isEmpty();
+  }
 }

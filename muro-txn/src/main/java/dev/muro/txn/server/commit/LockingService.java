@@ -1,5 +1,7 @@
 package dev.muro.txn.server.commit;
 
+import dev.muro.storage.mvcc.Mvcc;
+
 import dev.muro.common.Bytes;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -150,15 +152,30 @@ public final class LockingService {
             holder.endAdmissionWait();
             locks.holdLocks(holder, needed);
             reservations.reserveDeltas(holder, part.writes());
+            Response answer = describeAdmission(part);
             advancer.requestCeiling(request.readTimestamp());
             group
                 .waitList()
                 .waitUntil(
                     call,
                     () -> group.getLimits().ceiling() >= request.readTimestamp(),
-                    () -> call.sendReply(new Response.Done()));
+                    () -> call.sendReply(answer));
           }
         });
+  }
+
+  /** Returns {@code Admitted} if {@code part} is one delta on a key whose latest value is a stored version. */
+  private Response describeAdmission(CommitPart part) {
+    if (!part.isSingleDelta()) {
+      return new Response.Done();
+    }
+    Bytes key = part.writes().getFirst().key();
+    if (!log.findOverlay(KeyRange.ofKey(key)).writes().isEmpty() || group.state().getDeltaQueues().countQueued(key) > 0) {
+      return new Response.Done();
+    }
+    long versionTimestamp = Math.max(group.getLimits().collectionThreshold(),
+        Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).newestTimestamp());
+    return new Response.Admitted(versionTimestamp, reader.computeValidityEnd(versionTimestamp));
   }
 
   private void replyFailedKey(Bytes key, Call call) {

@@ -94,10 +94,7 @@ public final class LatestReader {
           });
     }
     newestTimestamp = Math.max(newestTimestamp, stored.getNewestTimestamp());
-    // This leader writes above its clock, and any later leader above that clock or the ceiling.
-    long timestamp =
-        Math.max(
-            newestTimestamp, Math.min(group.node().getClock().getTimestamp(), limits.ceiling()));
+    long timestamp = computeValidityEnd(newestTimestamp);
     holder.addReadBytes(stored.getReadBytes());
     if (stored.isOversized()) {
       return VersionReader.OVERSIZED;
@@ -109,6 +106,12 @@ public final class LatestReader {
         newestTimestamp,
         speculative || hasWaiters,
         results);
+  }
+
+  /** Returns a timestamp from {@code versionTimestamp} on that is below every later commit and prepare. */
+  public long computeValidityEnd(long versionTimestamp) {
+    // This leader writes above its clock, and any later leader above that clock or the ceiling.
+    return Math.max(versionTimestamp, Math.min(group.node().getClock().getTimestamp(), group.getLimits().ceiling()));
   }
 
   /**
