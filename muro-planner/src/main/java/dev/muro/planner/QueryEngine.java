@@ -1,5 +1,11 @@
 package dev.muro.planner;
 
+import dev.muro.table.write.PostponedChecks;
+import dev.muro.exec.modify.WritePipeline;
+import dev.muro.exec.modify.WriteProgram;
+import dev.muro.exec.modify.WriteStrategy;
+
+import java.util.OptionalInt;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -252,11 +258,30 @@ public final class QueryEngine implements AutoCloseable {
       boolean deferChecks,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
+    OptionalInt rowCount = tryRunWriteProgram(plan, transaction, deferChecks, evaluation, cancellationCheck);
+    if (rowCount.isPresent()) {
+      return ResultCursor.ofRows(List.of(), rowCount.getAsInt(), () -> {});
+    }
     return createExecution(plan, evaluation, cancellationCheck)
         .runInTransaction(
             transaction,
             deferChecks ? deltaColumns.createReader(plan, transaction) : transaction,
             deferChecks);
+  }
+
+  private OptionalInt tryRunWriteProgram(StatementPlan plan, KvTransaction transaction, boolean deferChecks, EvaluationContext evaluation, Runnable cancellationCheck) {
+    WriteProgram program = plan.getWriteProgram();
+    if (program == null) {
+      return OptionalInt.empty();
+    }
+    StatementExecution.checkAccessMode(plan, evaluation);
+    cancellationCheck.run();
+
+    PendingChanges outer = evaluation.findAttachment(PendingChanges.class);
+    return program.tryWriteRow(
+        new WritePipeline(plan.getCatalog(), transaction, node.hints(), evaluation, WriteStrategy.LateFailure.of(deferChecks),
+            new PostponedChecks(_ -> true), outer != null && outer.allowsOrphans()),
+        evaluation.withCancellation(cancellationCheck::run));
   }
 
   /** Returns {@code evaluation} with access to the sequences of {@code catalog}. */

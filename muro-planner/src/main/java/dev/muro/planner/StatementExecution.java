@@ -211,7 +211,7 @@ final class StatementExecution {
   private ResultCursor executeActions(
       KvTransaction transaction, KvReader reader, boolean deferChecks, boolean runsOnDemand) {
     WritePipeline pipeline = new WritePipeline(plan.getCatalog(), transaction, node.hints(), evaluation,
-        deferChecks ? WriteStrategy.LateFailure.REPLAY : WriteStrategy.LateFailure.FORBIDDEN, postponedChecks, pendingChanges.allowsOrphans());
+        WriteStrategy.LateFailure.of(deferChecks), postponedChecks, pendingChanges.allowsOrphans());
     DeferredUpdate update = plan.getDeferredUpdate();
     OptionalInt rowCount =
         update == null

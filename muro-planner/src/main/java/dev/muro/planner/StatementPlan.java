@@ -1,5 +1,7 @@
 package dev.muro.planner;
 
+import dev.muro.exec.modify.WriteProgram;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -43,6 +45,7 @@ public final class StatementPlan {
   private final OperatorFactory root;
   private final @Nullable RowModifier modifier;
   private final @Nullable DeferredUpdate deferredUpdate;
+  private final @Nullable WriteProgram writeProgram;
   private final @Nullable StepPlans steps;
   private final FunctionEffects effects;
   private final Output output;
@@ -79,6 +82,7 @@ public final class StatementPlan {
         PlanCompiler.compileStatement(
             physical.root(), modifier == null ? null : modifier.getSequenceDemand());
     this.modifier = modifier;
+    this.writeProgram = modifier != null && steps == null && output == Output.ROWS ? WriteProgram.compile(modifier, physical.root(), deferredUpdate, effects) : null;
     this.output = output;
     this.isDistributed = physical.isDistributed();
     this.costModel = environment.costModel();
@@ -183,6 +187,10 @@ public final class StatementPlan {
 
   @Nullable DeferredUpdate getDeferredUpdate() {
     return deferredUpdate;
+  }
+
+  @Nullable WriteProgram getWriteProgram() {
+    return writeProgram;
   }
 
   /**

@@ -46,6 +46,7 @@ public final class RowModifier {
   private final RowProjector assignedValues;
   private final RowProjector returning;
   private final boolean mayRepeatRows;
+  private final boolean changesPrimaryKey;
   private final boolean ignoresOldValues;
   private final boolean hasSideEffects;
   private final SequenceDemand sequenceDemand;
@@ -68,6 +69,7 @@ public final class RowModifier {
     this.assignedColumns =
         assignments.stream().mapToInt(BoundStatement.Assignment::columnIndex).toArray();
     List<Expression> values = assignments.stream().map(BoundStatement.Assignment::value).toList();
+    this.changesPrimaryKey = Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains);
     this.assignedValues = new RowProjector(values);
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
@@ -103,12 +105,16 @@ public final class RowModifier {
   }
 
   public boolean changesPrimaryKey() {
-    return Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains);
+    return changesPrimaryKey;
   }
 
   /** Returns whether a later row can satisfy a foreign key that an earlier one has violated. */
   public boolean mayRestoreReferences() {
     return table.isSelfReferencing() || RowChanges.mayChangeUniqueKey(table, assignedColumns);
+  }
+
+  boolean isPlainInsert() {
+    return kind == Kind.INSERT && conflicts == null && returning.getWidth() == 0;
   }
 
   public boolean resolvesConflicts() {

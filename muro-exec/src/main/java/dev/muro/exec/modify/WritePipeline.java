@@ -37,7 +37,7 @@ public final class WritePipeline {
   /** Returns the row count, or empty and without an effect if the gateway must execute {@code update}. */
   public OptionalInt tryUpdateAtLeader(DeferredUpdate update) {
     OptionalInt rowCount =
-        switch (WriteStrategy.choose(update.isDelta() ? Shape.POINT_DELTA : Shape.POINT_UPDATE, lateFailure)) {
+        switch (chooseStrategy(update)) {
           case UPDATE_AT_COMMIT -> update.bufferUpdate(transaction, hints, evaluation) ? OptionalInt.of(1) : OptionalInt.empty();
           case RESERVED_DELTA -> update.reserveUpdate(transaction, hints, evaluation);
           case CHECKS_AT_COMMIT, UNIQUE_CHECKS_AT_COMMIT, LOCKING -> OptionalInt.empty();
@@ -48,6 +48,10 @@ public final class WritePipeline {
     }
     return rowCount;
   }
+
+  WriteStrategy chooseStrategy(DeferredUpdate update) {
+ return WriteStrategy.choose(update.isDelta() ? Shape.POINT_DELTA : Shape.POINT_UPDATE, lateFailure);
+}
 
   /** Returns the writer that checks and stores the rows of one modification. */
   public TableWriter openWriter(Shape shape) {

@@ -37,7 +37,12 @@ public enum WriteStrategy {
     /** It reports the error as that of the statement, which is its transaction's only one. */
     REPORT,
     /** Nothing, since the client gets the statement's result first. */
-    FORBIDDEN
+    FORBIDDEN;
+
+/** Returns the value for a statement other than COPY. */
+public static LateFailure of(boolean isReplayable) {
+return isReplayable ? REPLAY : FORBIDDEN;
+}
   }
 
   /** For rows that the gateway writes, which includes an update that its leader cannot take. */
