@@ -1,5 +1,9 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.table.write.PostponedChecks;
+import dev.muro.exec.modify.WritePipeline;
+import dev.muro.exec.modify.WriteStrategy;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -37,13 +41,11 @@ final class CopyExecutor {
     Catalog catalog = statement.getSchema().catalog();
     EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog).attach(owner);
     boolean defersChecks = owner.options.singleStatement();
+    // No check waits for a later batch, since all rows of a self-referencing table form one.
     TableWriter writer =
-        new TableWriter(
-            catalog,
-            transaction,
-            owner.services.hints(),
-            evaluation,
-            defersChecks ? DeferredChecks.UNIQUE_KEYS : DeferredChecks.NONE);
+        new WritePipeline(catalog, transaction, owner.services.hints(), evaluation,
+            defersChecks ? WriteStrategy.LateFailure.REPORT : WriteStrategy.LateFailure.FORBIDDEN,
+            new PostponedChecks(_ -> false), /* allowsOrphans= */ false).openWriter(WriteStrategy.Shape.INSERTION);
     deferringWriter = defersChecks ? writer : null;
     return new CopyLoader(
         (BoundStatement.CopyFrom) statement.getAction(),
