@@ -13,6 +13,6 @@ Before any result is sent, the leaders then check that the earlier ones still ho
 since they concern the latest state in PostgreSQL too. A replay reuses a decline only as its first request.
 
 **Cost.** In an open transaction, one more round to the groups of the earlier requests: the credit of an interactive transfer
-confirms its debit. Whole transactions that commit at their first attempt pay nothing.
+confirms its debit, unless their [intervals](admission-intervals.md) intersect. Whole transactions that commit at their first attempt pay nothing.
 
 **Test.** `ConsistentResultTest`.

@@ -1,11 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.table.write.PostponedChecks;
-import dev.muro.exec.modify.WritePipeline;
-import dev.muro.exec.modify.WriteProgram;
-import dev.muro.exec.modify.WriteStrategy;
-
-import java.util.OptionalInt;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -18,6 +12,9 @@ import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.RpcTaskTransport;
 import dev.muro.exec.distributed.TaskService;
+import dev.muro.exec.modify.WritePipeline;
+import dev.muro.exec.modify.WriteProgram;
+import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.operator.scan.PointQuery;
@@ -37,6 +34,7 @@ import dev.muro.replica.Layout;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.hint.KeyHints;
+import dev.muro.table.write.PostponedChecks;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -46,6 +44,7 @@ import dev.muro.types.SequenceAccess;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalInt;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -258,7 +257,8 @@ public final class QueryEngine implements AutoCloseable {
       boolean deferChecks,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
-    OptionalInt rowCount = tryRunWriteProgram(plan, transaction, deferChecks, evaluation, cancellationCheck);
+    OptionalInt rowCount =
+        tryRunWriteProgram(plan, transaction, deferChecks, evaluation, cancellationCheck);
     if (rowCount.isPresent()) {
       return ResultCursor.ofRows(List.of(), rowCount.getAsInt(), () -> {});
     }
@@ -269,7 +269,12 @@ public final class QueryEngine implements AutoCloseable {
             deferChecks);
   }
 
-  private OptionalInt tryRunWriteProgram(StatementPlan plan, KvTransaction transaction, boolean deferChecks, EvaluationContext evaluation, Runnable cancellationCheck) {
+  private OptionalInt tryRunWriteProgram(
+      StatementPlan plan,
+      KvTransaction transaction,
+      boolean deferChecks,
+      EvaluationContext evaluation,
+      Runnable cancellationCheck) {
     WriteProgram program = plan.getWriteProgram();
     if (program == null) {
       return OptionalInt.empty();
@@ -279,8 +284,14 @@ public final class QueryEngine implements AutoCloseable {
 
     PendingChanges outer = evaluation.findAttachment(PendingChanges.class);
     return program.tryWriteRow(
-        new WritePipeline(plan.getCatalog(), transaction, node.hints(), evaluation, WriteStrategy.LateFailure.of(deferChecks),
-            new PostponedChecks(_ -> true), outer != null && outer.allowsOrphans()),
+        new WritePipeline(
+            plan.getCatalog(),
+            transaction,
+            node.hints(),
+            evaluation,
+            WriteStrategy.LateFailure.of(deferChecks),
+            new PostponedChecks(_ -> true),
+            outer != null && outer.allowsOrphans()),
         evaluation.withCancellation(cancellationCheck::run));
   }
 

@@ -1,22 +1,21 @@
 package dev.muro.planner;
 
-import dev.muro.exec.modify.WritePipeline;
-import dev.muro.exec.modify.WriteStrategy;
-
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
-import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.exec.ResultCursor;
-import dev.muro.exec.modify.RowChanges;
-import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.distributed.DistributedExecution;
 import dev.muro.exec.distributed.ExecutionActuals;
 import dev.muro.exec.distributed.NodeServices;
 import dev.muro.exec.distributed.QueryDefinition;
 import dev.muro.exec.distributed.TaskService;
+import dev.muro.exec.modify.ReplacedRowTracker;
+import dev.muro.exec.modify.RowChanges;
+import dev.muro.exec.modify.RowModifier;
+import dev.muro.exec.modify.WritePipeline;
+import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.PlanCompiler;
 import dev.muro.exec.operator.PlanCounters;
@@ -29,7 +28,6 @@ import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.read.TableReader;
-import dev.muro.table.write.DeferredChecks;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.KvReader;
@@ -210,13 +208,18 @@ final class StatementExecution {
 
   private ResultCursor executeActions(
       KvTransaction transaction, KvReader reader, boolean deferChecks, boolean runsOnDemand) {
-    WritePipeline pipeline = new WritePipeline(plan.getCatalog(), transaction, node.hints(), evaluation,
-        WriteStrategy.LateFailure.of(deferChecks), postponedChecks, pendingChanges.allowsOrphans());
+    WritePipeline pipeline =
+        new WritePipeline(
+            plan.getCatalog(),
+            transaction,
+            node.hints(),
+            evaluation,
+            WriteStrategy.LateFailure.of(deferChecks),
+            postponedChecks,
+            pendingChanges.allowsOrphans());
     DeferredUpdate update = plan.getDeferredUpdate();
     OptionalInt rowCount =
-        update == null
-            ? OptionalInt.empty()
-            : pipeline.tryUpdateAtLeader(update);
+        update == null ? OptionalInt.empty() : pipeline.tryUpdateAtLeader(update);
     if (rowCount.isPresent()) {
       return ResultCursor.ofRows(List.of(), rowCount.getAsInt(), memory::close);
     }
@@ -231,7 +234,8 @@ final class StatementExecution {
               deferChecks,
               postponedChecks,
               pendingChanges,
-              pipeline, plan.getEffects(),
+              pipeline,
+              plan.getEffects(),
               (pointPlan, arguments) ->
                   runPointUpdate(pointPlan, arguments, transaction, deferChecks))
           .runSteps(this::closeSnapshot);

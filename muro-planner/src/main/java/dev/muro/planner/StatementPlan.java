@@ -1,7 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.exec.modify.WriteProgram;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
@@ -10,6 +8,7 @@ import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.Span;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.modify.RowModifier;
+import dev.muro.exec.modify.WriteProgram;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
 import dev.muro.exec.operator.scan.PointQuery;
@@ -82,7 +81,10 @@ public final class StatementPlan {
         PlanCompiler.compileStatement(
             physical.root(), modifier == null ? null : modifier.getSequenceDemand());
     this.modifier = modifier;
-    this.writeProgram = modifier != null && steps == null && output == Output.ROWS ? WriteProgram.compile(modifier, physical.root(), deferredUpdate, effects) : null;
+    this.writeProgram =
+        modifier != null && steps == null && output == Output.ROWS
+            ? WriteProgram.compile(modifier, physical.root(), deferredUpdate, effects)
+            : null;
     this.output = output;
     this.isDistributed = physical.isDistributed();
     this.costModel = environment.costModel();

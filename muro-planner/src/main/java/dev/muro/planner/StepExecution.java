@@ -1,22 +1,21 @@
 package dev.muro.planner;
 
-import dev.muro.sql.plan.FunctionEffects;
-import dev.muro.exec.modify.WritePipeline;
-
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.exec.modify.ModifiedRows;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.modify.ModifiedRows;
 import dev.muro.exec.modify.RowChanges;
 import dev.muro.exec.modify.RowModifier;
+import dev.muro.exec.modify.WritePipeline;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.SharedRows;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
@@ -30,7 +29,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -69,7 +67,8 @@ final class StepExecution {
       boolean deferChecks,
       PostponedChecks postponedChecks,
       PendingChanges pendingChanges,
-      WritePipeline pipeline, FunctionEffects statementEffects,
+      WritePipeline pipeline,
+      FunctionEffects statementEffects,
       BiPredicate<StatementPlan, EvaluationContext> pointUpdater) {
     this.plans = plans;
     this.context = context;
@@ -77,7 +76,7 @@ final class StepExecution {
     this.postponedChecks = postponedChecks;
     this.pendingChanges = pendingChanges;
     this.pipeline = pipeline;
-this.statementEffects = statementEffects;
+    this.statementEffects = statementEffects;
     this.pointUpdater = pointUpdater;
     this.modified = new ModifiedRows(context, plans.conflictTableIds());
   }

@@ -1,26 +1,19 @@
 package dev.muro.sim;
 
-import java.time.Duration;
-import org.junit.jupiter.params.provider.ValueSource;
-
 import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
-import static dev.muro.sim.BankFixture.HOME_LEADER;
 import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.SqlState;
 import dev.muro.sim.bank.BankKeys;
-import dev.muro.sim.bank.Transfer;
 import dev.muro.txn.api.KvTransaction;
-import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
+import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** When two reserved deltas need a round that confirms the first. */
 class AdmissionIntervalTest {
@@ -42,19 +35,26 @@ class AdmissionIntervalTest {
   @ValueSource(ints = {0, 200})
   void admissionsThatSpendOneAmountTwiceAreNotConfirmed(int delayMillis) {
     KvTransaction older = cluster.getClient(HOME_NEIGHBOR).begin(1, null);
-    cluster.await(older.read(List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(HOME_ACCOUNT + 1)))));
+    cluster.await(
+        older.read(List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(HOME_ACCOUNT + 1)))));
     reserveDelta(FAR_ACCOUNT, -1000);
-    cluster.await(older.readForUpdate(List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(FAR_ACCOUNT)))));
+    cluster.await(
+        older.readForUpdate(List.of(new ReadRequest.Get(BankKeys.encodeAccountKey(FAR_ACCOUNT)))));
     older.addDeltaAtCommit(BankKeys.encodeAccountKey(FAR_ACCOUNT), BankKeys.encodeAmount(-500));
     older.addDeltaAtCommit(BankKeys.encodeAccountKey(HOME_ACCOUNT), BankKeys.encodeAmount(500));
     cluster.await(older.commit());
     cluster.getSimulation().runFor(Duration.ofMillis(delayMillis));
     reserveDelta(HOME_ACCOUNT, -1500);
 
-    assertThat(cluster.awaitSqlState(transaction.confirmReads())).isEqualTo(SqlState.SERIALIZATION_FAILURE);
+    assertThat(cluster.awaitSqlState(transaction.confirmReads()))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
   private void reserveDelta(int account, long amount) {
-    assertThat(cluster.await(transaction.reserveDelta(BankKeys.encodeAccountKey(account), BankKeys.encodeAmount(amount)))).isTrue();
+    assertThat(
+            cluster.await(
+                transaction.reserveDelta(
+                    BankKeys.encodeAccountKey(account), BankKeys.encodeAmount(amount))))
+        .isTrue();
   }
 }

@@ -15,9 +15,6 @@ import dev.muro.txn.api.ReadRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.provider.EnumSource;
 
 /** The reads of a read-write transaction before its first write. */
 class ReadPolicyTest {

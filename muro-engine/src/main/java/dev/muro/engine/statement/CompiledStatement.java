@@ -1,7 +1,5 @@
 package dev.muro.engine.statement;
 
-import dev.muro.raft.log.Entry;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;

@@ -1,9 +1,5 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.table.write.PostponedChecks;
-import dev.muro.exec.modify.WritePipeline;
-import dev.muro.exec.modify.WriteStrategy;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -12,11 +8,13 @@ import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.copy.CopyLoader;
 import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.exec.modify.WritePipeline;
+import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.schema.BulkLoad;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.sql.plan.BoundStatement;
-import dev.muro.table.write.DeferredChecks;
+import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvTransaction;
@@ -43,9 +41,17 @@ final class CopyExecutor {
     boolean defersChecks = owner.options.singleStatement();
     // No check waits for a later batch, since all rows of a self-referencing table form one.
     TableWriter writer =
-        new WritePipeline(catalog, transaction, owner.services.hints(), evaluation,
-            defersChecks ? WriteStrategy.LateFailure.REPORT : WriteStrategy.LateFailure.FORBIDDEN,
-            new PostponedChecks(_ -> false), /* allowsOrphans= */ false).openWriter(WriteStrategy.Shape.INSERTION);
+        new WritePipeline(
+                catalog,
+                transaction,
+                owner.services.hints(),
+                evaluation,
+                defersChecks
+                    ? WriteStrategy.LateFailure.REPORT
+                    : WriteStrategy.LateFailure.FORBIDDEN,
+                new PostponedChecks(_ -> false),
+                /* allowsOrphans= */ false)
+            .openWriter(WriteStrategy.Shape.INSERTION);
     deferringWriter = defersChecks ? writer : null;
     return new CopyLoader(
         (BoundStatement.CopyFrom) statement.getAction(),

@@ -132,8 +132,11 @@ public final class RowModifier {
   /** Returns its shape at the gateway, in a statement with {@code effects}. */
   public WriteStrategy.Shape getShape(FunctionEffects effects) {
     // A routine in the statement would act on rows that ON CONFLICT only assumes to be absent.
-    return kind == Kind.INSERT && assignedColumns.length == 0 && !(resolvesConflicts() && effects.callsRoutines())
-        ? WriteStrategy.Shape.INSERTION : WriteStrategy.Shape.GENERAL;
+    return kind == Kind.INSERT
+            && assignedColumns.length == 0
+            && !(resolvesConflicts() && effects.callsRoutines())
+        ? WriteStrategy.Shape.INSERTION
+        : WriteStrategy.Shape.GENERAL;
   }
 
   /**

@@ -1,31 +1,38 @@
 package dev.muro.exec.modify;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Collections;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.exec.operator.RowProjector;
+import dev.muro.exec.operator.Rows;
+import dev.muro.exec.plan.PlanNode;
+import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
-import dev.muro.sql.plan.FunctionEffects;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.muro.exec.plan.PlanNode;
-import dev.muro.exec.operator.RowProjector;
-import dev.muro.catalog.TableDescriptor;
-
-import dev.muro.exec.operator.Rows;
 import java.util.OptionalInt;
+import org.jspecify.annotations.Nullable;
 
 /**
- * A write of one row that feeds the {@link WritePipeline} without operators, spools or a memory account. Its statement has no RETURNING or ON CONFLICT, and calls no
- * routine or sequence. Thread-safe.
+ * A write of one row that feeds the {@link WritePipeline} without operators, spools or a memory
+ * account. Its statement has no RETURNING or ON CONFLICT, and calls no routine or sequence.
+ * Thread-safe.
  */
 public sealed interface WriteProgram {
   /** Returns the row count, or empty and without an effect if the statement needs its operators. */
   OptionalInt tryWriteRow(WritePipeline pipeline, EvaluationContext evaluation);
 
-  /** Returns the program of {@code modifier} with the rows of {@code source}, or null if it has none. */
-  static @Nullable WriteProgram compile(RowModifier modifier, PlanNode source, @Nullable DeferredUpdate update, FunctionEffects effects) {
+  /**
+   * Returns the program of {@code modifier} with the rows of {@code source}, or null if it has
+   * none.
+   */
+  static @Nullable WriteProgram compile(
+      RowModifier modifier,
+      PlanNode source,
+      @Nullable DeferredUpdate update,
+      FunctionEffects effects) {
     if (effects.needsGateway()) {
       return null;
     }
@@ -49,16 +56,25 @@ public sealed interface WriteProgram {
     return new RowInsertion(modifier.getTable(), stages.stream().map(RowProjector::new).toList());
   }
 
-  /** An update that travels with the commit. A reservation makes a trip, which a fallback would repeat. */
+  /**
+   * An update that travels with the commit. A reservation makes a trip, which a fallback would
+   * repeat.
+   */
   record PointUpdate(DeferredUpdate update) implements WriteProgram {
     @Override
     public OptionalInt tryWriteRow(WritePipeline pipeline, EvaluationContext evaluation) {
-      return pipeline.chooseStrategy(update) == WriteStrategy.UPDATE_AT_COMMIT ? pipeline.tryUpdateAtLeader(update) : OptionalInt.empty();
+      return pipeline.chooseStrategy(update) == WriteStrategy.UPDATE_AT_COMMIT
+          ? pipeline.tryUpdateAtLeader(update)
+          : OptionalInt.empty();
     }
   }
 
-  /** An insertion of the row that {@code projections} compute, each from the result of the previous one. */
-  record RowInsertion(TableDescriptor table, List<RowProjector> projections) implements WriteProgram {
+  /**
+   * An insertion of the row that {@code projections} compute, each from the result of the previous
+   * one.
+   */
+  record RowInsertion(TableDescriptor table, List<RowProjector> projections)
+      implements WriteProgram {
     @Override
     public OptionalInt tryWriteRow(WritePipeline pipeline, EvaluationContext evaluation) {
       @Nullable Object[] row = Rows.EMPTY;
@@ -67,7 +83,9 @@ public sealed interface WriteProgram {
       }
 
       @Nullable Object[] storedRow = Arrays.copyOf(row, table.columns().size() + 1);
-      pipeline.openWriter(WriteStrategy.Shape.INSERTION).insertRows(table, Collections.singletonList(storedRow));
+      pipeline
+          .openWriter(WriteStrategy.Shape.INSERTION)
+          .insertRows(table, Collections.singletonList(storedRow));
       pipeline.finishStatement();
       return OptionalInt.of(1);
     }

@@ -2,7 +2,10 @@ package dev.muro.exec.modify;
 
 import dev.muro.table.write.DeferredChecks;
 
-/** Where a statement's rows are computed and checked. {@link #choose} is the only place that decides it. */
+/**
+ * Where a statement's rows are computed and checked. {@link #choose} is the only place that decides
+ * it.
+ */
 public enum WriteStrategy {
   /** The row's leader executes the update during the commit. It costs no trip. */
   UPDATE_AT_COMMIT(DeferredChecks.NONE),
@@ -39,10 +42,10 @@ public enum WriteStrategy {
     /** Nothing, since the client gets the statement's result first. */
     FORBIDDEN;
 
-/** Returns the value for a statement other than COPY. */
-public static LateFailure of(boolean isReplayable) {
-return isReplayable ? REPLAY : FORBIDDEN;
-}
+    /** Returns the value for a statement other than COPY. */
+    public static LateFailure of(boolean isReplayable) {
+      return isReplayable ? REPLAY : FORBIDDEN;
+    }
   }
 
   /** For rows that the gateway writes, which includes an update that its leader cannot take. */
@@ -57,11 +60,12 @@ return isReplayable ? REPLAY : FORBIDDEN;
     return switch (shape) {
       case POINT_DELTA -> lateFailure == LateFailure.REPLAY ? UPDATE_AT_COMMIT : RESERVED_DELTA;
       case POINT_UPDATE -> lateFailure == LateFailure.REPLAY ? UPDATE_AT_COMMIT : LOCKING;
-      case INSERTION -> switch (lateFailure) {
-        case REPLAY -> CHECKS_AT_COMMIT;
-        case REPORT -> UNIQUE_CHECKS_AT_COMMIT;
-        case FORBIDDEN -> LOCKING;
-      };
+      case INSERTION ->
+          switch (lateFailure) {
+            case REPLAY -> CHECKS_AT_COMMIT;
+            case REPORT -> UNIQUE_CHECKS_AT_COMMIT;
+            case FORBIDDEN -> LOCKING;
+          };
       case GENERAL -> LOCKING;
     };
   }

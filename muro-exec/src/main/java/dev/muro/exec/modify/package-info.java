@@ -1,14 +1,18 @@
-/** Owns the write pipeline of INSERT, UPDATE, DELETE, ON CONFLICT and COPY.
+/**
+ * Owns the write pipeline of INSERT, UPDATE, DELETE, ON CONFLICT and COPY.
  *
  * <ol>
- * <li>Source: a plan's operator, or the parsed lines of COPY.
- * <li>Defaults and assignments: the source of an insertion supplies complete rows. {@code RowModifier} evaluates SET, and {@code ConflictResolver} ON CONFLICT.
- * <li>Collection: {@code RowChanges} holds each row until the statement's last read, and evaluates RETURNING. COPY reads no table, and skips this.
- * <li>Constraints and write: the {@code TableWriter} that {@code WritePipeline} opens.
- * <li>End of the statement: {@code WritePipeline.finishStatement} runs the queued checks.
+ *   <li>Source: a plan's operator, or the parsed lines of COPY.
+ *   <li>Defaults and assignments: the source of an insertion supplies complete rows. {@code
+ *       RowModifier} evaluates SET, and {@code ConflictResolver} ON CONFLICT.
+ *   <li>Collection: {@code RowChanges} holds each row until the statement's last read, and
+ *       evaluates RETURNING. COPY reads no table, and skips this.
+ *   <li>Constraints and write: the {@code TableWriter} that {@code WritePipeline} opens.
+ *   <li>End of the statement: {@code WritePipeline.finishStatement} runs the queued checks.
  * </ol>
  *
- * <p>An update whose {@code WriteStrategy} sends it to the row's leader skips all stages. */
+ * <p>An update whose {@code WriteStrategy} sends it to the row's leader skips all stages.
+ */
 @NullMarked
 package dev.muro.exec.modify;
 

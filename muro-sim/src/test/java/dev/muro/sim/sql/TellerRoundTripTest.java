@@ -1,7 +1,5 @@
 package dev.muro.sim.sql;
 
-import java.util.Collections;
-
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -9,6 +7,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.SiteId;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -22,7 +21,8 @@ class TellerRoundTripTest {
   /** For hops inside a site and log writes. It is far below one wide-area trip. */
   private static final long LOCAL_MILLIS = 6;
 
-  private static final List<String> SALARY_FORMS = List.of("home", "home interactive", "cross-region", "cross-region interactive", "address");
+  private static final List<String> SALARY_FORMS =
+      List.of("home", "home interactive", "cross-region", "cross-region interactive", "address");
 
   private static final int EMPLOYER = 0;
   private static final int HOME_ACCOUNT = 1;
@@ -57,8 +57,14 @@ class TellerRoundTripTest {
     assertThat(excessMillis.stream().mapToLong(Long::longValue).average().orElseThrow())
         .isLessThan(2);
     for (int formIndex = 0; formIndex < SALARY_FORMS.size(); formIndex++) {
-      assertThat(IntStream.iterate(formIndex, index -> index < excessMillis.size(), index -> index + SALARY_FORMS.size())
-              .mapToLong(excessMillis::get).average().orElseThrow())
+      assertThat(
+              IntStream.iterate(
+                      formIndex,
+                      index -> index < excessMillis.size(),
+                      index -> index + SALARY_FORMS.size())
+                  .mapToLong(excessMillis::get)
+                  .average()
+                  .orElseThrow())
           .as("mean excess of the form %s", SALARY_FORMS.get(formIndex))
           .isLessThan(3);
     }
@@ -92,7 +98,9 @@ class TellerRoundTripTest {
     List<String> statements = new ArrayList<>(listTransfer(REMOTE_ACCOUNT));
     Collections.swap(statements, 0, 1);
 
-    assertThat(cluster.await(measureExcess(3 * REMOTE_MILLIS + REPLICATION_MILLIS, true, statements))).isBetween(0L, LOCAL_MILLIS);
+    assertThat(
+            cluster.await(measureExcess(3 * REMOTE_MILLIS + REPLICATION_MILLIS, true, statements)))
+        .isBetween(0L, LOCAL_MILLIS);
   }
 
   @Test

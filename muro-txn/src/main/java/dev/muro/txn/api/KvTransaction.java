@@ -191,8 +191,8 @@ public interface KvTransaction extends LockingReader {
   default void setLockTimeout(Duration timeout) {}
 
   /**
-   * Sets the policy of later reads, which is {@link ReadPolicy#LOCK} at first. {@link ReadPolicy#SNAPSHOT} may be set
-   * only before the first lock, and permits no writes.
+   * Sets the policy of later reads, which is {@link ReadPolicy#LOCK} at first. {@link
+   * ReadPolicy#SNAPSHOT} may be set only before the first lock, and permits no writes.
    */
   default void setReadPolicy(ReadPolicy policy) {}
 

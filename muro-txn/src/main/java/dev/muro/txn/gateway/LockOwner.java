@@ -1,8 +1,5 @@
 package dev.muro.txn.gateway;
 
-import java.util.function.Consumer;
-
-import dev.muro.common.Cancellable;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.txn.api.ConditionFailedException;
@@ -11,7 +8,6 @@ import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
@@ -22,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A transaction's identity in the leaders' lock tables. Confined to the node loop. */
@@ -148,7 +145,10 @@ final class LockOwner {
 
   /** Like {@link #lockPart}, but returns false if a key is absent. */
   CompletableFuture<Boolean> tryLockPart(
-      CommitPart whole, long readTimestamp, BooleanSupplier cancelled, Consumer<Response.Admitted> admissionListener) {
+      CommitPart whole,
+      long readTimestamp,
+      BooleanSupplier cancelled,
+      Consumer<Response.Admitted> admissionListener) {
     return lockPart(whole, readTimestamp, cancelled, admissionListener)
         .thenApply(_ -> true)
         .exceptionallyCompose(
@@ -161,7 +161,10 @@ final class LockOwner {
 
   /** Sends {@link Request.LockPart} for {@code whole} in one parallel round, following splits. */
   CompletableFuture<Void> lockPart(
-      CommitPart whole, long readTimestamp, BooleanSupplier cancelled, Consumer<Response.Admitted> admissionListener) {
+      CommitPart whole,
+      long readTimestamp,
+      BooleanSupplier cancelled,
+      Consumer<Response.Admitted> admissionListener) {
     if (cancelled.getAsBoolean()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
     }
@@ -183,7 +186,7 @@ final class LockOwner {
                           response -> {
                             switch (response) {
                               case Response.Done _ -> {}
-case Response.Admitted admitted -> admissionListener.accept(admitted);
+                              case Response.Admitted admitted -> admissionListener.accept(admitted);
                               case Response.WrongGroup _ -> staleGroups.add(group);
                               default ->
                                   result.completeExceptionally(

@@ -22,7 +22,6 @@ import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
-import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
@@ -55,7 +54,6 @@ final class LockingSession {
 
   /** Whether the running read asks for the transaction's first lock and no other. */
   private boolean isOnlyLock;
-
 
   /** The reads up to the last one that turned an operation into a write, which no undo reverts. */
   private int operationReadCount;
@@ -435,8 +433,13 @@ final class LockingSession {
       return snapshot.read(requests);
     }
     isOnlyLock = requests.size() == 1 && owner.getLockedGroups().isEmpty();
-    return ReadFanOut.readAll(gateway.node(), requests,
-        (route, reads, _) -> usesLeases && !exclusive ? readUnderLease(route, reads) : readGroup(route, reads, exclusive));
+    return ReadFanOut.readAll(
+        gateway.node(),
+        requests,
+        (route, reads, _) ->
+            usesLeases && !exclusive
+                ? readUnderLease(route, reads)
+                : readGroup(route, reads, exclusive));
   }
 
   /** Reads at a lease holder in this site if that can serve {@code reads}, and else with locks. */

@@ -1,11 +1,10 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.protocol.Response;
-
 import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
 import java.util.List;
 import java.util.Map;
@@ -13,15 +12,19 @@ import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The deltas whose admission a transaction has reported. Admissions agree with each other if their intervals share a timestamp. Otherwise an admission or
- * decline agrees with the transaction's other results only if those still hold after it. Confined to the node loop.
+ * The deltas whose admission a transaction has reported. Admissions agree with each other if their
+ * intervals share a timestamp. Otherwise an admission or decline agrees with the transaction's
+ * other results only if those still hold after it. Confined to the node loop.
  */
 final class ReservedDeltas {
   private final Map<Bytes, Write> deltas = new TreeMap<>();
   private volatile boolean confirmed = true;
   private boolean followsReads;
 
-  /** The intersection of all intervals. A read, or a request that gets no interval, empties it for good. */
+  /**
+   * The intersection of all intervals. A read, or a request that gets no interval, empties it for
+   * good.
+   */
   private long firstTimestamp;
 
   private long lastTimestamp = Long.MAX_VALUE;

@@ -1,15 +1,12 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.common.Cancellable;
 import dev.muro.common.Span;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
-import dev.muro.txn.protocol.Timeouts;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +19,7 @@ final class TransactionSnapshot {
   private final ReadSet readSet;
   private @Nullable CompletableFuture<FixedSnapshot> opened;
 
-  TransactionSnapshot(
-      GatewayContext gateway, LockOwner owner, ReadSet readSet) {
+  TransactionSnapshot(GatewayContext gateway, LockOwner owner, ReadSet readSet) {
     this.gateway = gateway;
     this.owner = owner;
     this.readSet = readSet;
@@ -38,11 +34,12 @@ final class TransactionSnapshot {
       opened =
           new SnapshotOpener(gateway)
               .openFresh(owner.getSchemaVersion(), List.of(Span.ALL))
-.thenApply(fresh -> {
- FixedSnapshot snapshot = fresh.raiseTimestamp(readSet.getNewestTimestamp());
- snapshot.register();
- return snapshot;
-});
+              .thenApply(
+                  fresh -> {
+                    FixedSnapshot snapshot = fresh.raiseTimestamp(readSet.getNewestTimestamp());
+                    snapshot.register();
+                    return snapshot;
+                  });
     }
     return opened;
   }
@@ -76,5 +73,4 @@ final class TransactionSnapshot {
       var _ = opened.thenAccept(FixedSnapshot::close);
     }
   }
-
 }

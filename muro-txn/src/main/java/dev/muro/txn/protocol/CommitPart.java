@@ -30,6 +30,9 @@ public record CommitPart(
 
   /** Returns whether the part consists of one delta and nothing else. */
   public boolean isSingleDelta() {
-    return writes.size() == 1 && writes.getFirst().isDelta() && conditions.isEmpty() && reads.isEmpty();
+    return writes.size() == 1
+        && writes.getFirst().isDelta()
+        && conditions.isEmpty()
+        && reads.isEmpty();
   }
 }

@@ -240,8 +240,9 @@ public sealed interface Response {
   record Mirrored(MirrorBatch batch) implements Response {}
 
   /**
-   * Replaces {@link Done} for a {@code LockPart} of one delta. The delta applies to its key's replicated value at every
-   * timestamp from {@code firstTimestamp} to {@code lastTimestamp}, even if its reservation is lost.
+   * Replaces {@link Done} for a {@code LockPart} of one delta. The delta applies to its key's
+   * replicated value at every timestamp from {@code firstTimestamp} to {@code lastTimestamp}, even
+   * if its reservation is lost.
    */
   record Admitted(long firstTimestamp, long lastTimestamp) implements Response {}
 }

@@ -1,8 +1,7 @@
 package dev.muro.txn.server.commit;
 
-import dev.muro.storage.mvcc.Mvcc;
-
 import dev.muro.common.Bytes;
+import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockMode;
@@ -164,17 +163,23 @@ public final class LockingService {
         });
   }
 
-  /** Returns {@code Admitted} if {@code part} is one delta on a key whose latest value is a stored version. */
+  /**
+   * Returns {@code Admitted} if {@code part} is one delta on a key whose latest value is a stored
+   * version.
+   */
   private Response describeAdmission(CommitPart part) {
     if (!part.isSingleDelta()) {
       return new Response.Done();
     }
     Bytes key = part.writes().getFirst().key();
-    if (!log.findOverlay(KeyRange.ofKey(key)).writes().isEmpty() || group.state().getDeltaQueues().countQueued(key) > 0) {
+    if (!log.findOverlay(KeyRange.ofKey(key)).writes().isEmpty()
+        || group.state().getDeltaQueues().countQueued(key) > 0) {
       return new Response.Done();
     }
-    long versionTimestamp = Math.max(group.getLimits().collectionThreshold(),
-        Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).newestTimestamp());
+    long versionTimestamp =
+        Math.max(
+            group.getLimits().collectionThreshold(),
+            Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).newestTimestamp());
     return new Response.Admitted(versionTimestamp, reader.computeValidityEnd(versionTimestamp));
   }
 

@@ -108,10 +108,15 @@ public final class LatestReader {
         results);
   }
 
-  /** Returns a timestamp from {@code versionTimestamp} on that is below every later commit and prepare. */
+  /**
+   * Returns a timestamp from {@code versionTimestamp} on that is below every later commit and
+   * prepare.
+   */
   public long computeValidityEnd(long versionTimestamp) {
     // This leader writes above its clock, and any later leader above that clock or the ceiling.
-    return Math.max(versionTimestamp, Math.min(group.node().getClock().getTimestamp(), group.getLimits().ceiling()));
+    return Math.max(
+        versionTimestamp,
+        Math.min(group.node().getClock().getTimestamp(), group.getLimits().ceiling()));
   }
 
   /**

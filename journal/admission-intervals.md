@@ -1,0 +1,16 @@
+# Admission intervals
+
+**Problem.** After an interactive transfer's second update, the gateway checked the first reservation again, so that both row counts come from one state
+([why](bug-deltas-contradict-reads.md)). If the first account is remote, that is a wide-area trip above the baseline.
+
+| Option | Result |
+|---|---|
+| The leader promises a reservation for 200 ms | Not built. It delays wounds, and a new leader would have to wait for the promises. |
+| The leader returns the timestamps between which the admitted version is current | Chosen. It restricts nothing, and locked reads already use the same bounds. |
+
+If all intervals of a transaction intersect, its admissions hold together at one timestamp, even if a reservation was lost since. The commit asks for admission again as before.
+A row with an unreplicated write or a queued delta gets no interval, since no stored version has its value. Such a row, a second row that was written after the
+first admission, a decline and any read still cost the round. So transfers that touch a very hot account keep the trip.
+
+**Result.** In the simulator, with 60 ms to the other region and 20 ms to the nearest copy, such a transfer takes its baseline of 200 ms, within 6 ms
+(`TellerRoundTripTest`). `AdmissionIntervalTest` checks that admissions from two states are still refused.
