@@ -31,9 +31,9 @@ The profile is flat: no method of Muro has more than 3.4% with its library calls
 
 | Two updates and two inserts in `QueryEngine`, on a transaction that discards them | CPU, µs | Allocated bytes |
 |---|---|---|
-| Operators | 4.9 | 11,795 |
-| Programs | 3.5 | 9,059 |
+| Operators | 4.9, 4.0, 3.2 | 11,603 to 11,795 |
+| Programs | 3.5, 2.9, 2.6 | 9,059 to 9,235 |
 
-Each figure is the best of ten rounds in one JVM, with warm caches. The gain on a cluster is not measured; the profile suggests about 4% of the leader's node.
+Three alternating runs on a busy machine; each time is the best of ten rounds with warm caches. The gain on a cluster is not measured; the profile suggests about 4% of the leader's node.
 
 Not tried: key templates, encoding the commit at the session, a local commit without RPC, and batched wake-ups. By the profile, each would gain under 4%.
