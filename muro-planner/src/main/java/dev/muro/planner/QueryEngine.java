@@ -1,4 +1,7 @@
 package dev.muro.planner;
+import dev.muro.txn.api.RoundReader;
+import dev.muro.types.RowSink;
+import dev.muro.exec.program.ReadProgram;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -17,7 +20,7 @@ import dev.muro.exec.modify.WriteProgram;
 import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.exec.operator.memory.MemoryAccount;
-import dev.muro.exec.operator.scan.PointQuery;
+
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
 import dev.muro.planner.physical.PhysicalPlan;
@@ -198,21 +201,30 @@ public final class QueryEngine implements AutoCloseable {
             && (!isLarge || !physical.usesParameters() || planned.hasSameParameters(evaluation)));
   }
 
+  /**
+   * Passes the rows of a fresh snapshot to {@code sink}, if {@code plan} has a {@link ReadProgram} that
+   * this node can answer without waiting. Otherwise it returns false.
+   */
+  public boolean tryExecuteDirectly(StatementPlan plan, EvaluationContext evaluation, RowSink sink) {
+    ReadProgram program = plan.getReadProgram();
+    if (program == null) {
+      return false;
+    }
+    RoundReader snapshot = node.kvClient().beginDirectSnapshot(plan.getCatalog().version());
+    boolean isAnswered = program.writeRows(snapshot, node.hints(), evaluation, sink);
+    if (isAnswered) {
+      snapshot.finishStatement();
+    }
+    return isAnswered;
+  }
+
   /** Executes a read-only statement on a fresh snapshot of its own, which the cursor closes. */
   public ResultCursor executeAlone(
       StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
     long schemaVersion = plan.getCatalog().version();
     if (!plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) {
       try (KvSnapshot snapshot = node.kvClient().beginAdaptiveSnapshot(schemaVersion)) {
-        PointQuery point = plan.getPointQuery();
-        List<@Nullable Object[]> found =
-            point == null
-                ? null
-                : point.readRows(
-                    snapshot, node.hints(), evaluation.withCancellation(cancellationCheck::run));
-        if (found != null) {
-          return openAccountedCursor(found);
-        }
+        
         ReadShipper.LocalExecution local =
             (source, hints) -> readWithRestarts(plan, source, hints, evaluation, cancellationCheck);
         ShippablePlan shippable = plan.getShippablePlan();
@@ -241,7 +253,8 @@ public final class QueryEngine implements AutoCloseable {
       KvSnapshot snapshot,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
-    return createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
+    List<@Nullable Object[]> rows = tryRunProgram(plan, snapshot, node.hints(), evaluation);
+    return rows != null ? openAccountedCursor(rows) : createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
   }
 
   /**
@@ -341,6 +354,14 @@ public final class QueryEngine implements AutoCloseable {
       KeyHints hints,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
+    try {
+      List<@Nullable Object[]> found = tryRunProgram(plan, snapshot, hints, evaluation);
+      if (found != null) {
+        return found;
+      }
+    } catch (SnapshotRestartException _) {
+      cancellationCheck.run();
+    }
     while (true) {
       try (ResultCursor cursor =
           createExecution(
@@ -368,8 +389,12 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  StatementExecution createExecution(
-      StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
+  private static @Nullable List<@Nullable Object[]> tryRunProgram(StatementPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
+    ReadProgram program = plan.getReadProgram();
+    return program == null ? null : program.readRows(snapshot, hints, evaluation);
+  }
+
+  StatementExecution createExecution(StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
     return createExecution(plan, node, evaluation, cancellationCheck);
   }
 

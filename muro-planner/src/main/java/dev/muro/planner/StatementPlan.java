@@ -1,4 +1,5 @@
 package dev.muro.planner;
+import dev.muro.exec.program.ReadProgram;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
@@ -11,7 +12,7 @@ import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.modify.WriteProgram;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
-import dev.muro.exec.operator.scan.PointQuery;
+
 import dev.muro.exec.plan.IndexAccess;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
@@ -58,7 +59,7 @@ public final class StatementPlan {
   private final List<Span> snapshotSpans;
   private final Map<Integer, BitSet> readColumns = new TreeMap<>();
   private final @Nullable ShippablePlan shippablePlan;
-  private final @Nullable PointQuery pointQuery;
+  private final @Nullable ReadProgram readProgram;
 
   StatementPlan(
       PlanningEnvironment environment,
@@ -100,9 +101,8 @@ public final class StatementPlan {
     }
     this.snapshotSpans = addKeySpaces(effects.stableReadSpans(), keySpaceIds);
     this.readSpans = addKeySpaces(effects.readSpans(), keySpaceIds);
-    this.pointQuery =
-        output == Output.ROWS && !needsTransaction() && !effects.needsGateway()
-            ? PointQuery.compile(physical.root())
+    this.readProgram = output == Output.ROWS && physical.isShort() && !needsTransaction() && !effects.needsGateway()
+            ? ReadProgram.compile(physical.root(), catalog)
             : null;
     this.shippablePlan =
         output == Output.ROWS && modifier == null && !locksRows && !effects.needsGateway()
@@ -269,8 +269,7 @@ public final class StatementPlan {
     return shippablePlan;
   }
 
-  @Nullable PointQuery getPointQuery() {
-    return pointQuery;
+  @Nullable ReadProgram getReadProgram() { return readProgram;
   }
 
   CostModel getCostModel() {

@@ -14,7 +14,9 @@ public enum Event {
   /** A round of a fresh snapshot had to go through the node loop. */
   LOOP_READS,
 
-  /** A mirror had the rows of a round that would otherwise have asked another node. */
+  /** A query was answered at its session, without a transaction or a wait. */
+ DIRECT_QUERIES,
+ /** A mirror had the rows of a round that would otherwise have asked another node. */
   MIRROR_HITS,
 
   /** A mirror lacked a row of such a round. */

@@ -1,4 +1,8 @@
 package dev.muro.engine.statement;
+import dev.muro.types.RowSink;
+import dev.muro.common.resource.Event;
+import java.util.concurrent.Future;
+import dev.muro.raft.log.Entry;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -355,6 +359,26 @@ public final class CompiledStatement implements PreparedStatement {
 
   private Optional<List<ResultColumn>> listNamesAndTypes() {
     return resultColumns.map(columns -> columns.stream().map(ResultColumn::withoutTable).toList());
+  }
+
+  @Override
+  public boolean tryExecuteDirectly(EvaluationContext evaluation, RowSink sink) {
+    if (hasUnfencedObjects || !isQuery() || !isReadOnly()) {
+      return false;
+    }
+    // The lease covers an execution that reads no key of a table, and so meets no fence.
+    CompletableFuture<Long> version = services.leases().catalog().findRequiredVersion();
+    if (version.state() != Future.State.SUCCESS || version.resultNow() > schema.catalog().version()) {
+      return false;
+    }
+    long startNanos = services.clock().getMonotonicNanos();
+    StatementPlan plan = getPlan(false, evaluation);
+    if (hasUnfencedViews(plan) || !services.queries().tryExecuteDirectly(plan, evaluation, sink)) {
+      return false;
+    }
+    services.controls().metrics().countEvent(Event.DIRECT_QUERIES);
+    recordExecution(services.clock().getMonotonicNanos() - startNanos, sink.getRowCount(), null);
+    return true;
   }
 
   /** Returns the plan, which is made again after the layout, statistics or settings change. */

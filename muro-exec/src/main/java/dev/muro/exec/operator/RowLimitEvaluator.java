@@ -8,11 +8,11 @@ import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.ExpressionCompiler;
 
 /** The compiled form of a {@link RowLimit}. Thread-safe. */
-final class RowLimitEvaluator {
+public final class RowLimitEvaluator {
   private final Evaluator count;
   private final Evaluator offset;
 
-  RowLimitEvaluator(RowLimit limit) {
+  public RowLimitEvaluator(RowLimit limit) {
     count = ExpressionCompiler.compile(limit.count());
     offset = ExpressionCompiler.compile(limit.offset());
   }
@@ -27,7 +27,7 @@ final class RowLimitEvaluator {
     return value;
   }
 
-  long evaluateOffset(EvaluationContext context) {
+  public long evaluateOffset(EvaluationContext context) {
     long value = offset.evaluate(Rows.EMPTY, context) instanceof Long rows ? rows : 0;
     if (value < 0) {
       throw new MuroException(
@@ -37,7 +37,7 @@ final class RowLimitEvaluator {
   }
 
   /** Returns how many input rows the limit consumes: OFFSET plus LIMIT, saturated. */
-  long evaluateInputRowCount(EvaluationContext context) {
+  public long evaluateInputRowCount(EvaluationContext context) {
     long sum = evaluateOffset(context) + evaluateCount(context);
     return sum < 0 ? Long.MAX_VALUE : sum;
   }

@@ -1,4 +1,6 @@
 package dev.muro.pgwire.engine;
+import dev.muro.types.RowSink;
+import dev.muro.types.EvaluationContext;
 
 import dev.muro.common.MuroException;
 import dev.muro.types.SqlType;
@@ -47,6 +49,14 @@ public interface PreparedStatement {
    */
   default MuroException createParameterError(MuroException cause) {
     return cause;
+  }
+
+  /**
+   * Runs the statement as a whole transaction with fresh, leased reads, if that needs no wait. Otherwise
+   * it returns false, has had no effect, and the caller must discard the rows in {@code sink}.
+   */
+  default boolean tryExecuteDirectly(EvaluationContext evaluation, RowSink sink) {
+    return false;
   }
 
   /** Returns false for a statement that must also run on an overloaded node. */

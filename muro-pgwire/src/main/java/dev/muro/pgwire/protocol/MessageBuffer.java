@@ -60,9 +60,13 @@ final class MessageBuffer {
   }
 
   MessageBuffer putBytes(byte[] value) {
-    reserveSpace(value.length);
-    System.arraycopy(value, 0, bytes, position, value.length);
-    position += value.length;
+    return putBytes(value, 0, value.length);
+  }
+
+  MessageBuffer putBytes(byte[] source, int offset, int length) {
+    reserveSpace(length);
+    System.arraycopy(source, offset, bytes, position, length);
+    position += length;
     return this;
   }
 

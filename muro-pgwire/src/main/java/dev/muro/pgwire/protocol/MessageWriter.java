@@ -119,27 +119,9 @@ public final class MessageWriter {
     buffer.endMessage();
   }
 
-  public void writeDataRow(
-      @Nullable Object[] row, List<ResultColumn> columns, FormatCodes formats, ZoneId timeZone) {
-    buffer.beginMessage('D').putShort(columns.size());
-    for (int index = 0; index < columns.size(); index++) {
-      Object value = row[index];
-      if (value == null) {
-        buffer.putInt(-1);
-      } else if (value instanceof Long integer
-          && formats.isBinary(index)
-          && columns.get(index).type().kind().isInteger()) {
-        int byteCount = columns.get(index).type().kind().getLengthBytes();
-        buffer.putInt(byteCount).putInteger(integer, byteCount);
-      } else {
-        byte[] bytes =
-            formats.isBinary(index)
-                ? BinaryFormat.encodeValue(value, columns.get(index).type())
-                : TextFormat.format(value, timeZone).getBytes(StandardCharsets.UTF_8);
-        buffer.putInt(bytes.length).putBytes(bytes);
-      }
-    }
-    buffer.endMessage();
+  /** Returns a writer of DataRow messages, which reports no room above {@code maxBufferedBytes}. */
+  public DataRowWriter createRowWriter(List<ResultColumn> columns, FormatCodes formats, ZoneId timeZone, int maxBufferedBytes) {
+    return new DataRowWriter(buffer, columns, formats, timeZone, maxBufferedBytes);
   }
 
   public void writeCopyInResponse(int columnCount) {

@@ -10,6 +10,13 @@ import org.slf4j.LoggerFactory;
 final class AttemptOutcome {
   private static final Logger LOGGER = LoggerFactory.getLogger(AttemptOutcome.class);
 
+  /** The outcome of a query that has run without an engine transaction. */
+  static final AttemptOutcome COMMITTED = new AttemptOutcome();
+
+  static {
+    COMMITTED.isCommitted = true;
+  }
+
   private boolean isCommitRequested;
   private boolean isCommitted;
 

@@ -152,6 +152,7 @@ final class ClientStatement {
   }
 
   void recordExecution(AttemptOutcome currentAttempt) {
+ hasRun = true;
     if (attempt == null || !attempt.isCommitted()) {
       attempt = currentAttempt;
     }
@@ -167,6 +168,11 @@ final class ClientStatement {
 
   SearchPath getSessionPath() {
     return transactions.getState().settings().getSearchPath();
+  }
+
+  /** Returns the engine's statement outside a transaction, or null if it must be prepared again. */
+  @Nullable PreparedStatement findCurrentPrepared() {
+    return prepared != null && prepared.isCurrent() && getSessionPath().equals(preparedPath) ? prepared : null;
   }
 
   /** Returns the engine's statement, prepared again if the schema or {@code path} has changed. */

@@ -31,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 /** Runs a portal and writes its rows and its command tag. */
 final class PortalExecutor {
   /** Output beyond this size is sent before the batch ends, which rules out a replay. */
-  private static final int MAX_BUFFERED_OUTPUT_BYTES = 256 * 1024;
+  static final int MAX_BUFFERED_OUTPUT_BYTES = 256 * 1024;
 
   private final SessionServices services;
   private final MessageReader reader;
@@ -77,7 +77,14 @@ final class PortalExecutor {
     return cancellation;
   }
 
-  ActivityTracker getTracker() {
+  /** Admits one execution of {@code prepared}. Every path to the engine passes through here. */
+  void admitExecution(PreparedStatement prepared) {
+    cancellation.throwIfCancelled();
+    notifier.clearReadTimestamp();
+    transactions.awaitAdmission(prepared);
+  }
+
+ ActivityTracker getTracker() {
     return tracker;
   }
 
@@ -187,7 +194,7 @@ final class PortalExecutor {
           writeRows(
               result,
               maxRowCount,
-              values -> writer.writeDataRow(values, columns, portal.getResultFormats(), timeZone));
+              writer.createRowWriter(columns, portal.getResultFormats(), timeZone, MAX_BUFFERED_OUTPUT_BYTES)::writeRow);
       if (maxRowCount > 0 && rowCount == maxRowCount) {
         return null;
       }
@@ -228,10 +235,8 @@ final class PortalExecutor {
     if (syntax instanceof Statement.SessionStatement sessionStatement) {
       return commands.execute(sessionStatement);
     }
-    cancellation.throwIfCancelled();
-    notifier.clearReadTimestamp();
     PreparedStatement prepared = portal.getCurrentPrepared();
-    transactions.awaitAdmission(prepared);
+ admitExecution(prepared);
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
     if (!prepared.isReadOnly()) {

@@ -43,6 +43,7 @@ public final class Session {
   private final LongSupplier retainedSize;
   private final TransactionController transactions;
   private final PortalExecutor executor;
+ private final DirectQueries directQueries;
 
   /** The settings as of the last ParameterStatus messages; null before the first. */
   private @Nullable Settings reportedSettings;
@@ -67,7 +68,7 @@ public final class Session {
     this.batch = new Batch(reader);
     this.transactions = new TransactionController(services, batch, objects, writer, settings);
     this.executor = new PortalExecutor(services, reader, writer, batch, objects, transactions);
-  }
+ this.directQueries = new DirectQueries(writer, batch, transactions, executor); }
 
   /** Cancels the running batch, if any, with {@code error}. Thread-safe. */
   public void cancel(MuroException error) {
@@ -426,8 +427,10 @@ public final class Session {
     if (statement.getResultColumns().isPresent()) {
       bind.resultFormats().checkCount(statement.getResultColumns().get().size(), "result columns");
     }
-    objects.addPortal(
-        bind.portalName(),
+    if (directQueries.tryExecute(bind, statement, types, parameters)) {
+      return;
+    }
+    objects.addPortal(bind.portalName(),
         new Portal(
             objects.allocatePortalNumber(), statement, types, parameters, bind.resultFormats()));
     writer.writeEmptyMessage(EmptyMessage.BIND_COMPLETE);

@@ -1,4 +1,8 @@
 package dev.muro.planner.shipping;
+import java.util.Map;
+import java.util.List;
+import dev.muro.table.hint.KeyHints;
+import dev.muro.exec.program.ReadProgram;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
@@ -36,7 +40,7 @@ import org.slf4j.LoggerFactory;
  * of its own. The result is right on any node, so a stale route costs only time. Thread-safe.
  */
 public final class ShippedReadServer {
-  private record CompiledPlan(OperatorFactory root, Catalog catalog) {}
+  private record CompiledPlan(OperatorFactory root, @Nullable ReadProgram program, Catalog catalog) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ShippedReadServer.class);
   private static final int MAX_CACHED_PLAN_COUNT = 256;
@@ -113,7 +117,7 @@ public final class ShippedReadServer {
     }
     PlanDefinition definition = PlanDefinition.CODEC.decode(request.definition());
     CompiledPlan plan =
-        new CompiledPlan(PlanCompiler.compile(definition.root(), 0), definition.catalog());
+        new CompiledPlan(PlanCompiler.compile(definition.root(), 0), ReadProgram.compile(definition.root(), definition.catalog()), definition.catalog());
     synchronized (plans) {
       plans.put(request.planDigest(), plan);
       if (plans.size() > MAX_CACHED_PLAN_COUNT) {
@@ -127,8 +131,11 @@ public final class ShippedReadServer {
     EvaluationContext evaluation = EvaluationContext.decode(request.evaluationContext());
     StatementHints hints = new StatementHints(node.hints(), request.hints());
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(plan.catalog().version())) {
-      while (true) {
-        RecordingSnapshot recorder = new RecordingSnapshot(snapshot);
+      ShippedReadResponse response = tryRunProgram(plan, snapshot, hints, evaluation);
+      if (response != null) {
+        return response;
+      }
+      while (true) { RecordingSnapshot recorder = new RecordingSnapshot(snapshot);
         try (MemoryAccount memory = new MemoryAccount(memoryPool)) {
           TableReader reader =
               new TableReader(plan.catalog(), recorder, hints)
@@ -142,6 +149,21 @@ public final class ShippedReadServer {
           host.checkCancellation();
         }
       }
+    }
+  }
+
+  private static @Nullable ShippedReadResponse tryRunProgram(CompiledPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
+    RecordingSnapshot recorder = new RecordingSnapshot(snapshot);
+    try {
+      List<@Nullable Object[]> rows = plan.program() == null ? null : plan.program().readRows(recorder, hints, evaluation);
+      if (rows == null) {
+        return null;
+      }
+      BytesWriter writer = new BytesWriter();
+      rows.forEach(row -> RowCodec.writeRow(writer, row, row.length));
+      return new ShippedReadResponse.Rows(writer.toBytes(), recorder.getRounds(), Map.of());
+    } catch (SnapshotRestartException _) {
+      return null;
     }
   }
 

@@ -62,6 +62,14 @@ public interface KvClient {
   KvSnapshot beginAdaptiveSnapshot(long schemaVersion);
 
   /**
+   * Begins a fresh snapshot that serves only what this node can read without waiting. It relies on
+   * leases, whatever {@link #setReadConfirmation} has set.
+   */
+  default RoundReader beginDirectSnapshot(long schemaVersion) {
+    return _ -> null;
+  }
+
+  /**
    * Begins a snapshot that is fresh for {@code spans} and never restarts, in one parallel round to
    * their leaders. An unreachable group fails only the reads that touch it. Reads may run
    * concurrently.

@@ -1,4 +1,5 @@
 package dev.muro.txn.gateway;
+import dev.muro.txn.api.RoundReader;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
@@ -151,6 +152,11 @@ public final class Gateway implements KvClient {
   @Override
   public KvSnapshot beginAdaptiveSnapshot(long schemaVersion) {
     return new AdaptiveSnapshot(createContext(), schemaVersion);
+  }
+
+  @Override
+  public RoundReader beginDirectSnapshot(long schemaVersion) {
+    return new DirectSnapshot(context, schemaVersion);
   }
 
   @Override

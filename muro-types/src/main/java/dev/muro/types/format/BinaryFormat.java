@@ -172,7 +172,8 @@ public final class BinaryFormat {
     return bytes;
   }
 
-  private static long toPostgresMicros(long epochMicros) {
+  /** Converts microseconds since 1970 to those of the binary format. */
+ public static long toPostgresMicros(long epochMicros) {
     return DateTimes.isInfiniteMicros(epochMicros)
         ? epochMicros
         : epochMicros - EPOCH_OFFSET_MICROS;

@@ -54,7 +54,7 @@ public final class JoinMatcher {
   /**
    * Outputs the pair if it matches; returns whether {@code probeRow} has a match now or had before.
    */
-  boolean joinPair(
+  public boolean joinPair(
       @Nullable Object[] probeRow, boolean hadMatch, @Nullable Object[] buildRow, RowBatch output) {
     System.arraycopy(probeRow, 0, pair, 0, probeWidth);
     System.arraycopy(buildRow, 0, pair, probeWidth, pair.length - probeWidth);
@@ -71,7 +71,7 @@ public final class JoinMatcher {
   }
 
   /** Outputs {@code probeRow} alone if the join preserves it. */
-  void finishProbeRow(@Nullable Object[] probeRow, boolean hasMatch, RowBatch output) {
+  public void finishProbeRow(@Nullable Object[] probeRow, boolean hasMatch, RowBatch output) {
     if (kind.outputsProbeRow(hasMatch)) {
       System.arraycopy(probeRow, 0, pair, 0, probeWidth);
       Arrays.fill(pair, probeWidth, pair.length, null);

@@ -37,7 +37,7 @@ public final class CompiledRead {
     outputsWholeRow = Arrays.equals(outputColumns, IntStream.rangeClosed(0, columnCount).toArray());
   }
 
-  TableScan getUnprunedScan() {
+  public TableScan getUnprunedScan() {
     return scan;
   }
 

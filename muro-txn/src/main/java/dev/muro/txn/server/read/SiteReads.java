@@ -68,6 +68,17 @@ public final class SiteReads implements DirectReader {
     }
   }
 
+  @Override
+  public Response.@Nullable SnapshotRows tryReadLocally(List<ReadRequest> reads, long schemaVersion, long timestamp) {
+    DirectRead read = new DirectRead(localReads, reads, schemaVersion, timestamp);
+    if (!read.admitReads(/* usesMirrors= */ true)) {
+      return null;
+    }
+    read.readStore(null);
+    read.reportToMirrors();
+    return read.validateResults();
+  }
+
   private void callPeer(
       List<ReadRequest> reads,
       long schemaVersion,

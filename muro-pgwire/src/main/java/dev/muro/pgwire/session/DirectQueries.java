@@ -1,0 +1,70 @@
+package dev.muro.pgwire.session;
+import dev.muro.pgwire.protocol.FrontendMessage;
+import dev.muro.types.SqlType;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import dev.muro.pgwire.protocol.DataRowWriter;
+import java.time.Instant;
+import dev.muro.pgwire.protocol.MessageWriter;
+import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.pgwire.engine.PreparedStatement;
+
+/**
+ * Answers a query that is a whole transaction without a portal or an engine transaction, if the node
+ * can do so at once. Otherwise the same steps run on the general path.
+ */
+record DirectQueries(MessageWriter writer, Batch batch, TransactionController transactions, PortalExecutor executor) {
+  /**
+   * Runs the Execute message that follows the running {@code bind}, and a Describe between them.
+   * Returns false, with the batch and the output unchanged, if they need the general path.
+   */
+  boolean tryExecute(FrontendMessage.Bind bind, ClientStatement statement, List<SqlType> types, @Nullable Object[] parameters) {
+    SessionState state = transactions.getState();
+    int bindPosition = batch.getPosition();
+    int executePosition = batch.getStepCount() - 2;
+    if (state.status() != SessionState.Status.NO_BLOCK
+        || transactions.hasEngineTransaction()
+        || state.settings().confirmsReads()
+        || !state.settings().getMaxStaleness().isZero()
+        || !endsTransaction(bind.portalName(), bindPosition, executePosition)) {
+      return false;
+    }
+    PreparedStatement prepared = statement.findCurrentPrepared();
+    List<ResultColumn> columns = statement.getResultColumns().orElse(null);
+    if (prepared == null || columns == null || !prepared.isReadOnly() || !prepared.getParameterTypes().equals(types)) {
+      return false;
+    }
+    int outputBytes = writer.getBufferedBytes();
+    writer.writeEmptyMessage(MessageWriter.EmptyMessage.BIND_COMPLETE);
+    if (executePosition > bindPosition + 1) {
+      writer.writeRowDescription(columns, bind.resultFormats());
+    }
+    // An error from here on belongs to the Execute message.
+    batch.setPosition(executePosition);
+    Instant startTime = transactions.getStartTime();
+    executor.getTracker().recordStatement(state, startTime, startTime, statement.getText());
+    executor.admitExecution(prepared);
+    DataRowWriter rows = writer.createRowWriter(columns, bind.resultFormats(), state.settings().getTimeZone(), PortalExecutor.MAX_BUFFERED_OUTPUT_BYTES);
+    if (!prepared.tryExecuteDirectly(statement.applyLiteralContext(executor.createContext(parameters, startTime)), rows)) {
+      writer.truncate(outputBytes);
+      batch.setPosition(bindPosition);
+      return false;
+    }
+    statement.recordExecution(AttemptOutcome.COMMITTED);
+    writer.writeCommandComplete("SELECT " + rows.getRowCount());
+    return true;
+  }
+
+  /** Returns whether only an optional Describe, an Execute of all rows and Sync follow the Bind. */
+  private boolean endsTransaction(String portalName, int bindPosition, int executePosition) {
+    return portalName.isEmpty()
+        && (executePosition == bindPosition + 1
+            || (executePosition == bindPosition + 2
+                && batch.getStep(bindPosition + 1) instanceof Step.Message(FrontendMessage.Describe describe)
+                && describe.isPortal() && describe.name().isEmpty()))
+        && batch.getStep(executePosition) instanceof Step.Message(FrontendMessage.Execute execute)
+        && execute.portalName().isEmpty()
+        && execute.maxRowCount() <= 0
+        && batch.getStep(executePosition + 1) instanceof Step.Message(FrontendMessage.Sync _);
+  }
+}

@@ -1,0 +1,13 @@
+package dev.muro.txn.api;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Reads the rounds of one statement from one snapshot. Not thread-safe. */
+@FunctionalInterface
+public interface RoundReader {
+  /** Returns a result for each of {@code requests}, or null if this reader cannot serve them. */
+  @Nullable List<ReadResult> readRound(List<ReadRequest> requests);
+
+  /** Declares that these rounds have answered the statement, so that they count as its workload. */
+  default void finishStatement() {}
+}
