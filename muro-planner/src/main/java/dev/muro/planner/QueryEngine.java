@@ -1,7 +1,4 @@
 package dev.muro.planner;
-import dev.muro.txn.api.RoundReader;
-import dev.muro.types.RowSink;
-import dev.muro.exec.program.ReadProgram;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
@@ -20,7 +17,7 @@ import dev.muro.exec.modify.WriteProgram;
 import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.exec.operator.SystemViewSource;
 import dev.muro.exec.operator.memory.MemoryAccount;
-
+import dev.muro.exec.program.ReadProgram;
 import dev.muro.exec.schedule.SpanSampler;
 import dev.muro.net.Transport;
 import dev.muro.planner.physical.PhysicalPlan;
@@ -41,8 +38,10 @@ import dev.muro.table.write.PostponedChecks;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.RoundReader;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowSink;
 import dev.muro.types.SequenceAccess;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,10 +201,11 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /**
-   * Passes the rows of a fresh snapshot to {@code sink}, if {@code plan} has a {@link ReadProgram} that
-   * this node can answer without waiting. Otherwise it returns false.
+   * Passes the rows of a fresh snapshot to {@code sink}, if {@code plan} has a {@link ReadProgram}
+   * that this node can answer without waiting. Otherwise it returns false.
    */
-  public boolean tryExecuteDirectly(StatementPlan plan, EvaluationContext evaluation, RowSink sink) {
+  public boolean tryExecuteDirectly(
+      StatementPlan plan, EvaluationContext evaluation, RowSink sink) {
     ReadProgram program = plan.getReadProgram();
     if (program == null) {
       return false;
@@ -224,7 +224,7 @@ public final class QueryEngine implements AutoCloseable {
     long schemaVersion = plan.getCatalog().version();
     if (!plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) {
       try (KvSnapshot snapshot = node.kvClient().beginAdaptiveSnapshot(schemaVersion)) {
-        
+
         ReadShipper.LocalExecution local =
             (source, hints) -> readWithRestarts(plan, source, hints, evaluation, cancellationCheck);
         ShippablePlan shippable = plan.getShippablePlan();
@@ -254,7 +254,9 @@ public final class QueryEngine implements AutoCloseable {
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     List<@Nullable Object[]> rows = tryRunProgram(plan, snapshot, node.hints(), evaluation);
-    return rows != null ? openAccountedCursor(rows) : createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
+    return rows != null
+        ? openAccountedCursor(rows)
+        : createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
   }
 
   /**
@@ -389,12 +391,14 @@ public final class QueryEngine implements AutoCloseable {
     }
   }
 
-  private static @Nullable List<@Nullable Object[]> tryRunProgram(StatementPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
+  private static @Nullable List<@Nullable Object[]> tryRunProgram(
+      StatementPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
     ReadProgram program = plan.getReadProgram();
-    return program == null ? null : program.readRows(snapshot, hints, evaluation);
+    return program == null ? null : program.readRows(RoundReader.of(snapshot), hints, evaluation);
   }
 
-  StatementExecution createExecution(StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
+  StatementExecution createExecution(
+      StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
     return createExecution(plan, node, evaluation, cancellationCheck);
   }
 

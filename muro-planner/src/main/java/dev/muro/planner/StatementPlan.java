@@ -1,5 +1,4 @@
 package dev.muro.planner;
-import dev.muro.exec.program.ReadProgram;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
@@ -12,10 +11,10 @@ import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.modify.WriteProgram;
 import dev.muro.exec.operator.OperatorFactory;
 import dev.muro.exec.operator.PlanCompiler;
-
 import dev.muro.exec.plan.IndexAccess;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
+import dev.muro.exec.program.ReadProgram;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.shipping.ShippablePlan;
@@ -101,7 +100,11 @@ public final class StatementPlan {
     }
     this.snapshotSpans = addKeySpaces(effects.stableReadSpans(), keySpaceIds);
     this.readSpans = addKeySpaces(effects.readSpans(), keySpaceIds);
-    this.readProgram = output == Output.ROWS && physical.isShort() && !needsTransaction() && !effects.needsGateway()
+    this.readProgram =
+        output == Output.ROWS
+                && physical.isShort()
+                && !needsTransaction()
+                && !effects.needsGateway()
             ? ReadProgram.compile(physical.root(), catalog)
             : null;
     this.shippablePlan =
@@ -269,7 +272,8 @@ public final class StatementPlan {
     return shippablePlan;
   }
 
-  @Nullable ReadProgram getReadProgram() { return readProgram;
+  @Nullable ReadProgram getReadProgram() {
+    return readProgram;
   }
 
   CostModel getCostModel() {

@@ -1,69 +1,89 @@
 package dev.muro.server;
-import java.net.URI;
-import java.nio.file.Path;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Timeout;
-import java.nio.charset.StandardCharsets;
-import org.junit.jupiter.api.Test;
-import java.io.InputStream;
-import java.sql.Connection;
-import org.junit.jupiter.api.AfterAll;
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.sql.ResultSet;
-import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
-import org.junit.jupiter.api.io.TempDir;
-import org.jspecify.annotations.Nullable;
-import java.util.List;
-import org.junit.jupiter.api.BeforeAll;
-import java.sql.SQLException;
-import org.postgresql.PGConnection;
-import java.sql.Array;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.sql.PreparedStatement;
-import java.sql.Types;
 
-/** A query gives the same outcome directly, as a program in a transaction, and through operators. */
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.sql.Array;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Types;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.PGConnection;
+
+/**
+ * A query gives the same outcome directly, as a program in a transaction, and through operators.
+ */
 @Timeout(600)
 class DirectQueryTest {
   private static final List<String> TABLES = List.of("kinds", "owners", "items", "events");
 
   /** Column types, each with an expression over the integer {@code n}. */
-  private static final List<List<String>> TYPES = List.of(
-      List.of("smallint", "n % 7 - 3"), List.of("bigint", "n * 1000000007::bigint"),
-      List.of("numeric(12,2)", "(n - 20) * 1234.57"), List.of("numeric", "n * 1e20 + 0.5"), List.of("numeric", "(n % 3) * 0.00001"),
-      List.of("text", "repeat('é', n % 5)"), List.of("varchar(9)", "'v' || n"), List.of("char(6)", "'c' || n"),
-      List.of("date", "CASE WHEN n % 9 = 0 THEN date 'infinity' ELSE date '1999-12-01' + n END"),
-      List.of("timestamp", "timestamp '1969-12-31 23:00:00.25' + n * interval '1 hour'"),
-      List.of("timestamptz", "CASE WHEN n % 9 = 0 THEN timestamptz '-infinity' ELSE to_timestamp(n * 1e7) END"),
-      List.of("boolean", "n % 2 = 0"), List.of("float8", "n / 3.0"), List.of("bytea", "decode(md5(n::text), 'hex')"),
-      List.of("uuid", "md5(n::text)::uuid"), List.of("jsonb", "jsonb_build_object('n', n)"),
-      List.of("int[]", "ARRAY[n, NULL]"), List.of("interval", "n * interval '25 hours'"));
+  private static final List<List<String>> TYPES =
+      List.of(
+          List.of("smallint", "n % 7 - 3"),
+          List.of("bigint", "n * 1000000007::bigint"),
+          List.of("numeric(12,2)", "(n - 20) * 1234.57"),
+          List.of("numeric", "n * 1e20 + 0.5"),
+          List.of("numeric", "(n % 3) * 0.00001"),
+          List.of("text", "repeat('é', n % 5)"),
+          List.of("varchar(9)", "'v' || n"),
+          List.of("char(6)", "'c' || n"),
+          List.of(
+              "date", "CASE WHEN n % 9 = 0 THEN date 'infinity' ELSE date '1999-12-01' + n END"),
+          List.of("timestamp", "timestamp '1969-12-31 23:00:00.25' + n * interval '1 hour'"),
+          List.of(
+              "timestamptz",
+              "CASE WHEN n % 9 = 0 THEN timestamptz '-infinity' ELSE to_timestamp(n * 1e7) END"),
+          List.of("boolean", "n % 2 = 0"),
+          List.of("float8", "n / 3.0"),
+          List.of("bytea", "decode(md5(n::text), 'hex')"),
+          List.of("uuid", "md5(n::text)::uuid"),
+          List.of("jsonb", "jsonb_build_object('n', n)"),
+          List.of("int[]", "ARRAY[n, NULL]"),
+          List.of("interval", "n * interval '25 hours'"));
 
-  private static final List<String> QUERIES = List.of(
-      "SELECT * FROM owners WHERE id = ?",
-      "SELECT c, a, a, id, b FROM items WHERE id = ?",
-      "SELECT id, b FROM items WHERE code = ? + 1000",
-      "SELECT id, a FROM items WHERE id IN (?, 3, 9) AND b IS NOT NULL ORDER BY id",
-      "SELECT id, 10 / (id % 4) FROM items WHERE id = ?",
-      "SELECT a, c FROM items WHERE owner = ? % 9 ORDER BY code DESC",
-      "SELECT * FROM events WHERE item = ? AND number = 2",
-      "SELECT a, b, c FROM events WHERE item = ? ORDER BY moment DESC LIMIT 3",
-      "SELECT moment, number FROM events WHERE item = ? AND moment > 40 ORDER BY moment LIMIT 2 OFFSET 1",
-      "SELECT number, b FROM events WHERE item = 5 ORDER BY number LIMIT ? % 5 - 1",
-      "SELECT number FROM events WHERE item = ? AND a IS NULL ORDER BY number LIMIT 1",
-      "SELECT o.a, i.id, i.b, k.c FROM owners o JOIN items i ON i.owner = o.id JOIN kinds k ON k.id = i.kind WHERE o.id = ? % 9 ORDER BY i.id",
-      "SELECT i.a, k.a, k.id FROM items i LEFT JOIN kinds k ON k.id = i.kind AND k.id < i.owner WHERE i.id = ?",
-      "SELECT i.c, e.c FROM items i JOIN events e ON e.item = i.id WHERE i.code = ? + 1000 ORDER BY e.number",
-      "SELECT b FROM items i WHERE id = ? AND NOT EXISTS (SELECT FROM events WHERE item = i.id AND number > 4)");
+  private static final List<String> QUERIES =
+      List.of(
+          "SELECT * FROM owners WHERE id = ?",
+          "SELECT c, a, a, id, b FROM items WHERE id = ?",
+          "SELECT id, b FROM items WHERE code = ? + 1000",
+          "SELECT id, a FROM items WHERE id IN (?, 3, 9) AND b IS NOT NULL ORDER BY id",
+          "SELECT id, 10 / (id % 4) FROM items WHERE id = ?",
+          "SELECT a, c FROM items WHERE owner = ? % 9 ORDER BY code DESC",
+          "SELECT * FROM events WHERE item = ? AND number = 2",
+          "SELECT a, b, c FROM events WHERE item = ? ORDER BY moment DESC LIMIT 3",
+          "SELECT moment, number FROM events WHERE item = ? AND moment > 40 ORDER BY moment LIMIT 2 OFFSET 1",
+          "SELECT number, b FROM events WHERE item = 5 ORDER BY number LIMIT ? % 5 - 1",
+          "SELECT number FROM events WHERE item = ? AND a IS NULL ORDER BY number LIMIT 1",
+          "SELECT o.a, i.id, i.b, k.c FROM owners o JOIN items i ON i.owner = o.id JOIN kinds k ON k.id = i.kind WHERE o.id = ? % 9 ORDER BY i.id",
+          "SELECT i.a, k.a, k.id FROM items i LEFT JOIN kinds k ON k.id = i.kind AND k.id < i.owner WHERE i.id = ?",
+          "SELECT i.c, e.c FROM items i JOIN events e ON e.item = i.id WHERE i.code = ? + 1000 ORDER BY e.number",
+          "SELECT b FROM items i WHERE id = ? AND NOT EXISTS (SELECT FROM events WHERE item = i.id AND number > 4)");
 
   private static TestCluster cluster;
 
-  private enum Route { DIRECT, PROGRAM, OPERATORS }
+  private enum Route {
+    DIRECT,
+    PROGRAM,
+    OPERATORS
+  }
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
@@ -83,17 +103,24 @@ class DirectQueryTest {
   @MethodSource("listSeeds")
   void allRoutesAgreeAcrossLayoutsAndSchemaChanges(int seed) throws Exception {
     Random random = new Random(seed);
-    try (Connection admin = cluster.connect(0); Connection client = cluster.connect(0)) {
+    try (Connection admin = cluster.connect(0);
+        Connection client = cluster.connect(0)) {
       // Named statements with binary results, or unnamed ones with text.
       client.unwrap(PGConnection.class).setPrepareThreshold(seed % 2 == 0 ? 1 : 0);
       createTables(admin, random);
       long initialCount = countDirectQueries();
       for (int phase = 0; phase < 4; phase++) {
-        TestCluster.executeSql(client, "DEALLOCATE ALL", "SET TimeZone = '" + (random.nextBoolean() ? "Asia/Kolkata" : "UTC") + "'");
+        TestCluster.executeSql(
+            client,
+            "DEALLOCATE ALL",
+            "SET TimeZone = '" + (random.nextBoolean() ? "Asia/Kolkata" : "UTC") + "'");
         for (int index = 0; index < 10 * QUERIES.size(); index++) {
           String sql = QUERIES.get(index % QUERIES.size());
           Integer key = random.nextInt(20) == 0 ? null : Integer.valueOf(random.nextInt(44));
-          assertThat(List.of(runQuery(client, Route.DIRECT, sql, key), runQuery(client, Route.PROGRAM, sql, key)))
+          assertThat(
+                  List.of(
+                      runQuery(client, Route.DIRECT, sql, key),
+                      runQuery(client, Route.PROGRAM, sql, key)))
               .as("%s with %s in phase %d", sql, key, phase)
               .containsOnly(runQuery(client, Route.OPERATORS, sql, key));
         }
@@ -105,14 +132,19 @@ class DirectQueryTest {
 
   @Test
   void preparedStatementFollowsSchemaChangesAndSettings() throws Exception {
-    try (Connection admin = cluster.connect(0); Connection client = cluster.connect(0)) {
+    try (Connection admin = cluster.connect(0);
+        Connection client = cluster.connect(0)) {
       client.unwrap(PGConnection.class).setPrepareThreshold(1);
-      TestCluster.executeSql(admin, "CREATE TABLE fees (id int PRIMARY KEY, low int, high int)", "INSERT INTO fees VALUES (1, 5, 9)",
+      TestCluster.executeSql(
+          admin,
+          "CREATE TABLE fees (id int PRIMARY KEY, low int, high int)",
+          "INSERT INTO fees VALUES (1, 5, 9)",
           "CREATE VIEW current_fees AS SELECT id, low AS fee FROM fees");
       String sql = "SELECT fee FROM current_fees WHERE id = ?";
       waitUntilDirect(client, sql);
 
-      TestCluster.executeSql(admin, "CREATE OR REPLACE VIEW current_fees AS SELECT id, high AS fee FROM fees");
+      TestCluster.executeSql(
+          admin, "CREATE OR REPLACE VIEW current_fees AS SELECT id, high AS fee FROM fees");
       assertThat(runQuery(client, Route.DIRECT, sql, 1)).isEqualTo("[[9]]");
 
       for (String setting : List.of("muro.confirm_reads = on", "muro.max_staleness = '1min'")) {
@@ -133,17 +165,45 @@ class DirectQueryTest {
 
   @Test
   void idleCancellationIsIgnoredAndTerminationIsNot() throws Exception {
-    try (Connection admin = cluster.connect(0); Connection client = cluster.connect(0)) {
-      TestCluster.executeSql(admin, "CREATE TABLE flags (id int PRIMARY KEY)", "INSERT INTO flags VALUES (1)");
+    try (Connection admin = cluster.connect(0);
+        Connection client = cluster.connect(0)) {
+      TestCluster.executeSql(
+          admin, "CREATE TABLE flags (id int PRIMARY KEY)", "INSERT INTO flags VALUES (1)");
       String sql = "SELECT id FROM flags WHERE id = ?";
       waitUntilDirect(client, sql);
       PGConnection session = client.unwrap(PGConnection.class);
 
       session.cancelQuery();
       assertThat(runQuery(client, Route.DIRECT, sql, 1)).isEqualTo("[[1]]");
-      assertThat(TestCluster.executeSql(admin, "SELECT state, query, pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = " + session.getBackendPID()))
+      assertThat(
+              TestCluster.executeSql(
+                  admin,
+                  "SELECT state, query, pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid = "
+                      + session.getBackendPID()))
           .containsExactly("idle|SELECT id FROM flags WHERE id = $1|t");
       assertThat(runQuery(client, Route.DIRECT, sql, 1)).isIn("57P01", "08006");
+    }
+  }
+
+  @Test
+  void revokedPrivilegeEndsDirectQueries() throws Exception {
+    try (Connection admin = cluster.connect(0);
+        Connection client = cluster.connect(0)) {
+      client.unwrap(PGConnection.class).setPrepareThreshold(1);
+      TestCluster.executeSql(
+          admin,
+          "CREATE TABLE pins (id int PRIMARY KEY)",
+          "CREATE ROLE clerk",
+          "GRANT SELECT ON pins TO clerk");
+      TestCluster.executeSql(client, "SET ROLE clerk");
+      String sql = "SELECT id FROM pins WHERE id = ?";
+      waitUntilDirect(client, sql);
+
+      TestCluster.executeSql(admin, "REVOKE SELECT ON pins FROM clerk");
+
+      for (int attempt = 0; attempt < 3; attempt++) {
+        assertThat(runQuery(client, Route.DIRECT, sql, 1)).isEqualTo("42501");
+      }
     }
   }
 
@@ -158,41 +218,68 @@ class DirectQueryTest {
     TestCluster.executeSql(admin, "DROP TABLE IF EXISTS events, items, owners, kinds");
     createTable(admin, random, "kinds", "id int PRIMARY KEY", "n", 4);
     createTable(admin, random, "owners", "id int PRIMARY KEY", "n", 8);
-    createTable(admin, random, "items", "id int PRIMARY KEY, owner int NOT NULL REFERENCES owners, kind int, code int UNIQUE",
-        "n, n % 8, nullif(n % 6, 5), 1040 - n", 40);
-    createTable(admin, random, "events", "item int NOT NULL REFERENCES items, number int, moment int, PRIMARY KEY (item, number)",
-        "CASE WHEN n < 200 THEN n % 37 ELSE 38 END, CASE WHEN n < 200 THEN n / 37 ELSE n END, n * 7 % 281", 280);
-    TestCluster.executeSql(admin, "CREATE INDEX ON items (owner)", "CREATE INDEX ON events (item, moment)");
+    createTable(
+        admin,
+        random,
+        "items",
+        "id int PRIMARY KEY, owner int NOT NULL REFERENCES owners, kind int, code int UNIQUE",
+        "n, n % 8, nullif(n % 6, 5), 1040 - n",
+        40);
+    createTable(
+        admin,
+        random,
+        "events",
+        "item int NOT NULL REFERENCES items, number int, moment int, PRIMARY KEY (item, number)",
+        "CASE WHEN n < 200 THEN n % 37 ELSE 38 END, CASE WHEN n < 200 THEN n / 37 ELSE n END, n * 7 % 281",
+        280);
+    TestCluster.executeSql(
+        admin, "CREATE INDEX ON items (owner)", "CREATE INDEX ON events (item, moment)");
   }
 
-  private static void createTable(Connection admin, Random random, String name, String keys, String keyValues, int rowCount) throws SQLException {
+  private static void createTable(
+      Connection admin, Random random, String name, String keys, String keyValues, int rowCount)
+      throws SQLException {
     StringBuilder columns = new StringBuilder(keys);
     StringBuilder values = new StringBuilder(keyValues);
     for (String column : List.of("a", "b", "c")) {
       List<String> type = TYPES.get(random.nextInt(TYPES.size()));
       columns.append(", %s %s".formatted(column, type.getFirst()));
-      values.append(", CASE WHEN n %% 5 <> %d THEN %s END".formatted(random.nextInt(5), type.getLast()));
+      values.append(
+          ", CASE WHEN n %% 5 <> %d THEN %s END".formatted(random.nextInt(5), type.getLast()));
     }
-    TestCluster.executeSql(admin, "CREATE TABLE %s (%s)".formatted(name, columns),
-        "INSERT INTO %s SELECT %s FROM generate_series(0, %d) n".formatted(name, values, rowCount - 1));
+    TestCluster.executeSql(
+        admin,
+        "CREATE TABLE %s (%s)".formatted(name, columns),
+        "INSERT INTO %s SELECT %s FROM generate_series(0, %d) n"
+            .formatted(name, values, rowCount - 1));
   }
 
   /** Makes hints wrong, leaves rows without a new column, and changes a table's layout. */
   private static void changeTables(Connection admin, Random random, int phase) throws SQLException {
     String table = TABLES.get(random.nextInt(TABLES.size()));
-    TestCluster.executeSql(admin,
+    TestCluster.executeSql(
+        admin,
         "UPDATE items SET owner = (owner + 1) % 8 WHERE id % 5 = " + phase,
-        "DELETE FROM events WHERE item = %d; DELETE FROM items WHERE id = %1$d".formatted(random.nextInt(40)),
+        "DELETE FROM events WHERE item = %d; DELETE FROM items WHERE id = %1$d"
+            .formatted(random.nextInt(40)),
         "ALTER TABLE %s ADD added%d text".formatted(table, phase));
     new RandomLayouts(cluster.getNode(0), admin, random)
-        .fragmentTable(cluster.getNode(0).getCatalog().findTable(TABLES.get((phase + 2) % TABLES.size())).orElseThrow());
+        .fragmentTable(
+            cluster
+                .getNode(0)
+                .getCatalog()
+                .findTable(TABLES.get((phase + 2) % TABLES.size()))
+                .orElseThrow());
     if (phase == 2) {
-      TestCluster.executeSql(admin, "ALTER TABLE events SET (column_groups = 'b', slice_column = moment, slice_bounds = '90, 180')");
+      TestCluster.executeSql(
+          admin,
+          "ALTER TABLE events SET (column_groups = 'b', slice_column = moment, slice_bounds = '90, 180')");
     }
   }
 
   /** Returns the rows or the SQLSTATE. */
-  private static String runQuery(Connection client, Route route, String sql, @Nullable Integer key) throws SQLException {
+  private static String runQuery(Connection client, Route route, String sql, @Nullable Integer key)
+      throws SQLException {
     client.setAutoCommit(route != Route.OPERATORS);
     try (PreparedStatement query = client.prepareStatement(sql)) {
       // A row limit in the Execute message needs a portal.
@@ -203,12 +290,14 @@ class DirectQueryTest {
       while (result.next()) {
         rows.add(new ArrayList<>());
         for (int column = 1; column <= result.getMetaData().getColumnCount(); column++) {
-          rows.getLast().add(switch (result.getObject(column)) {
-            case null -> "NULL";
-            case byte[] bytes -> Arrays.toString(bytes);
-            case Array array -> Arrays.toString((Object[]) array.getArray());
-            case Object value -> value.toString();
-          });
+          rows.getLast()
+              .add(
+                  switch (result.getObject(column)) {
+                    case null -> "NULL";
+                    case byte[] bytes -> Arrays.toString(bytes);
+                    case Array array -> Arrays.toString((Object[]) array.getArray());
+                    case Object value -> value.toString();
+                  });
         }
       }
       return rows.toString();
@@ -223,8 +312,12 @@ class DirectQueryTest {
   }
 
   private static long countDirectQueries() throws Exception {
-    try (InputStream page = URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/metrics").toURL().openStream()) {
-      return new String(page.readAllBytes(), StandardCharsets.UTF_8).lines()
+    try (InputStream page =
+        URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/metrics")
+            .toURL()
+            .openStream()) {
+      return new String(page.readAllBytes(), StandardCharsets.UTF_8)
+          .lines()
           .filter(line -> line.startsWith("muro_direct_queries_total"))
           .mapToLong(line -> (long) Double.parseDouble(line.substring(line.lastIndexOf(' '))))
           .sum();

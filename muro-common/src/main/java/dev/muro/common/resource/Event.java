@@ -15,8 +15,8 @@ public enum Event {
   LOOP_READS,
 
   /** A query was answered at its session, without a transaction or a wait. */
- DIRECT_QUERIES,
- /** A mirror had the rows of a round that would otherwise have asked another node. */
+  DIRECT_QUERIES,
+  /** A mirror had the rows of a round that would otherwise have asked another node. */
   MIRROR_HITS,
 
   /** A mirror lacked a row of such a round. */

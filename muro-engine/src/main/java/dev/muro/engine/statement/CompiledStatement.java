@@ -1,8 +1,4 @@
 package dev.muro.engine.statement;
-import dev.muro.types.RowSink;
-import dev.muro.common.resource.Event;
-import java.util.concurrent.Future;
-import dev.muro.raft.log.Entry;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
@@ -16,6 +12,7 @@ import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.MuroException;
+import dev.muro.common.resource.Event;
 import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -34,7 +31,9 @@ import dev.muro.sql.binder.routine.CallBinder;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn.Source;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowSink;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +42,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -368,7 +368,14 @@ public final class CompiledStatement implements PreparedStatement {
     }
     // The lease covers an execution that reads no key of a table, and so meets no fence.
     CompletableFuture<Long> version = services.leases().catalog().findRequiredVersion();
-    if (version.state() != Future.State.SUCCESS || version.resultNow() > schema.catalog().version()) {
+    if (version.state() != Future.State.SUCCESS
+        || version.resultNow() > schema.catalog().version()) {
+      return false;
+    }
+    try {
+      getRequirements().checkRole(CurrentRole.getId(evaluation), schema::catalog);
+    } catch (MuroException _) {
+      // A transaction repeats the denial, and writes it to the audit log.
       return false;
     }
     long startNanos = services.clock().getMonotonicNanos();

@@ -1,35 +1,43 @@
 package dev.muro.exec.program;
-import java.util.stream.Stream;
-import dev.muro.exec.plan.IndexAccess;
-import dev.muro.exec.operator.SortOperator;
-import dev.muro.exec.plan.PlanNode;
-import java.util.Set;
-import java.util.Comparator;
-import dev.muro.types.expr.ExpressionCompiler;
-import dev.muro.types.expr.Expression;
-import java.util.Objects;
-import dev.muro.types.expr.Evaluator;
-import dev.muro.exec.operator.scan.CompiledAccess;
+
 import dev.muro.catalog.Catalog;
+import dev.muro.exec.operator.RowLimitEvaluator;
+import dev.muro.exec.operator.SortOperator;
+import dev.muro.exec.operator.join.JoinMatcher;
+import dev.muro.exec.operator.scan.CompiledAccess;
+import dev.muro.exec.operator.scan.CompiledRead;
+import dev.muro.exec.plan.IndexAccess;
+import dev.muro.exec.plan.JoinSpecification;
+import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.table.read.CompiledSeek;
-import dev.muro.exec.operator.RowLimitEvaluator;
-import dev.muro.exec.operator.scan.CompiledRead;
-import java.util.List;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Evaluator;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionCompiler;
 import dev.muro.types.expr.Expressions;
-import org.jspecify.annotations.Nullable;
-import dev.muro.exec.operator.join.JoinMatcher;
-import dev.muro.exec.plan.JoinSpecification;
-import java.util.BitSet;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Compiles plan nodes to {@link ProgramStep}s, and defers each column that no expression uses. */
 record ProgramCompiler(Catalog catalog) {
   /** In place of the table column of a deferred value: the element is the value itself. */
   static final int DECODED = -1;
 
-  /** The functions that take little time and memory. A program checks for no cancellation. */
-  private static final Set<String> CHEAP_FUNCTIONS = Set.of("+", "-", "*", "/", "%", "abs", "lower", "upper", "now");
+  private static final int MAX_EXPRESSION_NODE_COUNT = 32;
+
+  /** The functions whose time is linear in the size of their arguments. */
+  private static final Set<String> LINEAR_FUNCTIONS =
+      Set.of("+", "-", "abs", "lower", "upper", "now");
+
+  /** These are quadratic only for numerics. */
+  private static final Set<String> MULTIPLICATIVE_OPERATORS = Set.of("*", "/", "%");
 
   /**
    * A step and the form of its rows.
@@ -41,12 +49,17 @@ record ProgramCompiler(Catalog catalog) {
 
   private record CompiledLookup(TableLookup lookup, List<Integer> storedColumns) {}
 
-  /** Returns null if {@code node} needs operators. The outputs in {@code decoded} are not deferred. */
+  /**
+   * Returns null if {@code node} needs operators. The outputs in {@code decoded} are not deferred.
+   */
   @Nullable Compiled compileNode(PlanNode node, BitSet decoded) {
     return switch (node) {
       case PlanNode.IndexSeek seek -> {
-        CompiledLookup table = compileLookup(seek.read(), seek.access(), seek.access().reverse(), decoded);
-        yield table == null || seek.isUnorderedScan() ? null : new Compiled(table.lookup()::seekRows, table.storedColumns());
+        CompiledLookup table =
+            compileLookup(seek.read(), seek.access(), seek.access().reverse(), decoded);
+        yield table == null || seek.isUnorderedScan()
+            ? null
+            : new Compiled(table.lookup()::seekRows, table.storedColumns());
       }
       case PlanNode.LookupJoin join -> compileJoin(join, decoded);
       case PlanNode.Project project -> compileProject(project, decoded);
@@ -57,40 +70,73 @@ record ProgramCompiler(Catalog catalog) {
     };
   }
 
-  private @Nullable CompiledLookup compileLookup(TableRead read, IndexAccess access, boolean reverse, BitSet decoded) {
+  private @Nullable CompiledLookup compileLookup(
+      TableRead read, IndexAccess access, boolean reverse, BitSet decoded) {
     boolean hasCheapKeys = streamExpressions(access).allMatch(ProgramCompiler::isCheap);
-    if (read.forUpdate() || !hasCheapKeys || !isCheap(read.filter()) || access.keys().size() > CompiledSeek.MAX_ROW_COUNT
+    if (read.forUpdate()
+        || !hasCheapKeys
+        || !isCheap(read.filter())
+        || access.keys().size() > CompiledSeek.MAX_ROW_COUNT
         || read.outputColumns().contains(read.table().columns().size())) {
       return null;
     }
     BitSet decodedColumns = Expressions.getReferencedColumns(read.filter());
     decoded.stream().forEach(output -> decodedColumns.set(read.outputColumns().get(output)));
     CompiledRead compiled = new CompiledRead(read, access.index(), reverse);
-    CompiledSeek seek = CompiledSeek.compile(catalog, compiled.getUnprunedScan(), access.keys().isEmpty() ? 0 : access.keys().getFirst().size(), decodedColumns);
-    return seek == null ? null : new CompiledLookup(
-        new TableLookup(new CompiledAccess(access), seek, compiled, !read.filter().equals(Expression.Constant.TRUE)),
-        read.outputColumns().stream().map(column -> seek.isDeferred(column) ? column : DECODED).toList());
+    CompiledSeek seek =
+        CompiledSeek.compile(
+            catalog,
+            compiled.getUnprunedScan(),
+            access.keys().isEmpty() ? 0 : access.keys().getFirst().size(),
+            decodedColumns);
+    return seek == null
+        ? null
+        : new CompiledLookup(
+            new TableLookup(
+                new CompiledAccess(access),
+                seek,
+                compiled,
+                !read.filter().equals(Expression.Constant.TRUE)),
+            read.outputColumns().stream()
+                .map(column -> seek.isDeferred(column) ? column : DECODED)
+                .toList());
   }
 
   private @Nullable Compiled compileJoin(PlanNode.LookupJoin join, BitSet decoded) {
     JoinSpecification specification = join.specification();
     BitSet pairColumns = Expressions.getReferencedColumns(specification.residual());
     decoded.stream().forEach(output -> pairColumns.set(specification.outputColumns().get(output)));
-    streamExpressions(join.access()).map(Expressions::getReferencedColumns).forEach(pairColumns::or);
- int probeWidth = specification.probeWidth();
+    streamExpressions(join.access())
+        .map(Expressions::getReferencedColumns)
+        .forEach(pairColumns::or);
+    int probeWidth = specification.probeWidth();
     Compiled probe = compileNode(join.probe(), pairColumns.get(0, probeWidth));
-    CompiledLookup build = compileLookup(join.read(), join.access(), false, pairColumns.get(probeWidth, probeWidth + specification.buildWidth()));
+    CompiledLookup build =
+        compileLookup(
+            join.read(),
+            join.access(),
+            false,
+            pairColumns.get(probeWidth, probeWidth + specification.buildWidth()));
     if (probe == null || build == null || !isCheap(specification.residual())) {
       return null;
     }
     JoinMatcher.Factory matcher = new JoinMatcher.Factory(specification);
     return new Compiled(
         (execution, evaluation, _) -> {
-          List<@Nullable Object[]> rows = probe.step().computeRows(execution, evaluation, Long.MAX_VALUE);
-          return rows == null ? null : build.lookup().joinRows(rows, new JoinMatcher(matcher, evaluation), execution, evaluation);
+          List<@Nullable Object[]> rows =
+              probe.step().computeRows(execution, evaluation, Long.MAX_VALUE);
+          return rows == null
+              ? null
+              : build
+                  .lookup()
+                  .joinRows(rows, new JoinMatcher(matcher, evaluation), execution, evaluation);
         },
         specification.outputColumns().stream()
-            .map(column -> column < probeWidth ? probe.storedColumns().get(column) : build.storedColumns().get(column - probeWidth))
+            .map(
+                column ->
+                    column < probeWidth
+                        ? probe.storedColumns().get(column)
+                        : build.storedColumns().get(column - probeWidth))
             .toList());
   }
 
@@ -103,10 +149,13 @@ record ProgramCompiler(Catalog catalog) {
       }
     }
     Compiled input = compileNode(project.input(), inputColumns);
-    if (input == null || expressions.size() > ReadProgram.MAX_COLUMN_COUNT || !expressions.stream().allMatch(ProgramCompiler::hasSmallResult)) {
+    if (input == null
+        || expressions.size() > ReadProgram.MAX_COLUMN_COUNT
+        || !expressions.stream().allMatch(ProgramCompiler::hasSmallResult)) {
       return null;
     }
-    Evaluator[] evaluators = expressions.stream().map(ExpressionCompiler::compile).toArray(Evaluator[]::new);
+    Evaluator[] evaluators =
+        expressions.stream().map(ExpressionCompiler::compile).toArray(Evaluator[]::new);
     return new Compiled(
         (execution, evaluation, rowLimit) -> {
           List<@Nullable Object[]> rows = input.step().computeRows(execution, evaluation, rowLimit);
@@ -120,7 +169,11 @@ record ProgramCompiler(Catalog catalog) {
           return rows;
         },
         expressions.stream()
-            .map(expression -> expression instanceof Expression.ColumnReference column ? input.storedColumns().get(column.index()) : DECODED)
+            .map(
+                expression ->
+                    expression instanceof Expression.ColumnReference column
+                        ? input.storedColumns().get(column.index())
+                        : DECODED)
             .toList());
   }
 
@@ -134,7 +187,8 @@ record ProgramCompiler(Catalog catalog) {
     Evaluator condition = ExpressionCompiler.compile(filter.condition());
     return new Compiled(
         (execution, evaluation, _) -> {
-          List<@Nullable Object[]> rows = input.step().computeRows(execution, evaluation, Long.MAX_VALUE);
+          List<@Nullable Object[]> rows =
+              input.step().computeRows(execution, evaluation, Long.MAX_VALUE);
           if (rows != null) {
             rows.removeIf(row -> !condition.isTrue(row, evaluation));
           }
@@ -148,20 +202,26 @@ record ProgramCompiler(Catalog catalog) {
     sort.keys().forEach(key -> inputColumns.set(key.columnIndex()));
     Compiled input = compileNode(sort.input(), inputColumns);
     Comparator<@Nullable Object[]> comparator = SortOperator.createComparator(sort.keys());
-    return input == null ? null : new Compiled(
-        (execution, evaluation, _) -> {
-          List<@Nullable Object[]> rows = input.step().computeRows(execution, evaluation, Long.MAX_VALUE);
-          if (rows != null) {
-            rows.sort(comparator);
-          }
-          return rows;
-        },
-        input.storedColumns());
+    return input == null
+        ? null
+        : new Compiled(
+            (execution, evaluation, _) -> {
+              List<@Nullable Object[]> rows =
+                  input.step().computeRows(execution, evaluation, Long.MAX_VALUE);
+              if (rows != null) {
+                rows.sort(comparator);
+              }
+              return rows;
+            },
+            input.storedColumns());
   }
 
   private @Nullable Compiled compileLimit(PlanNode.Limit node, BitSet decoded) {
     Compiled input = compileNode(node.input(), decoded);
-    if (input == null || node.isPartial() || !isCheap(node.limit().count()) || !isCheap(node.limit().offset())) {
+    if (input == null
+        || node.isPartial()
+        || !isCheap(node.limit().count())
+        || !isCheap(node.limit().offset())) {
       return null;
     }
     RowLimitEvaluator limit = new RowLimitEvaluator(node.limit());
@@ -169,26 +229,52 @@ record ProgramCompiler(Catalog catalog) {
         (execution, evaluation, _) -> {
           long end = limit.evaluateInputRowCount(evaluation);
           long start = limit.evaluateOffset(evaluation);
-          List<@Nullable Object[]> rows = start == end ? new ArrayList<>() : input.step().computeRows(execution, evaluation, end);
+          List<@Nullable Object[]> rows =
+              start == end
+                  ? new ArrayList<>()
+                  : input.step().computeRows(execution, evaluation, end);
           return rows == null || (start == 0 && end >= rows.size())
               ? rows
-              : new ArrayList<>(rows.subList((int) Math.min(start, rows.size()), (int) Math.min(end, rows.size())));
+              : new ArrayList<>(
+                  rows.subList(
+                      (int) Math.min(start, rows.size()), (int) Math.min(end, rows.size())));
         },
         input.storedColumns());
   }
 
   private static Stream<Expression> streamExpressions(IndexAccess access) {
-    return Stream.concat(access.keys().stream(),
-            Stream.of(access.lowerBound(), access.upperBound()).filter(Objects::nonNull).map(IndexAccess.Bound::values))
+    return Stream.concat(
+            access.keys().stream(),
+            Stream.of(access.lowerBound(), access.upperBound())
+                .filter(Objects::nonNull)
+                .map(IndexAccess.Bound::values))
         .flatMap(List::stream);
   }
 
   /** A computed string would need a memory account. */
   private static boolean hasSmallResult(Expression expression) {
-    return expression instanceof Expression.ColumnReference || (isCheap(expression) && !expression.type().kind().isLarge());
+    return expression instanceof Expression.ColumnReference
+        || (isCheap(expression) && !expression.type().kind().isLarge());
   }
 
+  /** A program checks for no cancellation, and may run on the node loop. */
   private static boolean isCheap(Expression expression) {
-    return !Expressions.containsNode(expression, node -> node instanceof Expression.Call call && !CHEAP_FUNCTIONS.contains(call.getName()));
+    List<Expression> nodes = new ArrayList<>();
+    Expressions.visit(expression, nodes::add);
+    return nodes.size() <= MAX_EXPRESSION_NODE_COUNT
+        && nodes.stream().allMatch(ProgramCompiler::isCheapNode);
+  }
+
+  private static boolean isCheapNode(Expression node) {
+    TypeKind kind = node.type().kind();
+    return switch (node) {
+      case Expression.Call call ->
+          LINEAR_FUNCTIONS.contains(call.getName())
+              || (MULTIPLICATIVE_OPERATORS.contains(call.getName()) && kind != TypeKind.NUMERIC);
+      case Expression.Cast cast ->
+          kind.hasSameRepresentation(cast.operand().type().kind())
+              || !(kind.isLarge() || cast.operand().type().kind().isLarge());
+      default -> true;
+    };
   }
 }

@@ -1,8 +1,9 @@
 package dev.muro.exec.program;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
+
 import dev.muro.table.read.SeekExecution;
 import dev.muro.types.EvaluationContext;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** One plan node of a {@link ReadProgram}, which computes all of its rows at once. Thread-safe. */
 @FunctionalInterface
@@ -12,5 +13,6 @@ interface ProgramStep {
    *
    * @param rowLimit the caller needs only this many first rows
    */
-  @Nullable List<@Nullable Object[]> computeRows(SeekExecution execution, EvaluationContext evaluation, long rowLimit);
+  @Nullable List<@Nullable Object[]> computeRows(
+      SeekExecution execution, EvaluationContext evaluation, long rowLimit);
 }

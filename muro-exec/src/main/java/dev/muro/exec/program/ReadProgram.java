@@ -1,24 +1,23 @@
 package dev.muro.exec.program;
+
 import dev.muro.catalog.Catalog;
-import dev.muro.txn.api.RoundReader;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.MuroException;
+import dev.muro.exec.operator.RowFailures;
+import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.plan.PlanNode;
-import dev.muro.common.BytesReader;
+import dev.muro.table.hint.KeyHints;
+import dev.muro.table.read.SeekExecution;
+import dev.muro.txn.api.RoundReader;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.ValueSink;
-import dev.muro.common.Futures;
-import dev.muro.common.Bytes;
 import dev.muro.types.RowCodec;
-import dev.muro.exec.operator.RowFailures;
+import dev.muro.types.RowSink;
+import dev.muro.types.ValueSink;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.types.RowSink;
-import dev.muro.exec.operator.Rows;
-import dev.muro.txn.api.KvReader;
-import dev.muro.table.hint.KeyHints;
-import dev.muro.common.MuroException;
-import dev.muro.table.read.SeekExecution;
-import java.util.BitSet;
 
 /**
  * A chain of seeks, lookup joins, filters, sorts and limits over a few rows. It has no effects, and
@@ -31,7 +30,8 @@ public final class ReadProgram {
   /** After an oversized execution, this many give up at once, which bounds the repeated reads. */
   private static final int SKIPPED_EXECUTION_COUNT = 16;
 
-  private static final long MAX_DECODED_BYTES = 512 << 10;
+  private static final long MAX_DECODED_BYTES = 256 << 10;
+  private static final int MAX_NODE_COUNT = 16;
 
   private final ProgramStep root;
 
@@ -48,18 +48,24 @@ public final class ReadProgram {
 
   /** Returns null if {@code root} is another kind of plan. */
   public static @Nullable ReadProgram compile(PlanNode root, Catalog catalog) {
-    ProgramCompiler.Compiled compiled = new ProgramCompiler(catalog).compileNode(root, new BitSet());
-    return compiled == null || compiled.storedColumns().size() > MAX_COLUMN_COUNT ? null : new ReadProgram(compiled);
+    ProgramCompiler.Compiled compiled =
+        root.countNodes() > MAX_NODE_COUNT
+            ? null
+            : new ProgramCompiler(catalog).compileNode(root, new BitSet());
+    return compiled == null || compiled.storedColumns().size() > MAX_COLUMN_COUNT
+        ? null
+        : new ReadProgram(compiled);
   }
 
   /**
    * Passes the result to {@code sink}, after all reads are validated. Returns false if the program
    * gives up, or if {@code sink} refuses a row.
    */
-  public boolean writeRows(RoundReader reader, KeyHints hints, EvaluationContext evaluation, RowSink sink) {
+  public boolean writeRows(
+      RoundReader reader, KeyHints hints, EvaluationContext evaluation, RowSink sink) {
     List<@Nullable Object[]> rows = computeRows(reader, hints, evaluation);
     for (int index = 0; rows != null && index < rows.size(); index++) {
-      sink.beginRow(storedColumns.length);
+      sink.beginRow();
       writeValues(rows.get(index), sink);
       if (!sink.endRow()) {
         return false;
@@ -68,9 +74,10 @@ public final class ReadProgram {
     return rows != null;
   }
 
-  /** Returns the result on {@code snapshot}, or null if the program gives up. Blocking. */
-  public @Nullable List<@Nullable Object[]> readRows(KvReader snapshot, KeyHints hints, EvaluationContext evaluation) {
-    List<@Nullable Object[]> rows = computeRows(requests -> Futures.await(snapshot.read(requests)), hints, evaluation);
+  /** Returns the result as decoded rows, or null if the program gives up. */
+  public @Nullable List<@Nullable Object[]> readRows(
+      RoundReader source, KeyHints hints, EvaluationContext evaluation) {
+    List<@Nullable Object[]> rows = computeRows(source, hints, evaluation);
     long sizeBytes = 0;
     for (int rowIndex = 0; rows != null && rowIndex < rows.size(); rowIndex++) {
       @Nullable Object[] row = rows.get(rowIndex);
@@ -78,7 +85,8 @@ public final class ReadProgram {
         if (storedColumns[index] != ProgramCompiler.DECODED && row[index] instanceof Bytes entry) {
           BytesReader reader = new BytesReader(entry);
           boolean isStored = storedColumns[index] < RowCodec.readValueCount(reader);
-          row[index] = isStored ? RowCodec.readValue(skipValues(reader, storedColumns[index])) : null;
+          row[index] =
+              isStored ? RowCodec.readValue(skipValues(reader, storedColumns[index])) : null;
         }
       }
       sizeBytes += MemoryAccount.estimateRowBytes(row);
@@ -89,7 +97,8 @@ public final class ReadProgram {
     return rows;
   }
 
-  private @Nullable List<@Nullable Object[]> computeRows(RoundReader reader, KeyHints hints, EvaluationContext evaluation) {
+  private @Nullable List<@Nullable Object[]> computeRows(
+      RoundReader reader, KeyHints hints, EvaluationContext evaluation) {
     if (remainingSkipCount > 0) {
       remainingSkipCount--;
       return null;
@@ -120,7 +129,9 @@ public final class ReadProgram {
       }
       BytesReader reader = new BytesReader(entry);
       int valueCount = RowCodec.readValueCount(reader);
-      for (int column = 0; index < storedColumns.length && row[index] == entry && storedColumns[index] >= column; index++) {
+      for (int column = 0;
+          index < storedColumns.length && row[index] == entry && storedColumns[index] >= column;
+          index++) {
         if (storedColumns[index] < valueCount) {
           RowCodec.transferValue(skipValues(reader, storedColumns[index] - column), sink);
           column = storedColumns[index] + 1;

@@ -1,23 +1,29 @@
 package dev.muro.exec.program;
-import dev.muro.table.read.IndexRange;
-import dev.muro.table.read.TableCursor;
-import dev.muro.types.EvaluationContext;
-import dev.muro.table.read.CompiledSeek;
+
 import dev.muro.exec.operator.RowBatch;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import dev.muro.exec.operator.scan.CompiledRead;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.join.JoinMatcher;
-import dev.muro.table.read.SeekExecution;
 import dev.muro.exec.operator.scan.CompiledAccess;
+import dev.muro.exec.operator.scan.CompiledRead;
+import dev.muro.table.read.CompiledSeek;
+import dev.muro.table.read.IndexRange;
+import dev.muro.table.read.SeekExecution;
+import dev.muro.table.read.TableCursor;
+import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The seek of an index, with the filter and the output columns of its plan node. Thread-safe. */
 record TableLookup(CompiledAccess access, CompiledSeek seek, CompiledRead read, boolean hasFilter) {
   /** Implements {@link ProgramStep} for an index seek. */
-  @Nullable List<@Nullable Object[]> seekRows(SeekExecution execution, EvaluationContext evaluation, long rowLimit) {
-    List<TableCursor.Match> matches = readMatches(access.evaluateRanges(Rows.EMPTY, evaluation), hasFilter ? Long.MAX_VALUE : rowLimit, execution);
+  @Nullable List<@Nullable Object[]> seekRows(
+      SeekExecution execution, EvaluationContext evaluation, long rowLimit) {
+    List<TableCursor.Match> matches =
+        readMatches(
+            access.evaluateRanges(Rows.EMPTY, evaluation),
+            hasFilter ? Long.MAX_VALUE : rowLimit,
+            execution);
     if (matches == null) {
       return null;
     }
@@ -32,10 +38,16 @@ record TableLookup(CompiledAccess access, CompiledSeek seek, CompiledRead read, 
   }
 
   /** Returns the lookup join of {@code probeRows}, or null if the program gives up. */
-  @Nullable List<@Nullable Object[]> joinRows(List<@Nullable Object[]> probeRows, JoinMatcher matcher, SeekExecution execution, EvaluationContext evaluation) {
+  @Nullable List<@Nullable Object[]> joinRows(
+      List<@Nullable Object[]> probeRows,
+      JoinMatcher matcher,
+      SeekExecution execution,
+      EvaluationContext evaluation) {
     List<IndexRange> ranges = new ArrayList<>(probeRows.size());
     int[] rangeEnds = new int[probeRows.size()];
-    for (int index = 0; index < rangeEnds.length && ranges.size() <= CompiledSeek.MAX_ROW_COUNT; index++) {
+    for (int index = 0;
+        index < rangeEnds.length && ranges.size() <= CompiledSeek.MAX_ROW_COUNT;
+        index++) {
       ranges.addAll(access.evaluateRanges(probeRows.get(index), evaluation));
       rangeEnds[index] = ranges.size();
     }
@@ -47,7 +59,9 @@ record TableLookup(CompiledAccess access, CompiledSeek seek, CompiledRead read, 
     int position = 0;
     for (int index = 0; index < rangeEnds.length; index++) {
       boolean hasMatch = false;
-      for (; position < matches.size() && matches.get(position).getRangeIndex() < rangeEnds[index]; position++) {
+      for (;
+          position < matches.size() && matches.get(position).getRangeIndex() < rangeEnds[index];
+          position++) {
         @Nullable Object[] row = read.toOutputRow(matches.get(position).getRow(), evaluation);
         if (row != null) {
           hasMatch = matcher.joinPair(probeRows.get(index), hasMatch, row, output);
@@ -58,7 +72,8 @@ record TableLookup(CompiledAccess access, CompiledSeek seek, CompiledRead read, 
     return output.getRows();
   }
 
-  private @Nullable List<TableCursor.Match> readMatches(List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
+  private @Nullable List<TableCursor.Match> readMatches(
+      List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
     if (ranges.size() > CompiledSeek.MAX_ROW_COUNT) {
       execution.markOversized();
       return null;

@@ -1,8 +1,8 @@
 package dev.muro.pgwire.engine;
-import dev.muro.types.RowSink;
-import dev.muro.types.EvaluationContext;
 
 import dev.muro.common.MuroException;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowSink;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
@@ -52,8 +52,9 @@ public interface PreparedStatement {
   }
 
   /**
-   * Runs the statement as a whole transaction with fresh, leased reads, if that needs no wait. Otherwise
-   * it returns false, has had no effect, and the caller must discard the rows in {@code sink}.
+   * Runs the statement as a whole transaction with fresh, leased reads, if that needs no wait.
+   * Otherwise it returns false, has had no effect, and the caller must discard the rows in {@code
+   * sink}.
    */
   default boolean tryExecuteDirectly(EvaluationContext evaluation, RowSink sink) {
     return false;

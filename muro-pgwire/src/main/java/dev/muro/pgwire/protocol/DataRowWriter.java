@@ -1,16 +1,17 @@
 package dev.muro.pgwire.protocol;
+
+import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.types.DateTimes;
-import dev.muro.types.format.BinaryFormat;
-import java.nio.charset.StandardCharsets;
-import java.math.BigDecimal;
-import java.time.LocalDate;
-import dev.muro.types.format.TextFormat;
 import dev.muro.types.RowSink;
+import dev.muro.types.TypeKind;
+import dev.muro.types.format.BinaryFormat;
+import dev.muro.types.format.TextFormat;
+import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
+import java.time.LocalDate;
+import java.time.ZoneId;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import java.time.ZoneId;
-import dev.muro.types.TypeKind;
-import dev.muro.pgwire.engine.ResultColumn;
 
 /** Encodes DataRow messages. The frequent types are written without an intermediate object. */
 public final class DataRowWriter implements RowSink {
@@ -22,7 +23,12 @@ public final class DataRowWriter implements RowSink {
   private int columnIndex;
   private int rowCount;
 
-  DataRowWriter(MessageBuffer buffer, List<ResultColumn> columns, FormatCodes formats, ZoneId timeZone, int maxBufferedBytes) {
+  DataRowWriter(
+      MessageBuffer buffer,
+      List<ResultColumn> columns,
+      FormatCodes formats,
+      ZoneId timeZone,
+      int maxBufferedBytes) {
     this.buffer = buffer;
     this.columns = columns;
     this.formats = formats;
@@ -32,7 +38,7 @@ public final class DataRowWriter implements RowSink {
 
   /** Begins a row. Values beyond the result's columns, such as sort keys, are ignored. */
   @Override
-  public void beginRow(int valueCount) {
+  public void beginRow() {
     buffer.beginMessage('D').putShort(columns.size());
     columnIndex = 0;
   }
@@ -51,7 +57,7 @@ public final class DataRowWriter implements RowSink {
 
   /** Writes a whole row of decoded values. */
   public void writeRow(@Nullable Object[] row) {
-    beginRow(row.length);
+    beginRow();
     for (Object value : row) {
       appendValue(value);
     }
@@ -60,7 +66,9 @@ public final class DataRowWriter implements RowSink {
 
   /** Returns the kind of the next column if its format is binary, or else null. */
   private @Nullable TypeKind findBinaryKind() {
-    return columnIndex < columns.size() && formats.isBinary(columnIndex) ? columns.get(columnIndex).type().kind() : null;
+    return columnIndex < columns.size() && formats.isBinary(columnIndex)
+        ? columns.get(columnIndex).type().kind()
+        : null;
   }
 
   @Override
@@ -93,14 +101,16 @@ public final class DataRowWriter implements RowSink {
     if (findBinaryKind() == (hasTimeZone ? TypeKind.TIMESTAMPTZ : TypeKind.TIMESTAMP)) {
       appendFixedWidth(BinaryFormat.toPostgresMicros(epochMicros), Long.BYTES);
     } else {
-      appendEncoded(hasTimeZone ? DateTimes.toInstant(epochMicros) : DateTimes.toLocalDateTime(epochMicros));
+      appendEncoded(
+          hasTimeZone ? DateTimes.toInstant(epochMicros) : DateTimes.toLocalDateTime(epochMicros));
     }
   }
 
   @Override
   public void appendText(byte[] utf8, int offset, int length) {
     TypeKind kind = findBinaryKind();
-    if (columnIndex < columns.size() && (kind == null || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR)) {
+    if (columnIndex < columns.size()
+        && (kind == null || kind == TypeKind.TEXT || kind == TypeKind.VARCHAR)) {
       buffer.putInt(length).putBytes(utf8, offset, length);
       columnIndex++;
     } else {
@@ -124,9 +134,10 @@ public final class DataRowWriter implements RowSink {
     if (value == null) {
       buffer.putInt(-1);
     } else {
-      byte[] bytes = formats.isBinary(columnIndex)
-          ? BinaryFormat.encodeValue(value, columns.get(columnIndex).type())
-          : TextFormat.format(value, timeZone).getBytes(StandardCharsets.UTF_8);
+      byte[] bytes =
+          formats.isBinary(columnIndex)
+              ? BinaryFormat.encodeValue(value, columns.get(columnIndex).type())
+              : TextFormat.format(value, timeZone).getBytes(StandardCharsets.UTF_8);
       buffer.putInt(bytes.length).putBytes(bytes);
     }
     columnIndex++;

@@ -6,8 +6,6 @@ import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.sql.RaisedException;
 import dev.muro.sql.SqlSyntaxException;
 import dev.muro.types.SqlType;
-import dev.muro.types.format.BinaryFormat;
-import dev.muro.types.format.TextFormat;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
@@ -120,7 +118,8 @@ public final class MessageWriter {
   }
 
   /** Returns a writer of DataRow messages, which reports no room above {@code maxBufferedBytes}. */
-  public DataRowWriter createRowWriter(List<ResultColumn> columns, FormatCodes formats, ZoneId timeZone, int maxBufferedBytes) {
+  public DataRowWriter createRowWriter(
+      List<ResultColumn> columns, FormatCodes formats, ZoneId timeZone, int maxBufferedBytes) {
     return new DataRowWriter(buffer, columns, formats, timeZone, maxBufferedBytes);
   }
 

@@ -152,7 +152,7 @@ final class ClientStatement {
   }
 
   void recordExecution(AttemptOutcome currentAttempt) {
- hasRun = true;
+    hasRun = true;
     if (attempt == null || !attempt.isCommitted()) {
       attempt = currentAttempt;
     }
@@ -172,7 +172,9 @@ final class ClientStatement {
 
   /** Returns the engine's statement outside a transaction, or null if it must be prepared again. */
   @Nullable PreparedStatement findCurrentPrepared() {
-    return prepared != null && prepared.isCurrent() && getSessionPath().equals(preparedPath) ? prepared : null;
+    return prepared != null && prepared.isCurrent() && getSessionPath().equals(preparedPath)
+        ? prepared
+        : null;
   }
 
   /** Returns the engine's statement, prepared again if the schema or {@code path} has changed. */

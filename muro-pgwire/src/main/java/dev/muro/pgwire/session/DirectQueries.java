@@ -1,24 +1,33 @@
 package dev.muro.pgwire.session;
+
+import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.pgwire.protocol.DataRowWriter;
 import dev.muro.pgwire.protocol.FrontendMessage;
+import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.types.SqlType;
+import java.time.Instant;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.pgwire.protocol.DataRowWriter;
-import java.time.Instant;
-import dev.muro.pgwire.protocol.MessageWriter;
-import dev.muro.pgwire.engine.ResultColumn;
-import dev.muro.pgwire.engine.PreparedStatement;
 
 /**
- * Answers a query that is a whole transaction without a portal or an engine transaction, if the node
- * can do so at once. Otherwise the same steps run on the general path.
+ * Answers a query that is a whole transaction without a portal or an engine transaction, if the
+ * node can do so at once. Otherwise the same steps run on the general path.
  */
-record DirectQueries(MessageWriter writer, Batch batch, TransactionController transactions, PortalExecutor executor) {
+record DirectQueries(
+    MessageWriter writer,
+    Batch batch,
+    TransactionController transactions,
+    PortalExecutor executor) {
   /**
    * Runs the Execute message that follows the running {@code bind}, and a Describe between them.
    * Returns false, with the batch and the output unchanged, if they need the general path.
    */
-  boolean tryExecute(FrontendMessage.Bind bind, ClientStatement statement, List<SqlType> types, @Nullable Object[] parameters) {
+  boolean tryExecute(
+      FrontendMessage.Bind bind,
+      ClientStatement statement,
+      List<SqlType> types,
+      @Nullable Object[] parameters) {
     SessionState state = transactions.getState();
     int bindPosition = batch.getPosition();
     int executePosition = batch.getStepCount() - 2;
@@ -31,7 +40,10 @@ record DirectQueries(MessageWriter writer, Batch batch, TransactionController tr
     }
     PreparedStatement prepared = statement.findCurrentPrepared();
     List<ResultColumn> columns = statement.getResultColumns().orElse(null);
-    if (prepared == null || columns == null || !prepared.isReadOnly() || !prepared.getParameterTypes().equals(types)) {
+    if (prepared == null
+        || columns == null
+        || !prepared.isReadOnly()
+        || !prepared.getParameterTypes().equals(types)) {
       return false;
     }
     int outputBytes = writer.getBufferedBytes();
@@ -44,8 +56,14 @@ record DirectQueries(MessageWriter writer, Batch batch, TransactionController tr
     Instant startTime = transactions.getStartTime();
     executor.getTracker().recordStatement(state, startTime, startTime, statement.getText());
     executor.admitExecution(prepared);
-    DataRowWriter rows = writer.createRowWriter(columns, bind.resultFormats(), state.settings().getTimeZone(), PortalExecutor.MAX_BUFFERED_OUTPUT_BYTES);
-    if (!prepared.tryExecuteDirectly(statement.applyLiteralContext(executor.createContext(parameters, startTime)), rows)) {
+    DataRowWriter rows =
+        writer.createRowWriter(
+            columns,
+            bind.resultFormats(),
+            state.settings().getTimeZone(),
+            PortalExecutor.MAX_BUFFERED_OUTPUT_BYTES);
+    if (!prepared.tryExecuteDirectly(
+        statement.applyLiteralContext(executor.createContext(parameters, startTime)), rows)) {
       writer.truncate(outputBytes);
       batch.setPosition(bindPosition);
       return false;
@@ -60,8 +78,10 @@ record DirectQueries(MessageWriter writer, Batch batch, TransactionController tr
     return portalName.isEmpty()
         && (executePosition == bindPosition + 1
             || (executePosition == bindPosition + 2
-                && batch.getStep(bindPosition + 1) instanceof Step.Message(FrontendMessage.Describe describe)
-                && describe.isPortal() && describe.name().isEmpty()))
+                && batch.getStep(bindPosition + 1)
+                    instanceof Step.Message(FrontendMessage.Describe describe)
+                && describe.isPortal()
+                && describe.name().isEmpty()))
         && batch.getStep(executePosition) instanceof Step.Message(FrontendMessage.Execute execute)
         && execute.portalName().isEmpty()
         && execute.maxRowCount() <= 0

@@ -84,7 +84,7 @@ final class PortalExecutor {
     transactions.awaitAdmission(prepared);
   }
 
- ActivityTracker getTracker() {
+  ActivityTracker getTracker() {
     return tracker;
   }
 
@@ -194,7 +194,9 @@ final class PortalExecutor {
           writeRows(
               result,
               maxRowCount,
-              writer.createRowWriter(columns, portal.getResultFormats(), timeZone, MAX_BUFFERED_OUTPUT_BYTES)::writeRow);
+              writer.createRowWriter(
+                      columns, portal.getResultFormats(), timeZone, MAX_BUFFERED_OUTPUT_BYTES)
+                  ::writeRow);
       if (maxRowCount > 0 && rowCount == maxRowCount) {
         return null;
       }
@@ -236,7 +238,7 @@ final class PortalExecutor {
       return commands.execute(sessionStatement);
     }
     PreparedStatement prepared = portal.getCurrentPrepared();
- admitExecution(prepared);
+    admitExecution(prepared);
     EngineTransaction transaction =
         transactions.getOrBeginTransaction(portal.getStatement(), prepared);
     if (!prepared.isReadOnly()) {

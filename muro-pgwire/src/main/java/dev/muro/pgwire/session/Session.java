@@ -43,7 +43,7 @@ public final class Session {
   private final LongSupplier retainedSize;
   private final TransactionController transactions;
   private final PortalExecutor executor;
- private final DirectQueries directQueries;
+  private final DirectQueries directQueries;
 
   /** The settings as of the last ParameterStatus messages; null before the first. */
   private @Nullable Settings reportedSettings;
@@ -68,7 +68,8 @@ public final class Session {
     this.batch = new Batch(reader);
     this.transactions = new TransactionController(services, batch, objects, writer, settings);
     this.executor = new PortalExecutor(services, reader, writer, batch, objects, transactions);
- this.directQueries = new DirectQueries(writer, batch, transactions, executor); }
+    this.directQueries = new DirectQueries(writer, batch, transactions, executor);
+  }
 
   /** Cancels the running batch, if any, with {@code error}. Thread-safe. */
   public void cancel(MuroException error) {
@@ -430,7 +431,8 @@ public final class Session {
     if (directQueries.tryExecute(bind, statement, types, parameters)) {
       return;
     }
-    objects.addPortal(bind.portalName(),
+    objects.addPortal(
+        bind.portalName(),
         new Portal(
             objects.allocatePortalNumber(), statement, types, parameters, bind.resultFormats()));
     writer.writeEmptyMessage(EmptyMessage.BIND_COMPLETE);

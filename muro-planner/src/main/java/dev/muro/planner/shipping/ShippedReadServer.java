@@ -1,8 +1,4 @@
 package dev.muro.planner.shipping;
-import java.util.Map;
-import java.util.List;
-import dev.muro.table.hint.KeyHints;
-import dev.muro.exec.program.ReadProgram;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
@@ -19,13 +15,19 @@ import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.TaskHost;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.operator.memory.MemoryPool;
+import dev.muro.exec.program.ReadProgram;
+import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableReader;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.RoundReader;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowCodec;
 import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -36,11 +38,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs the reads that other gateways ship to this node, each on a thread and an adaptive snapshot
- * of its own. The result is right on any node, so a stale route costs only time. Thread-safe.
+ * Runs the reads that other gateways ship to this node, at once or else each on a thread and an
+ * adaptive snapshot of its own. The result is right on any node, so a stale route costs only time.
+ * Thread-safe.
  */
 public final class ShippedReadServer {
-  private record CompiledPlan(OperatorFactory root, @Nullable ReadProgram program, Catalog catalog) {}
+  private record CompiledPlan(
+      OperatorFactory root, @Nullable ReadProgram program, Catalog catalog) {}
 
   private static final Logger LOG = LoggerFactory.getLogger(ShippedReadServer.class);
   private static final int MAX_CACHED_PLAN_COUNT = 256;
@@ -74,6 +78,10 @@ public final class ShippedReadServer {
 
   /** Starts {@code request} without blocking. */
   public CompletableFuture<ShippedReadResponse> handleRequest(ShippedRead request) {
+    ShippedReadResponse direct = tryAnswerDirectly(request);
+    if (direct != null) {
+      return CompletableFuture.completedFuture(direct);
+    }
     if (!runningPermits.tryAcquire()) {
       return CompletableFuture.completedFuture(new ShippedReadResponse.Declined());
     }
@@ -83,6 +91,24 @@ public final class ShippedReadServer {
     } catch (RejectedExecutionException _) {
       runningPermits.release();
       return CompletableFuture.completedFuture(new ShippedReadResponse.Declined());
+    }
+  }
+
+  /** Runs the program of a cached plan on the calling thread, or returns null if it would wait. */
+  private @Nullable ShippedReadResponse tryAnswerDirectly(ShippedRead request) {
+    CompiledPlan plan = request.definition() == null ? findPlan(request) : null;
+    if (plan == null || plan.program() == null) {
+      return null;
+    }
+    try {
+      return tryRunProgram(
+          plan,
+          client.beginDirectSnapshot(plan.catalog().version()),
+          new StatementHints(node.hints(), request.hints()),
+          EvaluationContext.decode(request.evaluationContext()));
+    } catch (RuntimeException _) {
+      // The thread of the second attempt reports it.
+      return null;
     }
   }
 
@@ -117,7 +143,10 @@ public final class ShippedReadServer {
     }
     PlanDefinition definition = PlanDefinition.CODEC.decode(request.definition());
     CompiledPlan plan =
-        new CompiledPlan(PlanCompiler.compile(definition.root(), 0), ReadProgram.compile(definition.root(), definition.catalog()), definition.catalog());
+        new CompiledPlan(
+            PlanCompiler.compile(definition.root(), 0),
+            ReadProgram.compile(definition.root(), definition.catalog()),
+            definition.catalog());
     synchronized (plans) {
       plans.put(request.planDigest(), plan);
       if (plans.size() > MAX_CACHED_PLAN_COUNT) {
@@ -131,11 +160,13 @@ public final class ShippedReadServer {
     EvaluationContext evaluation = EvaluationContext.decode(request.evaluationContext());
     StatementHints hints = new StatementHints(node.hints(), request.hints());
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(plan.catalog().version())) {
-      ShippedReadResponse response = tryRunProgram(plan, snapshot, hints, evaluation);
+      ShippedReadResponse response =
+          tryRunProgram(plan, RoundReader.of(snapshot), hints, evaluation);
       if (response != null) {
         return response;
       }
-      while (true) { RecordingSnapshot recorder = new RecordingSnapshot(snapshot);
+      while (true) {
+        RecordingSnapshot recorder = new RecordingSnapshot(snapshot);
         try (MemoryAccount memory = new MemoryAccount(memoryPool)) {
           TableReader reader =
               new TableReader(plan.catalog(), recorder, hints)
@@ -152,10 +183,20 @@ public final class ShippedReadServer {
     }
   }
 
-  private static @Nullable ShippedReadResponse tryRunProgram(CompiledPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
-    RecordingSnapshot recorder = new RecordingSnapshot(snapshot);
+  private static @Nullable ShippedReadResponse tryRunProgram(
+      CompiledPlan plan, RoundReader snapshot, KeyHints hints, EvaluationContext evaluation) {
+    RoundRecorder recorder = new RoundRecorder();
+    RoundReader recorded =
+        requests -> {
+          List<ReadResult> results = snapshot.readRound(requests);
+          if (results != null) {
+            recorder.recordRound(requests, results);
+          }
+          return results;
+        };
     try {
-      List<@Nullable Object[]> rows = plan.program() == null ? null : plan.program().readRows(recorder, hints, evaluation);
+      List<@Nullable Object[]> rows =
+          plan.program() == null ? null : plan.program().readRows(recorded, hints, evaluation);
       if (rows == null) {
         return null;
       }

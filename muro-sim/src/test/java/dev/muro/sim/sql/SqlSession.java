@@ -39,6 +39,7 @@ final class SqlSession implements StatementContext {
   private final SqlNode node;
   private final Engine engine;
   private boolean allowsStaleReads;
+  private boolean triesDirectQuery;
   private Runnable earlierWait = () -> {};
   private final Cancellation cancellation = new Cancellation();
 
@@ -49,7 +50,9 @@ final class SqlSession implements StatementContext {
 
   /** Executes {@code statements} in one transaction. Blocks. */
   static Result runTransaction(SqlNode node, boolean readOnly, String... statements) {
-    return new SqlSession(node).runWithReplays(readOnly, true, List.of(statements));
+    SqlSession session = new SqlSession(node);
+    session.triesDirectQuery = readOnly && statements.length == 1;
+    return session.runWithReplays(readOnly, true, List.of(statements));
   }
 
   /** Executes {@code sql} after {@code earlierWait}, which counts towards its deadline. */
@@ -143,6 +146,18 @@ final class SqlSession implements StatementContext {
   private Result runWithReplays(boolean readOnly, boolean mayDefer, List<String> statements) {
     engine.startBatch(cancellation);
     earlierWait.run();
+    if (triesDirectQuery) {
+      PreparedStatement query =
+          engine.prepare(
+              SqlParser.parseWithText(statements.getFirst()).getFirst(),
+              List.of(),
+              SearchPath.DEFAULT);
+      Catalog catalog = node.getCatalog();
+      RowCollector rows = new RowCollector();
+      if (query.tryExecuteDirectly(getEvaluationContext(), rows)) {
+        return new Result(catalog, rows.getRows());
+      }
+    }
     EngineTransaction transaction = null;
     boolean defersChecks = mayDefer;
     for (int attempt = 1; ; attempt++) {

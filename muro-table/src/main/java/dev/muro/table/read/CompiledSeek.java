@@ -1,29 +1,30 @@
 package dev.muro.table.read;
+
 import dev.muro.catalog.Catalog;
-import dev.muro.common.Span;
-import java.util.Arrays;
-import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.IndexDescriptor;
-import dev.muro.table.IndexKeys;
-import dev.muro.types.KeyCodec;
 import dev.muro.catalog.StorageKeys;
-import dev.muro.txn.api.ReadResult;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
-import dev.muro.types.RowCodec;
-import dev.muro.txn.api.ReadRequest;
-import java.util.List;
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.BitSet;
-import java.util.ArrayList;
+import dev.muro.common.Span;
+import dev.muro.table.IndexKeys;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.types.KeyCodec;
+import dev.muro.types.RowCodec;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A seek of a few rows through one index, in at most two rounds. It gives up on a missing or wrong
  * hint, which {@link TableReader} can resolve. Thread-safe.
  *
- * <p>A row has an element for each column. That of a <em>deferred</em> column is not its value, but the
- * stored entry that contains it, so that the value can be copied without being decoded.
+ * <p>A row has an element for each column. That of a <em>deferred</em> column is not its value, but
+ * the stored entry that contains it, so that the value can be copied without being decoded.
  */
 public final class CompiledSeek {
   /** The most rows of one range, and the most ranges and rows of one seek. */
@@ -66,23 +67,32 @@ public final class CompiledSeek {
     boolean isHinted = isPoint && index.kind() == IndexDescriptor.Kind.GLOBAL;
     isCovering = !isHinted && index.coversColumns(table, scan.projection());
     ownKey = isHinted ? GlobalKeyCheck.compile(table, index) : null;
-    parent = index.requiredEqualityColumns() > 0 && keyLength > 0 ? catalog.findParent(table) : null;
+    parent =
+        index.requiredEqualityColumns() > 0 && keyLength > 0 ? catalog.findParent(table) : null;
     boolean hasHintedParent = parent != null && !parent.isKeyedByPrimaryKey();
-    parentKey = parent != null && hasHintedParent
-        ? GlobalKeyCheck.compile(parent, parent.findUniqueIndex(parent.primaryKey()).orElseThrow()) : null;
-    isSupported = isHinted == (ownKey != null) && hasHintedParent == (parentKey != null) && canLocateParts();
+    parentKey =
+        parent != null && hasHintedParent
+            ? GlobalKeyCheck.compile(
+                parent, parent.findUniqueIndex(parent.primaryKey()).orElseThrow())
+            : null;
+    isSupported =
+        isHinted == (ownKey != null) && hasHintedParent == (parentKey != null) && canLocateParts();
     if (!isCovering) {
       deferredColumns.or(scan.projection());
       deferredColumns.andNot(decodedColumns);
     }
-    parts = (readsParts ? table.layout().listGroups(scan.projection()) : List.of(0)).stream().map(this::createPart).toArray(Part[]::new);
+    parts =
+        (readsParts ? table.layout().listGroups(scan.projection()) : List.of(0))
+            .stream().map(this::createPart).toArray(Part[]::new);
   }
 
   /**
    * Returns the seek of ranges with {@code keyLength} equal values, or null if the table's layout
-   * needs more rounds than {@link TableReader} would. No column in {@code decodedColumns} is deferred.
+   * needs more rounds than {@link TableReader} would. No column in {@code decodedColumns} is
+   * deferred.
    */
-  public static @Nullable CompiledSeek compile(Catalog catalog, TableScan scan, int keyLength, BitSet decodedColumns) {
+  public static @Nullable CompiledSeek compile(
+      Catalog catalog, TableScan scan, int keyLength, BitSet decodedColumns) {
     CompiledSeek seek = new CompiledSeek(catalog, scan, keyLength, decodedColumns);
     return seek.isSupported ? seek : null;
   }
@@ -94,7 +104,8 @@ public final class CompiledSeek {
     if (!table.layout().isSliced()) {
       return isPoint || readsEntries();
     }
-    return readsEntries() && !table.isBeingRewritten()
+    return readsEntries()
+        && !table.isBeingRewritten()
         && index.columns().indexOf(table.layout().sliceColumn()) >= index.requiredEqualityColumns();
   }
 
@@ -120,14 +131,16 @@ public final class CompiledSeek {
   }
 
   /**
-   * Returns the first {@code rowLimit} rows of each of {@code ranges}, in the order of the ranges and
-   * then of the index, or null if it gives up.
+   * Returns the first {@code rowLimit} rows of each of {@code ranges}, in the order of the ranges
+   * and then of the index, or null if it gives up.
    */
-  public @Nullable List<TableCursor.Match> readRows(List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
+  public @Nullable List<TableCursor.Match> readRows(
+      List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
     List<ReadRequest> requests = new ArrayList<>(2 * ranges.size());
     OpenRange[] openRanges = new OpenRange[ranges.size()];
     for (int rangeIndex = 0; rangeIndex < openRanges.length; rangeIndex++) {
-      if (!openRange(ranges.get(rangeIndex), rangeIndex, rowLimit, execution, requests, openRanges)) {
+      if (!openRange(
+          ranges.get(rangeIndex), rangeIndex, rowLimit, execution, requests, openRanges)) {
         return null;
       }
     }
@@ -147,21 +160,30 @@ public final class CompiledSeek {
       }
       position += range.hintedKey() != null && ownKey == null ? 1 : 0;
       ReadResult result = results.get(position);
-      if ((result.resumeSpan() != null && result.rows().size() < rowLimit) || matches.size() + result.rows().size() > MAX_ROW_COUNT) {
+      if ((result.resumeSpan() != null && result.rows().size() < rowLimit)
+          || matches.size() + result.rows().size() > MAX_ROW_COUNT) {
         execution.markOversized();
         return null;
       }
       addMatches(range.rangeIndex(), results, position, matches, rowRequests);
       position += readsEntries() ? 1 : parts.length;
     }
-    return rowRequests.isEmpty() || fillRows(matches, execution.readRound(rowRequests)) ? matches : null;
+    return rowRequests.isEmpty() || fillRows(matches, execution.readRound(rowRequests))
+        ? matches
+        : null;
   }
 
   /**
    * Appends the requests of {@code range}, and sets its element of {@code openRanges} unless it is
    * empty. Returns false without a hint that it needs.
    */
-  private boolean openRange(IndexRange range, int rangeIndex, long rowLimit, SeekExecution execution, List<ReadRequest> requests, OpenRange[] openRanges) {
+  private boolean openRange(
+      IndexRange range,
+      int rangeIndex,
+      long rowLimit,
+      SeekExecution execution,
+      List<ReadRequest> requests,
+      OpenRange[] openRanges) {
     Bytes hintedKey = null;
     Bytes suffix = Bytes.EMPTY;
     if (ownKey != null) {
@@ -187,29 +209,42 @@ public final class CompiledSeek {
       requests.add(SeekExecution.createGet(StorageKeys.createKey(parent.id(), suffix)));
     }
     if (span != null) {
-      requests.add(new ReadRequest.Scan(span, scan.reverse(), Math.clamp(rowLimit, 1, MAX_ROW_COUNT), SeekExecution.MAX_READ_BYTES,
-          readsEntries() && !readsParts && !isCovering ? table.id() : ReadRequest.Scan.NO_ROWS));
+      requests.add(
+          new ReadRequest.Scan(
+              span,
+              scan.reverse(),
+              Math.clamp(rowLimit, 1, MAX_ROW_COUNT),
+              SeekExecution.MAX_READ_BYTES,
+              readsEntries() && !readsParts && !isCovering
+                  ? table.id()
+                  : ReadRequest.Scan.NO_ROWS));
     } else if (ownKey != null) {
       appendRowRequests(suffix, 0, requests);
     } else if (readsEntries() || !readsParts) {
       requests.add(SeekExecution.createGet(IndexKeys.encodePrefix(index, suffix, range.values())));
     } else {
-      appendRowRequests(StorageKeys.getSuffix(IndexKeys.encodePrefix(index, suffix, range.values())), 0, requests);
+      appendRowRequests(
+          StorageKeys.getSuffix(IndexKeys.encodePrefix(index, suffix, range.values())),
+          0,
+          requests);
     }
     return true;
   }
 
-  private static Bytes encodeParentKey(TableDescriptor parent, IndexDescriptor primaryIndex, IndexRange range) {
+  private static Bytes encodeParentKey(
+      TableDescriptor parent, IndexDescriptor primaryIndex, IndexRange range) {
     Object[] values = new Object[primaryIndex.columns().size()];
     for (int position = 0; position < values.length; position++) {
-      values[position] = range.values().get(parent.primaryKey().indexOf(primaryIndex.columns().get(position)));
+      values[position] =
+          range.values().get(parent.primaryKey().indexOf(primaryIndex.columns().get(position)));
     }
     return IndexKeys.encodePrefix(primaryIndex, Bytes.EMPTY, Arrays.asList(values));
   }
 
   private void appendRowRequests(Bytes suffix, int slice, List<ReadRequest> requests) {
     for (Part part : parts) {
-      int keySpaceId = readsParts ? table.layout().getKeySpaceId(slice, part.groupIndex()) : table.id();
+      int keySpaceId =
+          readsParts ? table.layout().getKeySpaceId(slice, part.groupIndex()) : table.id();
       requests.add(SeekExecution.createGet(StorageKeys.createKey(keySpaceId, suffix)));
     }
   }
@@ -220,7 +255,8 @@ public final class CompiledSeek {
     if (hintedKey == null) {
       return true;
     }
-    if (!Objects.requireNonNull(ownKey == null ? parentKey : ownKey).hasKey(firstResult, hintedKey)) {
+    if (!Objects.requireNonNull(ownKey == null ? parentKey : ownKey)
+        .hasKey(firstResult, hintedKey)) {
       return false;
     }
     execution.recordVerifiedSuffix(hintedKey, range.hintedSuffix());
@@ -231,11 +267,17 @@ public final class CompiledSeek {
    * Adds a match for each entry of the result at {@code position}. The row of an index entry stays
    * empty until {@link #fillRows} gets the results of {@code rowRequests}.
    */
-  private void addMatches(int rangeIndex, List<ReadResult> results, int position, List<TableCursor.Match> matches, List<ReadRequest> rowRequests) {
+  private void addMatches(
+      int rangeIndex,
+      List<ReadResult> results,
+      int position,
+      List<TableCursor.Match> matches,
+      List<ReadRequest> rowRequests) {
     List<KeyValue> entries = results.get(position).rows();
     for (int entryIndex = 0; entryIndex < entries.size(); entryIndex++) {
       KeyValue entry = entries.get(entryIndex);
-      @Nullable Object[] row = isCovering ? scan.decodeIndexEntry(entry) : new Object[table.columns().size()];
+      @Nullable Object[] row =
+          isCovering ? scan.decodeIndexEntry(entry) : new Object[table.columns().size()];
       matches.add(new TableCursor.Match(rangeIndex, row));
       if (!readsEntries()) {
         fillPart(parts[0], entry.value(), row);
@@ -243,7 +285,10 @@ public final class CompiledSeek {
           fillPart(parts[partIndex], results.get(position + partIndex).getValue(), row);
         }
       } else if (!isCovering) {
-        int slice = readsParts && table.layout().isSliced() ? PartLookup.findSlice(table, index, entry.key()) : 0;
+        int slice =
+            readsParts && table.layout().isSliced()
+                ? PartLookup.findSlice(table, index, entry.key())
+                : 0;
         appendRowRequests(entry.value(), slice, rowRequests);
       }
     }
@@ -256,7 +301,8 @@ public final class CompiledSeek {
       if (value == null && position % parts.length == 0) {
         return false;
       }
-      fillPart(parts[position % parts.length], value, matches.get(position / parts.length).getRow());
+      fillPart(
+          parts[position % parts.length], value, matches.get(position / parts.length).getRow());
     }
     return results != null;
   }
@@ -269,7 +315,9 @@ public final class CompiledSeek {
       RowCodec.decodeInto(value, part.decodedColumns(), row);
     }
     BitSet deferred = part.deferredColumns();
-    for (int column = deferred.nextSetBit(0); column >= 0; column = deferred.nextSetBit(column + 1)) {
+    for (int column = deferred.nextSetBit(0);
+        column >= 0;
+        column = deferred.nextSetBit(column + 1)) {
       row[column] = value;
     }
   }

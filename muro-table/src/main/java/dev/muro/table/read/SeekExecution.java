@@ -1,11 +1,12 @@
 package dev.muro.table.read;
-import dev.muro.txn.api.ReadResult;
+
 import dev.muro.common.Bytes;
-import dev.muro.txn.api.RoundReader;
+import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.RoundReader;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.table.hint.KeyHints;
 
 /** What the {@link CompiledSeek}s of one execution of a statement share. Not thread-safe. */
 public final class SeekExecution {

@@ -1,10 +1,11 @@
 package dev.muro.txn.gateway;
+
+import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.RoundReader;
-import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.protocol.Response;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import dev.muro.txn.protocol.Response;
 
 /**
  * A fresh snapshot whose rounds are all direct reads at this node. It never waits, and pins no
@@ -25,7 +26,8 @@ final class DirectSnapshot implements RoundReader {
 
   @Override
   public @Nullable List<ReadResult> readRound(List<ReadRequest> requests) {
-    Response.SnapshotRows rows = gateway.node().getDirectReader().tryReadLocally(requests, schemaVersion, timestamp);
+    Response.SnapshotRows rows =
+        gateway.node().getDirectReader().tryReadLocally(requests, schemaVersion, timestamp);
     if (rows == null) {
       return null;
     }

@@ -1,5 +1,4 @@
 package dev.muro.txn.gateway;
-import dev.muro.txn.api.RoundReader;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
@@ -8,6 +7,7 @@ import dev.muro.common.SpanSets;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.RoundReader;
 import dev.muro.txn.api.StatementAge;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.api.WorkloadObserver;

@@ -22,7 +22,8 @@ public interface DirectReader {
       Consumer<Response.@Nullable SnapshotRows> callback);
 
   /** As {@link #readOnCaller}, but calls no other node, and returns the rows or null. */
-  Response.@Nullable SnapshotRows tryReadLocally(List<ReadRequest> reads, long schemaVersion, long timestamp);
+  Response.@Nullable SnapshotRows tryReadLocally(
+      List<ReadRequest> reads, long schemaVersion, long timestamp);
 
   /**
    * Raises the node's clock to {@code timestamp}, so that this node can serve it directly. Confined

@@ -173,7 +173,7 @@ public final class BinaryFormat {
   }
 
   /** Converts microseconds since 1970 to those of the binary format. */
- public static long toPostgresMicros(long epochMicros) {
+  public static long toPostgresMicros(long epochMicros) {
     return DateTimes.isInfiniteMicros(epochMicros)
         ? epochMicros
         : epochMicros - EPOCH_OFFSET_MICROS;

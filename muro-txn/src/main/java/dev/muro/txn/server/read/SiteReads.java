@@ -69,7 +69,8 @@ public final class SiteReads implements DirectReader {
   }
 
   @Override
-  public Response.@Nullable SnapshotRows tryReadLocally(List<ReadRequest> reads, long schemaVersion, long timestamp) {
+  public Response.@Nullable SnapshotRows tryReadLocally(
+      List<ReadRequest> reads, long schemaVersion, long timestamp) {
     DirectRead read = new DirectRead(localReads, reads, schemaVersion, timestamp);
     if (!read.admitReads(/* usesMirrors= */ true)) {
       return null;
