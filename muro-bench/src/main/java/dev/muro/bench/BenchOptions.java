@@ -125,7 +125,7 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--load-connections",
-      description = "Parallel COPY connections. Default: 8, or 1 for one region.")
+      description = "Parallel COPY connections per loading site. Default: 8; 4 for the profile region; 1 with --site.")
   public @Nullable Integer loadConnectionCount;
 
   @Option(
@@ -135,7 +135,7 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--load-at-head-office",
-      description = "With --site, load all regions through the head office.")
+      description = "With --site or the profile region, load all regions through the head office.")
   boolean loadsAtHeadOffice;
 
   @Option(names = "--reload", description = "Drop the tables of an earlier run and load again.")
@@ -226,7 +226,7 @@ public final class BenchOptions implements Cloneable {
     }
     requireAtLeast("--connections", Objects.requireNonNullElse(connectionCount, 1), 1);
     requireAtLeast("--rate", getOperationsPerSecond(), 1);
-    requireAtLeast("--load-connections", getLoadConnectionCount(), 1);
+    requireAtLeast("--load-connections", getLoadConnectionCount(1), 1);
     if (siteName != null && (alternateAudits || scenario == Scenario.AUDITS)) {
       throw new IllegalArgumentException(
           "--alternate-audits and the audits scenario cannot run with --site");
@@ -242,9 +242,15 @@ public final class BenchOptions implements Cloneable {
     }
   }
 
-  int getLoadConnectionCount() {
-    return Objects.requireNonNullElse(
-        loadConnectionCount, siteName == null || loadsAtHeadOffice ? 8 : 1);
+  /** Returns whether a single generator loads each region through its own site, as with --site. */
+  boolean loadsThroughEachSite() {
+    return profile == Profile.REGION && !loadsAtHeadOffice;
+  }
+
+  /** Returns the connections for each of this process's {@code shareCount} shares. */
+  int getLoadConnectionCount(int shareCount) {
+    int localCount = shareCount == 1 ? 8 : 4;
+    return Objects.requireNonNullElse(loadConnectionCount, siteName == null || loadsAtHeadOffice ? localCount : 1);
   }
 
   int getSeconds() {

@@ -53,7 +53,8 @@ public final class Benchmark {
 
   private static @Nullable Double loadWholeBank(RunSetup setup)
       throws SQLException, InterruptedException {
-    return setup.loadBank(LoadShare.createWhole(setup.plan().schedule().siteCount()));
+    int siteCount = setup.plan().schedule().siteCount();
+    return setup.loadBank(setup.options().loadsThroughEachSite() ? LoadShare.createPerSite(siteCount) : List.of(LoadShare.createWhole(siteCount)));
   }
 
   private static BenchReport runPhases(RunSetup setup, LocalAccess localAccess)

@@ -64,14 +64,12 @@ record RunSetup(
     return getSiteName(plan.schedule().hotSiteIndex());
   }
 
-  /**
-   * Loads this process's {@code share}. Returns the time, or null if the data was already there.
-   */
-  @Nullable Double loadBank(LoadShare share) throws SQLException, InterruptedException {
+  /** Loads {@code shares} at once. Returns the time, or null if the data was already there. */
+  @Nullable Double loadBank(List<LoadShare> shares) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
-    if (!new BankLoader(
-            context.bank(), context.cluster(), share, options.getLoadConnectionCount(), output)
-        .loadIfAbsent(options.reload, this::applyLayoutMode)) {
+    int connectionCount = options.getLoadConnectionCount(shares.size());
+    List<BankLoader> loaders = shares.stream().map(share -> new BankLoader(context.bank(), context.cluster(), share, connectionCount, output)).toList();
+    if (!BankLoader.loadAllIfAbsent(loaders, options.reload, this::applyLayoutMode)) {
       output.println("load     skipped: the data is already there");
       return null;
     }

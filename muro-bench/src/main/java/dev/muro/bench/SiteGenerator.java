@@ -41,7 +41,7 @@ final class SiteGenerator {
     CompletableFuture<List<Audit>> audits = setup.createAudits();
     setup.output().println("join     waiting for the other sites of run " + runName);
     try (SiteBarrier barrier = SiteBarrier.join(cluster, runName, siteIndex)) {
-      Double loadSeconds = setup.loadBank(createLoadShare(setup, siteIndex, barrier));
+      Double loadSeconds = setup.loadBank(List.of(createLoadShare(setup, siteIndex, barrier)));
       BankState initialState = siteIndex == 0 ? setup.prepareRun() : null;
       long maxUpdateId =
           barrier.awaitStep("prepared", initialState == null ? 0 : initialState.findMaxUpdateId());

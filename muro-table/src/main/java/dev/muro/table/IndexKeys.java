@@ -21,13 +21,18 @@ public final class IndexKeys {
 
   private IndexKeys() {}
 
+  /** Gives {@code rows} consecutive keys from a random start, so a load writes sorted runs. */
   public static void generateKeys(TableDescriptor table, List<@Nullable Object[]> rows) {
     TableDescriptor keyed =
         table.shadow() != null && table.shadow().table().hasGeneratedKey()
             ? table.shadow().table()
             : table;
     if (keyed.hasGeneratedKey()) {
-      rows.forEach(row -> row[keyed.primaryKey().getFirst()] = UUID.randomUUID());
+      UUID start = UUID.randomUUID();
+      long lowBits = start.getLeastSignificantBits();
+      for (@Nullable Object[] row : rows) {
+        row[keyed.primaryKey().getFirst()] = new UUID(start.getMostSignificantBits(), lowBits++);
+      }
     }
   }
 

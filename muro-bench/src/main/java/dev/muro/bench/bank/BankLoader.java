@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.ExecutorCompletionService;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -134,6 +135,27 @@ public final class BankLoader {
     }
   }
 
+  /** Runs {@link #loadIfAbsent} of all {@code loaders} at once. The first failure ends them. */
+  public static boolean loadAllIfAbsent(List<BankLoader> loaders, boolean reload, SchemaListener listener)
+      throws SQLException, InterruptedException {
+    try (ExecutorService executor = Executors.newCachedThreadPool()) {
+      ExecutorCompletionService<Boolean> results = new ExecutorCompletionService<>(executor);
+      for (BankLoader loader : loaders) {
+        var _ = results.submit(() -> loader.loadIfAbsent(reload, listener));
+      }
+      try {
+        boolean loaded = false;
+        for (int index = 0; index < loaders.size(); index++) {
+          Future<Boolean> result = results.take();
+          loaded |= awaitWorker(result) && result.resultNow();
+        }
+        return loaded;
+      } finally {
+        executor.shutdownNow();
+      }
+    }
+  }
+
   /** Returns false if the bank is already loaded. */
   private boolean createSchemaIfAbsent(FailoverConnection connection, boolean reload)
       throws SQLException, InterruptedException {
@@ -218,11 +240,11 @@ public final class BankLoader {
 
   private void printProgress(TableSource table, long loadedRowCount, long startNanos) {
     progress.printf(
-        "load     %-12s %,12d of %,d rows, %,.0f rows/s%n",
+        "load     %-12s %,12d of %,d rows, %,.0f rows/s at %s%n",
         table.name(),
         loadedRowCount,
         table.rowCount(),
-        loadedRowCount * 1e9 / (System.nanoTime() - startNanos));
+        loadedRowCount * 1e9 / (System.nanoTime() - startNanos), cluster.sites().get(share.siteIndex()).name());
   }
 
   private static boolean awaitWorker(Future<?> worker) throws SQLException, InterruptedException {
@@ -233,6 +255,9 @@ public final class BankLoader {
       return false;
     } catch (ExecutionException e) {
       if (e.getCause() instanceof SQLException failure) {
+        throw failure;
+      }
+      if (e.getCause() instanceof RuntimeException failure) {
         throw failure;
       }
       throw new IllegalStateException("a load worker failed", e);
