@@ -330,9 +330,9 @@ class LargeTransactionTest {
         - BankWorkload.ACCOUNT_COUNT;
   }
 
-  /** Counts the records in section 8 of all groups. */
+  /** Counts the records in section 126 of all groups. */
   private static int countStagedChunks(KvCluster cluster, NodeId node) {
-    return countKeys(cluster, node, Bytes.of(3), key -> StoreKeys.decodeGroupKey(key).get(0) == 8);
+    return countKeys(cluster, node, Bytes.of(3), key -> StoreKeys.decodeGroupKey(key).get(0) == 126);
   }
 
   private static int countKeys(

@@ -66,6 +66,14 @@ public interface Store extends StoreReader, AutoCloseable {
   /** Opens a view for large scans, which must not evict hot blocks from the block cache. */
   StoreView openScanView();
 
+  /**
+   * Like {@link #openScanView}, but it may also see later batches. An open snapshot would make the
+   * store rewrite the files that a load adds meanwhile.
+   */
+  default StoreView openSamplingView() {
+    return openScanView();
+  }
+
   /** Makes every batch written before the call durable. Blocking. */
   void flush();
 

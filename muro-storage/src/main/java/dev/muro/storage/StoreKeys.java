@@ -23,6 +23,9 @@ public final class StoreKeys {
   public static final byte NEWEST_VERSION_SECTION = 4;
   public static final byte HISTORY_SECTION = 5;
 
+  /** The section byte and the key space. Keys that differ in these share no compacted file. */
+  public static final int PARTITION_PREFIX_LENGTH = 1 + Integer.BYTES;
+
   private static final byte NODE_SECTION = 1;
   private static final byte REPLICA_SECTION = 2;
   private static final byte GROUP_SECTION = 3;

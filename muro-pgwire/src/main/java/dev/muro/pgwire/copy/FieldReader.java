@@ -15,6 +15,7 @@ final class FieldReader {
 
   private final CopyOptions options;
   private final byte[] nullText;
+ private final ByteScanner scanner;
   private byte[] record = new byte[0];
   private int length;
 
@@ -23,6 +24,8 @@ final class FieldReader {
 
   FieldReader(CopyOptions options) {
     this.options = options;
+ char delimiter = options.delimiter();
+ scanner = options.csv() ? new ByteScanner(delimiter, delimiter, options.quote(), options.escape()) : new ByteScanner(delimiter, delimiter, '\\', '\\');
     this.nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
   }
 
@@ -59,8 +62,8 @@ final class FieldReader {
   private int unquoteCsvField() {
     char quote = options.quote();
     char escape = options.escape();
-    int end = position;
-    boolean isInQuotes = false;
+    int end = movePlainBytes(position);
+ boolean isInQuotes = false;
     while (position < length && (isInQuotes || record[position] != options.delimiter())) {
       byte current = record[position++];
       if (isInQuotes
@@ -72,23 +75,35 @@ final class FieldReader {
         isInQuotes = !isInQuotes;
       } else {
         record[end++] = current;
-      }
-    }
-    return end;
-  }
+ }
+ end = movePlainBytes(end);
+ }
+ return end;
+ }
 
   /** Advances to the delimiter and returns the end of the field's unescaped bytes. */
   private int unescapeTextField() {
-    int end = position;
-    while (position < length && record[position] != options.delimiter()) {
+    int end = movePlainBytes(position);
+ while (position < length && record[position] != options.delimiter()) {
       byte current = record[position++];
       if (current != '\\') {
         record[end++] = current;
       } else if (position < length) {
         record[end++] = (byte) readEscapeSequence();
       }
+      end = movePlainBytes(end);
     }
     return end;
+  }
+
+  /** Advances over bytes without a meaning, appends them at {@code end}, and returns the new end. */
+  private int movePlainBytes(int end) {
+    int count = position < length ? scanner.skipPlainBytes(record, position, length) - position : 0;
+    if (end < position) {
+      System.arraycopy(record, position, record, end, count);
+    }
+    position += count;
+    return end + count;
   }
 
   private int readEscapeSequence() {

@@ -1,5 +1,13 @@
 package dev.muro.schema.rewrite;
 
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
+import dev.muro.common.Futures;
+import dev.muro.txn.api.KvTransaction;
+import java.util.function.Supplier;
+import dev.muro.common.resource.BackgroundClass;
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.table.write.DeferredChecks;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -41,8 +49,13 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
   /** Each follower receives what a node writes, so this is about half of the slowest link. */
   private static final long MAX_BYTES_PER_SECOND = 6 << 20;
 
-  /** A worker pauses for a batch's duration divided by this, which lets queued tellers finish. */
-  private static final int PAUSE_DIVISOR = 4;
+  
+
+  /** Covers a round trip of 80 ms at 20 ms per batch. */
+  private static final int MAX_PENDING_COMMITS = 4;
+
+  /** A failure wastes the pending batches, so busy rows get one batch at a time. */
+  private static final Duration PIPELINE_SUSPENSION = Duration.ofSeconds(3);
 
   private final RewriteContext context;
 
@@ -57,6 +70,8 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
    * Halved after repeated conflicts, so that a batch can commit between the tellers of busy rows.
    */
   private volatile int batchRows;
+
+ private volatile long nextPipelineNanos = Long.MIN_VALUE;
 
   /** The suffixes that are left, or null, and the work so far. */
   private record PassProgress(@Nullable Span remainder, PassResult result) {}
@@ -117,10 +132,13 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         Catalog catalog = stored.catalog();
         TableBackfill backfill =
             new TableBackfill(catalog, catalog.getTable(tableId), request.pass());
-        progress =
-            request.pass().isReadOnly()
-                ? sumBatch(backfill, request.snapshotTimestamp(), progress)
-                : runBatch(backfill, createEvaluation(request), progress);
+        if (request.pass().isReadOnly()) {
+          progress = sumBatch(backfill, request.snapshotTimestamp(), progress);
+        } else if (context.getNowNanos() >= nextPipelineNanos) {
+          progress = runPipeline(backfill, () -> createEvaluation(request), progress, deadlineNanos);
+        } else {
+          progress = runBatch(backfill, createEvaluation(request), progress);
+        }
       } catch (StaleSchemaException e) {
         context.store().awaitVersion(e.getMinimumVersion());
       } catch (MuroException e) {
@@ -154,46 +172,103 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
       TableBackfill backfill, EvaluationContext evaluation, PassProgress before) {
     long startNanos = context.getNowNanos();
     Span suffixes = requireNonNull(before.remainder());
-    long version = backfill.catalog().version();
     Bytes end = findBatchEnd(backfill, suffixes);
-    int[] attemptCount = {0};
-    Transactions.Committed<TableBackfill.Batch> committed =
-        Transactions.runWithRetries(
-            context.client(),
-            version,
-            transaction -> {
-              // A second attempt is older than most tellers, and so usually commits.
-              batchRows =
-                  switch (++attemptCount[0]) {
-                    case 1 -> Math.min(maxBatchRows, batchRows + batchRows / 2 + 1);
-                    case 2 -> batchRows;
-                    default ->
-                        Math.max(Math.ceilDiv(maxBatchRows, MIN_BATCH_DIVISOR), batchRows / 2);
-                  };
-              return backfill.processBatch(
-                  transaction, evaluation, new Span(suffixes.start(), end), batchRows + 1);
-            });
+    Transactions.Committed<TableBackfill.Batch> committed = commitBatch(backfill, evaluation, new Span(suffixes.start(), end));
     TableBackfill.Batch batch = committed.value();
-    LOG.debug(
-        "a batch of {} wrote {} bytes in {} attempts and {} ms",
-        backfill.table().name(),
-        batch.writtenBytes(),
-        attemptCount[0],
-        (context.getNowNanos() - startNanos) / 1_000_000);
-    Bytes next = batch.remainder() == null ? end : batch.remainder().start();
-    boolean isLast = next.compareTo(suffixes.end()) >= 0;
-    if (!isLast) {
-      long elapsedNanos = context.getNowNanos() - startNanos;
-      long linkNanos =
-          Duration.ofSeconds(batch.writtenBytes()).dividedBy(MAX_BYTES_PER_SECOND).toNanos();
-      context.sleepFor(
-          Duration.ofNanos(Math.max(elapsedNanos / PAUSE_DIVISOR, linkNanos - elapsedNanos)));
-    }
-    return new PassProgress(
-        isLast ? null : new Span(next, suffixes.end()),
+    return new PassProgress(finishBatch(batch, end, suffixes, startNanos),
         before
             .result()
             .addResult(new PassResult(batch.writtenBytes(), committed.timestamp(), 0, null)));
+  }
+
+  /** Pauses after {@code batch}, which ends by {@code end}. Returns the rest of {@code suffixes}. */
+  private @Nullable Span finishBatch(TableBackfill.Batch batch, Bytes end, Span suffixes, long startNanos) {
+    Bytes next = batch.remainder() == null ? end : batch.remainder().start();
+    if (next.compareTo(suffixes.end()) >= 0) {
+      return null;
+    }
+    pauseAfterBatch(startNanos, batch.writtenBytes());
+    return new Span(next, suffixes.end());
+  }
+
+  /**
+   * Prepares batches while earlier ones commit, and leaves their unique keys to the commits. It
+   * returns the progress before the first failure, which {@link #runBatch} then retries or reports.
+   */
+  private PassProgress runPipeline(TableBackfill backfill, Supplier<EvaluationContext> evaluations, PassProgress before, long deadlineNanos) {
+    ArrayDeque<CompletableFuture<PassProgress>> commits = new ArrayDeque<>();
+    PassProgress progress = before;
+    Span unread = before.remainder();
+    try {
+      do {
+        if (unread != null) {
+          unread = startBatch(backfill, evaluations.get(), unread, commits);
+        }
+        if (context.getNowNanos() >= deadlineNanos) {
+          unread = null;
+        }
+        if (unread == null || commits.size() >= MAX_PENDING_COMMITS || commits.getFirst().isDone()) {
+          PassProgress step = Futures.await(commits.removeFirst());
+          progress = new PassProgress(step.remainder(), progress.result().addResult(step.result()));
+        }
+      } while (unread != null || !commits.isEmpty());
+    } catch (MuroException e) {
+      LOG.debug("a pipelined batch of {} failed: {}", backfill.table().name(), e.getSqlState());
+      suspendPipelining();
+    }
+    return progress;
+  }
+
+  /** Adds the commit of the first batch of {@code suffixes} to {@code commits}. Returns the rest. */
+  private @Nullable Span startBatch(TableBackfill backfill, EvaluationContext evaluation, Span suffixes, ArrayDeque<CompletableFuture<PassProgress>> commits) {
+    long startNanos = context.getNowNanos();
+    Bytes end = findBatchEnd(backfill, suffixes);
+    KvTransaction transaction = context.client().begin(backfill.catalog().version(), null);
+    CompletableFuture<Long> commit = null;
+    try {
+      TableBackfill.Batch batch = backfill.processBatch(transaction, evaluation, new Span(suffixes.start(), end), batchRows + 1, DeferredChecks.UNIQUE_KEYS);
+      commit = transaction.commit();
+      Span remainder = finishBatch(batch, end, suffixes, startNanos);
+      commits.add(commit.thenApply(timestamp -> new PassProgress(remainder, new PassResult(batch.writtenBytes(), timestamp, 0, null))));
+      return remainder;
+    } finally {
+      if (commit == null) {
+        transaction.rollback();
+      }
+    }
+  }
+
+  private void suspendPipelining() {
+    nextPipelineNanos = context.getNowNanos() + PIPELINE_SUSPENSION.toNanos();
+  }
+
+  private Transactions.Committed<TableBackfill.Batch> commitBatch(
+      TableBackfill backfill, EvaluationContext evaluation, Span suffixes) {
+    int[] attemptCount = {0};
+    return Transactions.runWithRetries(
+        context.client(),
+        backfill.catalog().version(),
+        transaction -> {
+          // A second attempt is older than most tellers, and so usually commits.
+          batchRows =
+              switch (++attemptCount[0]) {
+                case 1 -> Math.min(maxBatchRows, batchRows + batchRows / 2 + 1);
+                case 2 -> batchRows;
+                default -> Math.max(Math.ceilDiv(maxBatchRows, MIN_BATCH_DIVISOR), batchRows / 2);
+              };
+          if (attemptCount[0] > 1) {
+ suspendPipelining();
+}
+ return backfill.processBatch(transaction, evaluation, suffixes, batchRows + 1);
+        });
+  }
+
+  private void pauseAfterBatch(long startNanos, long writtenBytes) {
+    long elapsedNanos = context.getNowNanos() - startNanos;
+    boolean hasFollowers = context.directory().getLayout().getRoutes().stream().anyMatch(route -> route.descriptor().voters().size() > 1);
+    long linkNanos = hasFollowers ? Duration.ofSeconds(writtenBytes).dividedBy(MAX_BYTES_PER_SECOND).toNanos() : 0;
+    long budgetNanos = context.environment().controls().background().chargeWork(BackgroundClass.JOBS, elapsedNanos);
+    context.sleepFor(Duration.ofNanos(Math.max(budgetNanos, linkNanos - elapsedNanos)));
   }
 
   private PassProgress sumBatch(TableBackfill backfill, long timestamp, PassProgress before) {
@@ -207,7 +282,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
               .readBatch(snapshot, requireNonNull(before.remainder()), sum::add);
     }
     if (remainder != null) {
-      context.sleepFor(Duration.ofNanos((context.getNowNanos() - startNanos) / PAUSE_DIVISOR));
+      pauseAfterBatch(startNanos, 0);
     }
     return new PassProgress(
         remainder, before.result().addResult(new PassResult(0, 0, sum.sum(), null)));

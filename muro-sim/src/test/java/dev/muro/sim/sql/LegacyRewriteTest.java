@@ -20,7 +20,7 @@ class LegacyRewriteTest {
   void rewriteWithoutAJobRecordFinishes() {
     cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, branch int)");
     cluster.runStatement(
-        0, "INSERT INTO accounts SELECT n, n % 40 FROM generate_series(1, 4000) n");
+        0, "INSERT INTO accounts SELECT n, n % 40 FROM generate_series(1, 16000) n");
     var _ =
         cluster.submitTask(
             3, node -> SqlSession.runTransaction(node, false, "CREATE INDEX ON accounts (branch)"));
@@ -60,7 +60,7 @@ class LegacyRewriteTest {
 
     assertThat(listJobs()).extracting(JobRecord::state).containsExactly(JobState.SUCCEEDED);
     assertThat(cluster.runStatement(0, "SELECT id FROM accounts WHERE branch = 7").rows())
-        .hasSize(100);
+        .hasSize(400);
     assertThat(
             cluster
                 .await(

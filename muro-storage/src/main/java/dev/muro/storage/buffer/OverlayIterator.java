@@ -13,8 +13,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Merges buffered writes into an iteration over the store below them. */
 final class OverlayIterator implements StoreIterator {
-  /** A buffered write. A null value deletes its key, and a higher sequence overrides a lower. */
-  record Entry(Bytes key, @Nullable Bytes value, int sequence) {}
+  /** The write at {@code index} of {@code segment}. A higher sequence overrides a lower. */
+ record Entry(Bytes key, Segment segment, int index, int sequence) {}
 
   private final Comparator<Bytes> keyOrder;
   private final PriorityQueue<Entry> entries;
@@ -61,7 +61,7 @@ final class OverlayIterator implements StoreIterator {
         baseKey = null;
       }
       currentKey = entry.key();
-      bufferedValue = entry.value();
+      bufferedValue = entry.segment().getValue(entry.index());
     }
     return true;
   }

@@ -76,7 +76,7 @@ final class OverlayReader implements StoreReader {
     collectEntries(range, entries);
     return entries.stream()
         .mapToLong(
-            entry -> entry.value() == null ? 0 : entry.key().length() + entry.value().length())
+            entry -> entry.segment().getStoredBytes(entry.index()))
         .sum();
   }
 
@@ -93,7 +93,7 @@ final class OverlayReader implements StoreReader {
             index ->
                 entries.add(
                     new OverlayIterator.Entry(
-                        segment.getKey(index), segment.getValue(index), sequence)));
+                        segment.getKey(index), segment, index, sequence)));
       }
       if (!segment.getDeletedRanges().isEmpty()) {
         remaining = SpanSets.subtract(remaining, segment.getDeletedRanges());

@@ -1,5 +1,7 @@
 package dev.muro.storage.buffer;
 
+import java.util.ArrayList;
+import dev.muro.storage.StoreKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.PointWrites;
@@ -30,6 +32,9 @@ final class Segment implements NetWrites {
 
   /** Below the size at which G1 allocates an array outside the young generation. */
   static final int MAX_BYTES = 384 << 10;
+
+  /** The limit for a segment that gathers a load's wide rows for one table file. */
+  static final int MAX_LOAD_BYTES = 8 << 20;
 
   static final int NO_ENTRY = -1;
 
@@ -74,6 +79,14 @@ final class Segment implements NetWrites {
   /** The entries in key order, if the first batch alone exceeds {@link #MAX_ENTRY_COUNT}. */
   private final int @Nullable [] sortedIndexes;
 
+  /** The entries that a load has written, and whose key has no earlier entry. */
+  private final BitSet loadedEntries = new BitSet();
+
+  /** The positions in {@link #netIndexes} whose run the base has already. */
+  private final BitSet writtenPositions = new BitSet();
+
+  private final boolean isOversized;
+  private int loadedBytes;
   private volatile int entryCount;
 
   /** The order of {@link #visitWrites}, which follows the last append. */
@@ -95,7 +108,8 @@ final class Segment implements NetWrites {
     slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(2 * capacity - 1);
     slotMask = (1 << slotBits) - 1;
     slots = new AtomicIntegerArray(1 << slotBits);
-    data = new byte[Math.toIntExact(Math.max(planned.byteCount(), first.getSizeBytes()))];
+    isOversized = capacity > MAX_ENTRY_COUNT || first.getSizeBytes() > Math.max(MAX_BYTES, planned.byteCount() / 2);
+    data = new byte[Math.toIntExact(Math.max(isOversized ? 0 : planned.byteCount(), first.getSizeBytes()))];
     keyOffsets = new int[capacity + 1];
     valueOffsets = new int[capacity];
     deletions = new boolean[capacity];
@@ -131,7 +145,12 @@ final class Segment implements NetWrites {
 
   /** Returns whether the first batch exceeded a limit, so that no other can follow. */
   boolean isOversized() {
-    return sortedIndexes != null || data.length > MAX_BYTES;
+    return isOversized;
+  }
+
+  /** Returns whether it has extra room for a load. */
+  boolean isGathering() {
+    return !isOversized && data.length > MAX_BYTES;
   }
 
   boolean canAppend(WriteBatch batch) {
@@ -140,8 +159,23 @@ final class Segment implements NetWrites {
         && getSizeBytes() + batch.getSizeBytes() <= data.length;
   }
 
+  /** Returns whether it has enough loaded writes that its successor should gather them longer. */
+  private boolean isPartOfLoad() {
+    return loadedBytes >= Math.max(MAX_BYTES / 2, data.length / 8);
+  }
+
+  /** Returns the room of the successor of this segment, which is full. */
+  Capacity planCapacityAfterOverflow() {
+    return isPartOfLoad()
+        ? new Capacity(MAX_ENTRY_COUNT, Math.clamp((long) getSizeBytes() * MAX_ENTRY_COUNT / entryCount, MAX_BYTES, MAX_LOAD_BYTES))
+        : Capacity.MAX;
+  }
+
   /** Returns room for somewhat more than this segment holds. */
   Capacity planNextCapacity() {
+    if (isPartOfLoad()) {
+      return planCapacityAfterOverflow();
+    }
     return new Capacity(
         addHeadroom(entryCount, MAX_ENTRY_COUNT), addHeadroom(getSizeBytes(), MAX_BYTES));
   }
@@ -173,6 +207,9 @@ final class Segment implements NetWrites {
       }
       if (previousIndex != NO_ENTRY) {
         nextIndexes[previousIndex] = (short) index;
+      } else if (batch.isLoaded(writeIndex)) {
+        loadedEntries.set(index);
+        loadedBytes += getStoredBytes(index);
       }
       index++;
       slots.setRelease(slot, hash << slotBits | index);
@@ -193,6 +230,11 @@ final class Segment implements NetWrites {
 
   Bytes getKey(int index) {
     return Bytes.wrap(Arrays.copyOfRange(data, keyOffsets[index], valueOffsets[index]));
+  }
+
+  /** Returns the size of the key and the value, or 0 for a deletion. */
+  int getStoredBytes(int index) {
+    return deletions[index] ? 0 : keyOffsets[index + 1] - keyOffsets[index];
   }
 
   /** Returns null for a deletion. */
@@ -246,15 +288,79 @@ final class Segment implements NetWrites {
 
   @Override
   public int visitWrites(Visitor visitor) {
+    int[] indexes = getNetIndexes();
+    for (int position = writtenPositions.nextClearBit(0); position < indexes.length; position = writtenPositions.nextClearBit(position + 1)) {
+      visitEntry(indexes[position], visitor);
+    }
+    return indexes.length - writtenPositions.cardinality();
+  }
+
+  private void visitEntry(int index, Visitor visitor) {
+    visitor.visitWrite(data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);
+  }
+
+  private int[] getNetIndexes() {
     if (netIndexes == null) {
       netIndexes = sortedIndexes == null ? sortNetEntries() : sortedIndexes;
     }
-    int[] indexes = netIndexes;
-    for (int index : indexes) {
-      visitor.visitWrite(
-          data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);
+    return netIndexes;
+  }
+
+  @Override
+  public List<LoadedRun> findLoadedRuns(long minBytes) {
+    if (loadedBytes < minBytes) {
+      return List.of();
     }
-    return indexes.length;
+    int[] indexes = getNetIndexes();
+    List<LoadedRun> runs = new ArrayList<>();
+    for (int start = 0, end; start < indexes.length; start = Math.max(end, start + 1)) {
+      long runBytes = 0;
+      for (end = start; end < indexes.length && continuesRun(indexes[Math.max(start, end - 1)], indexes[end]); end++) {
+        runBytes += getStoredBytes(indexes[end]);
+      }
+      if (runBytes >= minBytes) {
+        runs.add(new Run(start, end));
+      }
+    }
+    runs.removeIf(run -> deletedRanges.stream().anyMatch(run.getRange()::overlaps));
+    return runs;
+  }
+
+  /** An entry that was appended earlier belongs to another load, with a gap before it. */
+  private boolean continuesRun(int previousIndex, int index) {
+    int prefixShift = Byte.SIZE * (Long.BYTES - StoreKeys.PARTITION_PREFIX_LENGTH);
+    return loadedEntries.get(index)
+        && nextIndexes[index] == 0
+        && index >= previousIndex
+        && (keyPrefixes[2 * index] ^ keyPrefixes[2 * previousIndex]) >>> prefixShift == 0;
+  }
+
+  /** The entries at a range of positions in {@link #netIndexes}. */
+  private final class Run implements LoadedRun {
+    private final int startPosition;
+    private final int endPosition;
+
+    Run(int startPosition, int endPosition) {
+      this.startPosition = startPosition;
+      this.endPosition = endPosition;
+    }
+
+    @Override
+    public Span getRange() {
+      return new Span(getKey(getNetIndexes()[startPosition]), getKey(getNetIndexes()[endPosition - 1]).successor());
+    }
+
+    @Override
+    public void visitWrites(Visitor visitor) {
+      for (int position = startPosition; position < endPosition; position++) {
+        visitEntry(getNetIndexes()[position], visitor);
+      }
+    }
+
+    @Override
+    public void markWritten() {
+      writtenPositions.set(startPosition, endPosition);
+    }
   }
 
   private int[] sortNetEntries() {

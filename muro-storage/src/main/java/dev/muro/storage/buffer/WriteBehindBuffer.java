@@ -36,6 +36,9 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
 
   private static final long MAX_BUFFERED_BYTES = 24 << 20;
 
+  /** A segment that gathers a load is written after this many times the usual delay. */
+  private static final int LOAD_DELAY_FACTOR = 10;
+
   private final StoreReader base;
   private final Consumer<NetWrites> baseWriter;
   private final long delayNanos;
@@ -47,8 +50,8 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   /** Oldest first. A segment is removed only after the base has it. Replaced under the monitor. */
   private volatile List<Segment> segments = List.of();
 
-  /** The last segment, while it accepts batches. Guarded by the monitor. */
-  private @Nullable Segment openSegment;
+  /** The last segment, while it accepts batches. Changed under the monitor. */
+  private volatile @Nullable Segment openSegment;
 
   /** For the successor of a segment that was written before it was full. Guarded by the monitor. */
   private Segment.Capacity nextCapacity = Segment.Capacity.MAX;
@@ -91,7 +94,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
     return failure != null
         || (batchBytes > Store.LARGE_BATCH_BYTES
             ? countBufferedBytes() <= LARGE_BATCH_LIMIT_BYTES
-            : segments.size() <= SMALL_BATCH_LIMIT_COUNT);
+            : segments.size() <= SMALL_BATCH_LIMIT_COUNT && countBufferedBytes() <= MAX_BUFFERED_BYTES - Segment.MAX_LOAD_BYTES);
   }
 
   /** Writes every batch that was applied before the call to the base. Blocking. */
@@ -184,13 +187,13 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
 
   /** Returns whether {@code batch} started a segment. */
   private synchronized boolean appendBatch(WriteBatch batch) {
-    if (openSegment != null && openSegment.canAppend(batch)) {
-      openSegment.appendWrites(batch);
+    Segment open = openSegment;
+ if (open != null && open.canAppend(batch)) { open.appendWrites(batch);
       return false;
     }
     Segment segment =
         new Segment(
-            batch, openSegment == null ? nextCapacity : Segment.Capacity.MAX, System.nanoTime());
+            batch, open == null ? nextCapacity : open.planCapacityAfterOverflow(), System.nanoTime());
     List<Segment> extended = new ArrayList<>(segments);
     extended.add(segment);
     segments = List.copyOf(extended);
@@ -198,10 +201,11 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
     return true;
   }
 
-  private long countBufferedBytes() {
+  /** Leaves out a segment that still gathers a load, which would otherwise keep that waiting. */
+ private long countBufferedBytes() {
     long byteCount = 0;
     for (Segment segment : segments) {
-      byteCount += segment.getCapacityBytes();
+      byteCount += segment.isGathering() && segment.equals(openSegment) ? 0 : segment.getCapacityBytes();
     }
     return byteCount;
   }
@@ -250,10 +254,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       long waitNanos =
           switch (current.size()) {
             case 0 -> Long.MAX_VALUE;
-            case 1 ->
-                current.getFirst().isOversized()
-                    ? 0
-                    : delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
+            case 1 -> current.getFirst().isOversized() ? 0 : (current.getFirst().isGathering() ? LOAD_DELAY_FACTOR : 1) * delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
             default -> 0;
           };
       if (waitNanos > 0) {

@@ -1,5 +1,6 @@
 package dev.muro.storage.mvcc;
 
+import dev.muro.storage.StoreView;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
@@ -81,13 +82,14 @@ public final class Mvcc {
     List<KeyValue> rows = new ArrayList<>();
     long newestTimestamp = 0;
     long byteCount = 0;
-    try (StoreIterator iterator =
+ try (HistoryCursor history = new HistoryCursor(reader, span); StoreIterator iterator =
         reader.openIterator(VersionCodec.getNewestRange(span), direction)) {
       while (iterator.next()) {
         Bytes key = VersionCodec.decodeNewestKey(iterator.getKey());
         Bytes newest = iterator.getValue();
         newestTimestamp = Math.max(newestTimestamp, VersionCodec.decodeTimestamp(newest));
-        Bytes value = resolveValue(reader, key, newest, timestamp);
+        Bytes value = direction == Direction.FORWARD && reader instanceof StoreView && timestamp > 0 && VersionChain.getOldestTimestamp(newest) > timestamp
+            ? history.findValue(key, timestamp) : resolveValue(reader, key, newest, timestamp);
         if (value != null) {
           rows.add(new KeyValue(key, value));
         }
@@ -120,6 +122,11 @@ public final class Mvcc {
    */
   public static void insert(WriteBatch batch, Bytes key, long timestamp, Bytes value) {
     batch.put(VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
+  }
+
+  /** Like {@link #insert}, as a {@link WriteBatch#putLoaded write of a load}. */
+  public static void insertLoaded(WriteBatch batch, Bytes key, long timestamp, Bytes value) {
+    batch.putLoaded(VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
   }
 
   /** Like {@link #put} with what {@code updater} makes of the newest value, if there is one. */

@@ -170,6 +170,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+ public StoreView openSamplingView() {
+ return store.openSamplingView();
+ }
+
+ @Override
   public void flush() {
     store.flush();
   }

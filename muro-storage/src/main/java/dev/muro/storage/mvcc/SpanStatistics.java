@@ -44,7 +44,7 @@ public final class SpanStatistics {
       return estimateBytes;
     }
     long scannedBytes = 0;
-    try (StoreView view = store.openScanView();
+    try (StoreView view = store.openSamplingView();
         StoreIterator iterator = view.openIterator(range, Direction.FORWARD)) {
       while (scannedBytes < 4 * EXACT_SCAN_BYTES && iterator.next()) {
         scannedBytes += iterator.getKey().length() + iterator.getValue().length();
@@ -62,7 +62,7 @@ public final class SpanStatistics {
     for (int index = 1; index <= count; index++) {
       quantiles.add(index / (count + 1.0));
     }
-    try (StoreView view = store.openScanView()) {
+    try (StoreView view = store.openSamplingView()) {
       Sampler sampler = new Sampler(store, view, 1.0 / (count + 1) / QUANTILE_TOLERANCE_DIVISOR);
       sampler.locateQuantiles(VersionCodec.getNewestRange(span), 0, 1, quantiles, 0);
       return sampler.keys.stream().distinct().map(VersionCodec::decodeNewestKey).toList();
@@ -85,11 +85,12 @@ public final class SpanStatistics {
     /** Finds {@code quantiles} in {@code range}, which holds the quantiles [low, high). */
     void locateQuantiles(Span range, double low, double high, List<Double> quantiles, int depth) {
       Bytes first = quantiles.isEmpty() ? null : findEndKey(range, Direction.FORWARD);
-      Bytes last = first == null ? null : findEndKey(range, Direction.REVERSE);
+      boolean isLeaf = first == null || high - low <= tolerance || depth >= MAX_BISECTION_DEPTH;
+ Bytes last = isLeaf ? first : findEndKey(range, Direction.REVERSE);
       if (first == null || last == null) {
         return;
       }
-      if (first.equals(last) || high - low <= tolerance || depth >= MAX_BISECTION_DEPTH) {
+      if (first.equals(last)) {
         keys.add(first);
         return;
       }

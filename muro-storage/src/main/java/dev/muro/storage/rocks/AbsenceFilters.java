@@ -1,9 +1,13 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.BytesWriter;
+import java.util.List;
+import java.util.function.Consumer;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.common.ThreadClass;
 import dev.muro.storage.Direction;
+import dev.muro.storage.KeyFilter;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
@@ -45,8 +49,7 @@ final class AbsenceFilters {
   private static final int MIN_FILTER_BYTES = 32 << 10;
   private static final int SAMPLE_ENTRY_COUNT = 256;
 
-  /** The section byte and the key space. */
-  private static final int PREFIX_LENGTH = 1 + Integer.BYTES;
+  private static final int PREFIX_LENGTH = StoreKeys.PARTITION_PREFIX_LENGTH;
 
   private static final class KeySpace {
     /** The miss that lowers it to 0 starts a build, which sets it again when it ends. */
@@ -93,13 +96,13 @@ final class AbsenceFilters {
   }
 
   /** Call it after RocksDB has {@code writes}, and before the buffer drops them. */
-  void recordWrites(NetWrites writes) {
+  void recordWrites(Consumer<NetWrites.Visitor> writes) {
     // Orders RocksDB's write before the reads of the filters.
     VarHandle.fullFence();
     if (countBytes() == 0) {
       return;
     }
-    writes.visitWrites(
+    writes.accept(
         (data, keyOffset, valueOffset, _, isDeletion) -> {
           KeyFilter filter = isDeletion ? null : findFilter(data, keyOffset, valueOffset);
           if (filter != null) {
@@ -108,9 +111,15 @@ final class AbsenceFilters {
         });
   }
 
-  /** Drops all filters, after keys have reached RocksDB in any other way. Their builds stop. */
-  void clear() {
-    keySpaces.values().forEach(space -> space.filter = null);
+  /** Drops the filters of {@code ranges}, which got keys in any other way. Their builds stop. */
+  void clearRanges(List<Span> ranges) {
+    keySpaces.forEach(
+        (id, space) -> {
+          Span range = Span.ofPrefix(new BytesWriter().writeByte(StoreKeys.NEWEST_VERSION_SECTION).writeInt(id).toBytes());
+          if (ranges.stream().anyMatch(range::overlaps)) {
+            space.filter = null;
+          }
+        });
   }
 
   /** Starts no further build, and stops the running one without waiting for it. */

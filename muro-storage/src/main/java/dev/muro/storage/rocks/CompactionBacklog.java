@@ -28,11 +28,15 @@ final class CompactionBacklog {
     if (nowNanos - nextMeasurementNanos >= 0) {
       nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
       isExcessive =
-          Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"))
+          countLevel0Files(database)
                   > MAX_LEVEL_0_FILE_COUNT
               || database.getLongProperty("rocksdb.estimate-pending-compaction-bytes")
                   > MAX_PENDING_BYTES;
     }
+  }
+
+  static int countLevel0Files(RocksDB database) throws RocksDBException {
+    return Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
   }
 
   /** Thread-safe. */

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.storage.StoreKeys;
 import dev.muro.common.resource.DescriptorShare;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
@@ -9,6 +10,7 @@ import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
 import org.rocksdb.Options;
+import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
 /** The tuning of RocksDB, and the native objects that it needs. */
 final class RocksOptions implements AutoCloseable {
@@ -33,14 +35,15 @@ final class RocksOptions implements AutoCloseable {
    * Scattered writes make each compaction of level 0 rewrite the whole next level, so its cost
    * falls with this count. Each file costs a read one more probe.
    */
-  private static final int LEVEL_0_FILE_COUNT = 8;
+  static final int LEVEL_0_FILE_COUNT = 8;
 
   /** RocksDB delays writes when all but one are waiting for a flush. */
   private static final int MAX_MEMTABLES = 5;
 
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
-  private final Options options;
+  private final SstPartitionerFixedPrefixFactory partitioner = new SstPartitionerFixedPrefixFactory(StoreKeys.PARTITION_PREFIX_LENGTH);
+private final Options options;
 
   RocksOptions(long blockCacheBytes) {
     // Index and filter blocks are charged to the cache, so memory does not grow with the data.
@@ -76,6 +79,8 @@ final class RocksOptions implements AutoCloseable {
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setAllowConcurrentMemtableWrite(false)
             .setTargetFileSizeBase(32 * MIB)
+ // No file then covers the end of a key space, where a load adds its own files.
+ .setSstPartitionerFactory(partitioner)
             .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
             .setMaxBytesForLevelBase(2 * LEVEL_0_FILE_COUNT * memtableBytes)
             // The last level holds most of the data, and the others are rewritten most often.
@@ -111,7 +116,8 @@ final class RocksOptions implements AutoCloseable {
   @Override
   public void close() {
     options.close();
-    bloomFilter.close();
+    partitioner.close();
+bloomFilter.close();
     blockCache.close();
   }
 }

@@ -1,5 +1,8 @@
 package dev.muro.table.rewrite;
 
+import java.util.Collection;
+import dev.muro.table.write.DeferredChecks;
+import dev.muro.common.Invariants;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -56,6 +59,9 @@ public final class ShadowWriter {
   private final ViolationFactory violations;
   private long writtenBytes;
 
+  /** The new keys whose absence the commit must check, or null if they are read first. */
+  private @Nullable Set<Bytes> uncheckedKeys;
+
   public ShadowWriter(
       Catalog catalog,
       long rewriteId,
@@ -109,10 +115,13 @@ public final class ShadowWriter {
   }
 
   /** As {@link #copyRows}, but a violation is final. */
-  void backfillRows(TableDescriptor table, List<@Nullable Object[]> rows) {
+  void backfillRows(TableDescriptor table, List<@Nullable Object[]> rows, DeferredChecks deferredChecks) {
+ uncheckedKeys = deferredChecks == DeferredChecks.NONE ? null : new HashSet<>();
     checkConstraints(table, rows, /* isUpdate= */ false);
     replaceEntries(table, List.of(), toCompleteShadowRows(table, rows), rows);
-  }
+ Invariants.check(uncheckedKeys == null || uncheckedKeys.isEmpty(), "an unchecked key was not written");
+ uncheckedKeys = null;
+}
 
   /** Fails with 23503 for a row without a parent, even if its statement has yet to write that. */
   private List<@Nullable Object[]> toCompleteShadowRows(
@@ -292,7 +301,7 @@ public final class ShadowWriter {
           .filter(oldEntries::contains)
           .map(KeyValue::key)
           .forEach(transaction::delete);
-      for (KeyValue stored : reader.lockEntries(newEntries.keySet())) {
+      for (KeyValue stored : lockNewEntries(newEntries.keySet())) {
         if (!stored.value().equals(newEntries.get(stored.key()))) {
           throw violations.createUniqueViolation(stored.key());
         }
@@ -336,9 +345,7 @@ public final class ShadowWriter {
             .distinct()
             .toList();
     TableScan scan = TableScan.ofWholeRows(form, true);
-    reader
-        .lockEntries(keys)
-        .forEach(entry -> owners.put(entry.key(), toOwner.apply(scan.decodeRow(entry))));
+    lockNewEntries(keys).forEach(entry -> owners.put(entry.key(), toOwner.apply(scan.decodeRow(entry))));
     Set<KeyValue> unstored =
         removed.stream()
             .map(toOwner)
@@ -358,6 +365,19 @@ public final class ShadowWriter {
 
   private void putEntry(Bytes key, Bytes value) {
     writtenBytes += key.length() + value.length();
-    transaction.put(key, value);
+    if (uncheckedKeys != null && uncheckedKeys.remove(key)) {
+      transaction.putIfAbsent(key, value);
+    } else {
+      transaction.put(key, value);
+    }
+  }
+
+  /** Returns the stored entries of {@code keys}, or none if the commit will check that. */
+  private List<KeyValue> lockNewEntries(Collection<Bytes> keys) {
+    if (uncheckedKeys == null) {
+      return reader.lockEntries(keys);
+    }
+    uncheckedKeys.addAll(keys);
+    return List.of();
   }
 }

@@ -104,6 +104,14 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
    */
   public Batch processBatch(
       KvTransaction transaction, EvaluationContext session, Span suffixes, int rowCount) {
+    return processBatch(transaction, session, suffixes, rowCount, DeferredChecks.NONE);
+  }
+
+  /**
+   * As above. With {@code deferredChecks}, the commit fails if a unique key of the shadow exists,
+   * even for the same row.
+   */
+  public Batch processBatch(KvTransaction transaction, EvaluationContext session, Span suffixes, int rowCount, DeferredChecks deferredChecks) {
     EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog);
     boolean updatesRows = pass == Pass.COPY && !table.listUnfilledColumns().isEmpty();
     TableWriter writer =
@@ -140,7 +148,7 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
       shadows.replaceRows(table, rows, rows);
     } else {
       try {
-        shadows.backfillRows(table, newRows);
+        shadows.backfillRows(table, newRows, deferredChecks);
       } catch (ConstraintViolationException e) {
         throw ViolationFactory.describeStoredRow(e);
       }

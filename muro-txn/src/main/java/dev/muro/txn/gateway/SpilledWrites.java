@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.storage.KeyFilter;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -35,6 +36,9 @@ final class SpilledWrites {
   /** The node loop's own write waits for a running one, so these are short. */
   private static final int MAX_BATCH_WRITE_COUNT = 256;
 
+  /** Lets 4% of the absent keys pass at 4 million keys. */
+  static final int FILTER_BYTES = 4 << 20;
+
   /** What is known about the writes of one key space. */
   private static final class KeySpace {
     Span coveringSpan;
@@ -52,6 +56,9 @@ final class SpilledWrites {
 
   /** By the start of the key space. */
   private final NavigableMap<Bytes, KeySpace> keySpaces = new TreeMap<>();
+
+  /** Has all keys. It spares each scattered insert a lookup in the store. */
+  private @Nullable KeyFilter keyFilter;
 
   private boolean discarded;
 
@@ -72,6 +79,16 @@ final class SpilledWrites {
     }
   }
 
+  /** Allocates {@link #FILTER_BYTES} for a filter of the keys. Call it before the first write. */
+  void createFilter() {
+    keyFilter = new KeyFilter(FILTER_BYTES / Long.BYTES);
+    keyFilter.markComplete();
+  }
+
+  long getHeapBytes() {
+    return keyFilter == null ? 0 : FILTER_BYTES;
+  }
+
   /** Adds {@code writes}, which are sorted by key and replace earlier writes of their keys. */
   synchronized void addWrites(List<Write> writes) {
     for (int start = 0; start < writes.size() && !discarded; start += MAX_BATCH_WRITE_COUNT) {
@@ -79,7 +96,7 @@ final class SpilledWrites {
       for (Write write :
           writes.subList(start, Math.min(writes.size(), start + MAX_BATCH_WRITE_COUNT))) {
         recordKey(write);
-        batch.put(prefix.concat(write.key()), encodeValue(write));
+        batch.putLoaded(prefix.concat(write.key()), encodeValue(write));
       }
       store.write(batch);
     }
@@ -90,7 +107,8 @@ final class SpilledWrites {
   }
 
   @Nullable Write findWrite(Bytes key) {
-    Bytes value = findKeySpace(key) == null ? null : store.get(prefix.concat(key));
+    boolean isAbsent = findKeySpace(key) == null || (keyFilter != null && keyFilter.excludesKey(key));
+ Bytes value = isAbsent ? null : store.get(prefix.concat(key));
     return value == null ? null : decodeWrite(key, value);
   }
 
@@ -154,6 +172,9 @@ final class SpilledWrites {
 
   private void recordKey(Write write) {
     Bytes key = write.key();
+ if (keyFilter != null) {
+ keyFilter.addKey(key);
+ }
     KeySpace keySpace =
         keySpaces.computeIfAbsent(
             PackedWrites.getKeySpace(key).start(), _ -> new KeySpace(Span.ofKey(key)));

@@ -26,6 +26,9 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   private static final int DELETION_FLAG = 2;
   private static final int KEY_SPACE_LENGTH = 4;
 
+ /** The flag byte and two lengths of up to 16 KiB. */
+ private static final int TYPICAL_HEADER_BYTES = 5;
+
   private final byte[] data;
 
   /** The offset of each write in {@link #data}, and then the end of the last. */
@@ -43,7 +46,7 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
 
   /** Packs {@code writes}, which are sorted by key. */
   public static PackedWrites pack(Collection<Write> writes) {
-    BytesWriter writer = new BytesWriter(writes.size() * 64);
+    BytesWriter writer = new BytesWriter(writes.stream().mapToInt(write -> write.getSizeBytes() + TYPICAL_HEADER_BYTES).sum());
     int[] offsets = new int[writes.size() + 1];
     int count = 0;
     for (Write write : writes) {
@@ -57,7 +60,7 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
           .writeBytes(value == null ? Bytes.EMPTY : value);
       offsets[++count] = writer.size();
     }
-    return new PackedWrites(writer.toBytes().unwrap(), offsets, 0, count);
+    return new PackedWrites(writer.getBuffer(), offsets, 0, count);
   }
 
   /** Joins {@code runs}, which are in key order and not empty. */
@@ -198,8 +201,11 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
     return new Span(getKey(0), getKey(size - 1).successor());
   }
 
-  /** Returns a copy in which the writes at {@code indexes} are inserts too. */
-  public PackedWrites markInserts(BitSet indexes) {
+  /** Returns a list in which the writes at {@code indexes} are inserts too. */
+ public PackedWrites markInserts(BitSet indexes) {
+ if (indexes.stream().allMatch(this::isInsert)) {
+ return this;
+ }
     int[] copiedOffsets = new int[size + 1];
     Arrays.setAll(copiedOffsets, index -> offsets[firstIndex + index] - offsets[firstIndex]);
     byte[] copy = Arrays.copyOfRange(data, offsets[firstIndex], offsets[firstIndex + size]);

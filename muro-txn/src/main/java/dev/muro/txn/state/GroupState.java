@@ -1,5 +1,6 @@
 package dev.muro.txn.state;
 
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.GroupId;
@@ -42,11 +43,13 @@ import org.jspecify.annotations.Nullable;
  * 5 commit id        a {@link RetainedOutcome}, until the resolved horizon passes
  * 6 group id         a {@link MergedGroup}, until the resolved horizon passes
  * 7 sequence         a committed delta, until {@link DeltaQueues} has made it a version
- * 8 transaction, key a chunk of {@link StagedWrites}
+ * 8 transaction, key a chunk that release 0.4.0 or earlier has staged
  * 9                  the {@link SchemaFences}
- * 10 transaction, key the bounds of that chunk
+ * 10 transaction, key the bounds of a chunk of {@link StagedWrites}
  * 11 group id        one of the {@link CommitPartners}
  * 12 commit id       the raised vote of an unresolved prepare
+ * 126 transaction, key that chunk; after the others, so that it lies outside their table file
+ * 127                the replica layer's voter records
  * </pre>
  */
 public final class GroupState {
@@ -66,11 +69,12 @@ public final class GroupState {
   private static final byte RETAINED_OUTCOME = 5;
   private static final byte MERGED_GROUP = 6;
   private static final byte QUEUED_DELTA = 7;
-  private static final byte STAGED_CHUNK = 8;
+  private static final byte FORMAT_3_STAGED_CHUNK = 8;
   private static final byte FENCES = 9;
   private static final byte STAGED_BOUNDS = 10;
   private static final byte PARTNER = 11;
   private static final byte RAISED_VOTE = 12;
+  private static final byte STAGED_CHUNK = 126;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
   private static final Codec<GroupLimits> LIMITS_CODEC = Codec.ofStored(GroupLimits.class);
@@ -131,7 +135,7 @@ public final class GroupState {
         new StagedWrites(
             store,
             encodeSectionKey(groupId, STAGED_BOUNDS),
-            encodeSectionKey(groupId, STAGED_CHUNK));
+            encodeSectionKey(groupId, STAGED_CHUNK), encodeSectionKey(groupId, FORMAT_3_STAGED_CHUNK));
     scanSection(
         STAGED_BOUNDS, value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
     partners =
@@ -406,6 +410,8 @@ public final class GroupState {
       Bytes value = write.value();
       if (value == null) {
         Mvcc.delete(batch, write.key(), timestamp);
+      } else if (write.kind() == Write.Kind.INSERT && writes instanceof PackedWrites) {
+        Mvcc.insertLoaded(batch, write.key(), timestamp, value);
       } else if (write.kind() == Write.Kind.INSERT) {
         Mvcc.insert(batch, write.key(), timestamp, value);
       } else if (!write.isDelta()) {

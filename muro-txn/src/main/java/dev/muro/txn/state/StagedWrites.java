@@ -55,11 +55,13 @@ public final class StagedWrites {
   private final StoreReader store;
   private final Bytes boundsSection;
   private final Bytes chunkSection;
+  private final Bytes format3ChunkSection;
 
   /** No index is empty. */
   private final Map<TransactionId, ChunkIndex> chunks = new LinkedHashMap<>();
 
-  StagedWrites(StoreReader store, Bytes boundsSection, Bytes chunkSection) {
+  StagedWrites(StoreReader store, Bytes boundsSection, Bytes chunkSection, Bytes format3ChunkSection) {
+ this.format3ChunkSection = format3ChunkSection;
     this.store = store;
     this.boundsSection = boundsSection;
     this.chunkSection = chunkSection;
@@ -132,13 +134,12 @@ public final class StagedWrites {
       index.sizeBytes += SortedWrites.computeSizeBytes(stage.writes());
     }
     batch.put(encodeKey(boundsSection, stage.transaction(), firstKey), BOUNDS_CODEC.encode(bounds));
-    batch.put(
-        encodeKey(chunkSection, stage.transaction(), firstKey),
+    batch.putLoaded(encodeKey(chunkSection, stage.transaction(), firstKey),
         WRITES_CODEC.encode(stage.writes()));
   }
 
   /**
-   * Deletes the first chunk of {@code transaction}, which must have one, and returns its writes.
+   * Removes the first chunk of {@code transaction}, which must have one, and returns its writes.
    */
   List<Write> removeFirstChunk(TransactionId transaction, WriteBatch batch) {
     ChunkIndex index = requireNonNull(chunks.get(transaction), "no chunk is staged");
@@ -155,10 +156,11 @@ public final class StagedWrites {
                 .start();
     index.lowestKey = firstKey;
     if (--index.count == 0) {
-      chunks.remove(transaction);
+      // One range deletion lets a compaction drop the chunks' files without reading them.
+      discardChunks(transaction, batch);
+    } else {
+      batch.delete(encodeKey(boundsSection, transaction, firstKey));
     }
-    batch.delete(encodeKey(boundsSection, transaction, firstKey));
-    batch.delete(encodeKey(chunkSection, transaction, firstKey));
     List<Write> writes = readChunk(transaction, firstKey);
     index.sizeBytes = Math.max(0, index.sizeBytes - SortedWrites.computeSizeBytes(writes));
     return writes;
@@ -166,8 +168,9 @@ public final class StagedWrites {
 
   void discardChunks(TransactionId transaction, WriteBatch batch) {
     if (chunks.remove(transaction) != null) {
-      batch.deleteRange(Span.ofPrefix(encodeKey(boundsSection, transaction, Bytes.EMPTY)));
-      batch.deleteRange(Span.ofPrefix(encodeKey(chunkSection, transaction, Bytes.EMPTY)));
+      for (Bytes section : List.of(boundsSection, chunkSection, format3ChunkSection)) {
+        batch.deleteRange(Span.ofPrefix(encodeKey(section, transaction, Bytes.EMPTY)));
+      }
     }
   }
 
@@ -217,9 +220,8 @@ public final class StagedWrites {
   }
 
   private List<Write> readChunk(TransactionId transaction, Bytes firstKey) {
-    return WRITES_CODEC.decode(
-        requireNonNull(
-            store.get(encodeKey(chunkSection, transaction, firstKey)),
+    Bytes chunk = store.get(encodeKey(chunkSection, transaction, firstKey));
+    return WRITES_CODEC.decode(requireNonNull(chunk != null ? chunk : store.get(encodeKey(format3ChunkSection, transaction, firstKey)),
             "a staged chunk is missing"));
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.txn.state;
 
+import dev.muro.storage.Direction;
+import dev.muro.storage.StoreIterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -30,7 +32,7 @@ final class StagedWritesTest {
   private final Store store =
       new MemoryStore(
           new Simulation(1, ClusterTopology.createUniform(1, 1)).getNode(NODE).getDisk());
-  private final StagedWrites staged = new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 2));
+  private final StagedWrites staged = new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 2), Bytes.of(3, 3));
 
   @Test
   void longBoundsStayOffTheHeap() throws InterruptedException {
@@ -41,6 +43,23 @@ final class StagedWritesTest {
     }
     assertThat(firstKey.refersTo(null)).as("the key was collected").isTrue();
     assertThat(staged.countChunks(TRANSACTION)).isEqualTo(1);
+  }
+
+  @Test
+  void chunkOfFormat3IsAppliedAndDeleted() {
+    List<Write> writes = PackedWrites.pack(List.of(new Write(createKey(1, 4), Bytes.of(1))));
+    WriteBatch staging = store.createBatch();
+    new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 3), Bytes.of(3, 3)).addChunk(new Command.Stage(TRANSACTION, writes), staging);
+    store.write(staging);
+    staged.addBounds(new StagedWrites.ChunkBounds(TRANSACTION, Span.ofKey(createKey(1, 4))));
+
+    WriteBatch application = store.createBatch();
+    assertThat(staged.removeFirstChunk(TRANSACTION, application)).isEqualTo(writes);
+    store.write(application);
+
+    try (StoreIterator records = store.openIterator(Span.ofPrefix(Bytes.of(3)), Direction.FORWARD)) {
+      assertThat(records.next()).isFalse();
+    }
   }
 
   private WeakReference<Bytes> addLongBounds() {

@@ -18,16 +18,13 @@ import java.util.stream.Stream;
  * chunk, and discards those that can no longer commit.
  */
 public final class StagedCommits {
-  /**
-   * Enough for a round trip of 64 ms. After a pause, a replica applies this many in one turn of its
-   * loop.
-   */
-  private static final int MAX_UNAPPLIED_CHUNKS = 32;
+  /** Bounds what a commit waits for that is appended behind these entries. */
+  private static final int MAX_UNAPPLIED_CHUNKS = 64;
 
-  /**
-   * Spreads the chunks over the turns of the replicas' loops, so that other requests run between
-   * them.
-   */
+  /** With a chunk of 0.3 to 1 ms, this keeps the node loop busy while it has no other requests. */
+  private static final int CHUNKS_PER_INTERVAL = 4;
+
+  /** Lets other requests run between the chunks. */
   private static final long APPEND_INTERVAL_NANOS = 2 * Timeouts.MILLISECOND;
 
   private final GroupContext group;
@@ -74,7 +71,10 @@ public final class StagedCommits {
       onApplied.run();
       return;
     }
-    if (unappliedIndexes.size() < Math.min(chunkCount, MAX_UNAPPLIED_CHUNKS)
+    int addedCount = group.node().getControls().background().isConstrained() ? 1 : CHUNKS_PER_INTERVAL;
+    int maxCount = Math.min(unappliedIndexes.size() + addedCount, Math.min(chunkCount, MAX_UNAPPLIED_CHUNKS));
+    while (unappliedIndexes.size() < maxCount
+        && group.replica().getStore().hasCapacity(Integer.MAX_VALUE)
         && log.appendCommand(command)) {
       unappliedIndexes.add(log.getLastIndex());
     }

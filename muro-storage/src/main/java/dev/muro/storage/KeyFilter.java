@@ -1,4 +1,4 @@
-package dev.muro.storage.rocks;
+package dev.muro.storage;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.PrefixHashes;
@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** A Bloom filter that keeps all bits of a key in one word. Thread-safe. */
-final class KeyFilter {
+public final class KeyFilter {
   /** At this density, about 4% of the absent keys pass. */
   private static final int MIN_BITS_PER_KEY = 8;
 
@@ -17,11 +17,11 @@ final class KeyFilter {
   private final AtomicLong keyCount = new AtomicLong();
   private volatile boolean isComplete;
 
-  KeyFilter(int wordCount) {
+  public KeyFilter(int wordCount) {
     words = new AtomicLongArray(wordCount);
   }
 
-  void addKey(Bytes key) {
+  public void addKey(Bytes key) {
     long hash = computeHash(key);
     long bits = selectBits(hash);
     if ((words.getAndAccumulate(selectWord(hash), bits, (word, added) -> word | added) & bits)
@@ -31,26 +31,26 @@ final class KeyFilter {
   }
 
   /** Declares that every stored key has been added. */
-  void markComplete() {
+  public void markComplete() {
     isComplete = true;
   }
 
-  boolean excludesKey(Bytes key) {
+  public boolean excludesKey(Bytes key) {
     long hash = computeHash(key);
     long bits = selectBits(hash);
     return isComplete && (words.get(selectWord(hash)) & bits) != bits;
   }
 
   /** Returns the number of distinct keys, less the few whose bits were set already. */
-  long getKeyCount() {
+  public long getKeyCount() {
     return keyCount.get();
   }
 
-  boolean isFull() {
+  public boolean isFull() {
     return getKeyCount() * MIN_BITS_PER_KEY > getSizeBytes() * Byte.SIZE;
   }
 
-  long getSizeBytes() {
+  public long getSizeBytes() {
     return (long) words.length() * Long.BYTES;
   }
 

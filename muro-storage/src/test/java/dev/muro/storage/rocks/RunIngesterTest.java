@@ -1,0 +1,196 @@
+package dev.muro.storage.rocks;
+
+import org.rocksdb.RocksDB;
+import static java.util.concurrent.TimeUnit.SECONDS;
+import dev.muro.common.ClusterTopology;
+import dev.muro.simenv.Simulation;
+import java.util.ArrayList;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
+import dev.muro.storage.Direction;
+import java.nio.file.Files;
+import dev.muro.common.GroupId;
+import java.io.IOException;
+import java.util.stream.IntStream;
+import java.util.List;
+import dev.muro.storage.memory.MemoryStore;
+import org.junit.jupiter.params.provider.MethodSource;
+import dev.muro.storage.mvcc.Mvcc;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.file.Path;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDBException;
+import dev.muro.common.Span;
+import java.util.SplittableRandom;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.StoreReader;
+import dev.muro.storage.StoreView;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.Test;
+import dev.muro.storage.WriteBatch;
+import static org.assertj.core.api.Assertions.assertThat;
+final class RunIngesterTest {
+  private static final int ROW_BYTES = 3000;
+  private static final Bytes APPLIED_INDEX_KEY = StoreKeys.encodeAppliedPositionKey(new GroupId(2));
+
+  private enum Kind {
+    LOAD,
+    UPDATE,
+    DELETE,
+    CLEAR
+  }
+
+  /** A log entry on consecutive rows. Its timestamp is its index. */
+  private record Command(Kind kind, List<Integer> rows) {}
+
+  @TempDir Path directory;
+
+  @Test
+  void longRunIsDurableWithoutAFlushAndAShortOneIsNot() throws IOException {
+    try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, 300)));
+      applyCommand(store, 2, new Command(Kind.LOAD, listRows(1000, 10)));
+      store.drainBuffer();
+      copyDirectory(directory.resolve("0"), directory.resolve("1"));
+    }
+    try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
+      assertThat(readRows(store, 2)).hasSize(300);
+      assertThat(store.get(APPLIED_INDEX_KEY)).isNull();
+    }
+  }
+
+  @Test
+  void viewDoesNotSeeALaterRun() {
+    try (RocksStore store = RocksStore.open(directory);
+        StoreView view = store.openView()) {
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, 300)));
+      store.drainBuffer();
+
+      assertThat(readRows(view, Mvcc.MAX_TIMESTAMP)).isEmpty();
+      assertThat(readRows(store, Mvcc.MAX_TIMESTAMP)).hasSize(300);
+    }
+  }
+
+  @Test
+  void runGoesToTheMemtableIfItsFileCannotBeWritten() throws IOException {
+    try (RocksStore store = RocksStore.open(directory)) {
+      Files.createDirectories(directory.resolve("transfers/run-0/child"));
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, 300)));
+      store.flush();
+
+      assertThat(readRows(store, 1)).hasSize(300);
+    }
+  }
+
+  @Test
+  void filesInLevel0SlowLoadsDownUntilTheyAreCompacted() throws Exception {
+    try (RocksStore store = RocksStore.open(directory)) {
+      RocksDB database = store.getDatabase();
+      CompactionBacklog backlog = new CompactionBacklog(database);
+      database.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      for (int index = 1; index <= CompactionBacklog.MAX_LEVEL_0_FILE_COUNT + 1; index++) {
+        applyCommand(store, index, new Command(Kind.UPDATE, listRows(0, 1)));
+        store.flush();
+      }
+      backlog.measureIfDue(System.nanoTime());
+      assertThat(backlog.isExcessive()).isTrue();
+
+      database.compactRange();
+      backlog.measureIfDue(System.nanoTime() + SECONDS.toNanos(1));
+      assertThat(backlog.isExcessive()).isFalse();
+    }
+  }
+
+  static IntStream listSeeds() {
+    return IntStream.range(0, Integer.getInteger("muro.seedCount", 3));
+  }
+
+  /** A crash keeps the ingested runs and loses the memtables. The log is then applied again. */
+  @ParameterizedTest
+  @MethodSource("listSeeds")
+  void replayAfterCrashesGivesTheRowsOfTheMemoryStore(int seed) throws IOException, RocksDBException {
+    SplittableRandom random = new SplittableRandom(seed);
+    Store expected = new MemoryStore(
+        new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk());
+    List<Command> log = new ArrayList<>();
+    for (int round = 0; round < 5; round++) {
+      Path path = directory.resolve(Integer.toString(round));
+      try (RocksStore store = RocksStore.open(path)) {
+        Bytes applied = store.get(APPLIED_INDEX_KEY);
+        int index = applied == null ? 0 : new BytesReader(applied).readInt();
+        assertThat(readRows(store, index)).isEqualTo(readRows(expected, index));
+        for (; index < log.size(); index++) {
+          applyCommand(store, index + 1, log.get(index));
+        }
+        for (int count = 0; count < 25; count++) {
+          // A clear also removes the versions that the check above reads.
+          log.add(drawCommand(random, expected, count == 0));
+          applyCommand(expected, log.size(), log.getLast());
+          applyCommand(store, log.size(), log.getLast());
+          if (count == 0 || random.nextInt(30) == 0) {
+            store.flush();
+          }
+        }
+        store.drainBuffer();
+        for (int timestamp : List.of(log.size() - 10, log.size())) {
+          assertThat(readRows(store, timestamp)).isEqualTo(readRows(expected, timestamp));
+        }
+        store.getDatabase().pauseBackgroundWork();
+ store.getDatabase().disableFileDeletions();
+ copyDirectory(path, directory.resolve(Integer.toString(round + 1)));
+ store.getDatabase().continueBackgroundWork();
+ }
+    }
+  }
+
+  private static Command drawCommand(SplittableRandom random, Store store, boolean clears) {
+    List<Integer> rows = listRows(150 * random.nextInt(40), 1 + random.nextInt(300));
+    Kind kind = clears ? Kind.CLEAR : List.of(Kind.LOAD, Kind.LOAD, Kind.UPDATE, Kind.DELETE).get(random.nextInt(4));
+    return new Command(
+        kind,
+        rows.stream()
+            .filter(row -> clears || (kind == Kind.LOAD) == (Mvcc.get(store, encodeKey(row), Mvcc.MAX_TIMESTAMP).value() == null))
+            .toList());
+  }
+
+  private static void applyCommand(Store store, int index, Command command) {
+    WriteBatch batch = store.createBatch();
+    for (int row : command.rows()) {
+      Bytes value = new BytesWriter().writeInt(index).writeInt(row).toBytes().concat(Bytes.wrap(new byte[ROW_BYTES]));
+      switch (command.kind()) {
+        case LOAD -> Mvcc.insertLoaded(batch, encodeKey(row), index, value);
+        case UPDATE -> Mvcc.put(batch, encodeKey(row), index, value);
+        case DELETE -> Mvcc.delete(batch, encodeKey(row), index);
+        case CLEAR -> Mvcc.clearSpan(batch, Span.ofKey(encodeKey(row)));
+      }
+    }
+    batch.put(APPLIED_INDEX_KEY, new BytesWriter().writeInt(index).toBytes());
+    store.write(batch);
+  }
+
+  private static List<Integer> listRows(int firstRow, int rowCount) {
+    return IntStream.range(firstRow, firstRow + rowCount).boxed().toList();
+  }
+
+  private static Bytes encodeKey(int row) {
+    return new BytesWriter().writeInt(1 + row / 2000).writeInt(row).toBytes();
+  }
+
+  /** Returns the index and the row number of each value. */
+  private static List<Bytes> readRows(StoreReader reader, long timestamp) {
+    return Mvcc.scan(reader, Span.ALL, timestamp, Direction.FORWARD, Long.MAX_VALUE, Long.MAX_VALUE).rows().stream()
+        .map(row -> row.value().slice(0, Long.BYTES))
+        .toList();
+  }
+
+  private static void copyDirectory(Path source, Path target) throws IOException {
+    try (Stream<Path> paths = Files.walk(source)) {
+      for (Path path : paths.toList()) {
+        Files.copy(path, target.resolve(source.relativize(path)));
+      }
+    }
+  }
+}
