@@ -67,6 +67,11 @@ public final class AllocatorControl {
     return environment.clock().getWallNanos();
   }
 
+  /** Returns whether the policy lets the cluster change table layouts by itself. */
+  public CompletableFuture<Boolean> allowsLayoutChanges() {
+    return store.readPolicy().thenApply(policy -> !policy.paused() && policy.mode() == AllocatorPolicy.Mode.JOINT);
+  }
+
   /** Changes the policy, and completes once the allocator follows it. */
   public CompletableFuture<Void> updatePolicy(UnaryOperator<AllocatorPolicy> change) {
     return store

@@ -1,5 +1,6 @@
 package dev.muro.engine;
 
+import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.pgwire.engine.AuditLog;
@@ -26,7 +27,7 @@ public record EngineServices(
     CatalogStore catalogStore,
     CatalogLeases leases,
     SchemaChanger schemaChanger,
-    RewriteService rewrites,
+    RewriteService rewrites, DocumentSeparator documents,
     QueryEngine queries,
     StatementRegistry statements,
     StatisticsService statistics,

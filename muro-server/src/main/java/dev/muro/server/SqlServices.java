@@ -1,5 +1,6 @@
 package dev.muro.server;
 
+import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
@@ -156,8 +157,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             data.leases(),
             new SchemaChanger(
                 catalogStore, data.rewrites(), sequences, statistics::getWholeMebibytes),
-            data.rewrites(),
-            queries,
+            data.rewrites(), new DocumentSeparator(environment, catalogStore, data.rewrites(), data.allocatorControl()::allowsLayoutChanges), queries,
             statements,
             statistics,
             hints,

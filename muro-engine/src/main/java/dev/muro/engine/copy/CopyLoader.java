@@ -1,5 +1,7 @@
 package dev.muro.engine.copy;
 
+import java.util.function.Consumer;
+import java.util.Objects;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
@@ -47,18 +49,26 @@ public final class CopyLoader implements CopySink {
   private final Deque<Long> pendingLineNumbers = new ArrayDeque<>();
 
   /** Asked once, when the first batch is full. */
-  private @Nullable Function<TableDescriptor, @Nullable BulkLoad> bulkLoads;
+  private @Nullable LoadPlanner planner;
 
-  private @Nullable BulkLoad bulkLoad;
+  private Consumer<List<@Nullable Object[]>> batchWriter;
+
+  /** Chooses how a COPY of more than one batch stores its rows. */
+  @FunctionalInterface
+  public interface LoadPlanner {
+    /** Returns the writer of all batches, or null to keep that of the statement. */
+    @Nullable Consumer<List<@Nullable Object[]>> planLoad(List<@Nullable Object[]> firstBatch);
+  }
 
   public CopyLoader(
       BoundStatement.CopyFrom copy,
       TableWriter writer,
       EvaluationContext evaluation,
       LedgerAccount memory,
-      Function<TableDescriptor, @Nullable BulkLoad> bulkLoads,
+      LoadPlanner planner,
       UnaryOperator<MuroException> errorTranslator) {
-    this.bulkLoads = bulkLoads;
+    this.planner = planner;
+ this.batchWriter = rows -> writer.insertCheckedRows(copy.table(), rows);
     this.copy = copy;
     this.memory = memory;
     this.table = copy.table();
@@ -97,10 +107,10 @@ public final class CopyLoader implements CopySink {
         batchHeapBytes >= BATCH_HEAP_BYTES
             || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
     if (!isSelfReferencing && isFull) {
-      if (bulkLoads != null) {
-        bulkLoad = bulkLoads.apply(table);
-        bulkLoads = null;
-      }
+      if (planner != null) {
+ batchWriter = Objects.requireNonNullElse(planner.planLoad(batch), batchWriter);
+ planner = null;
+ }
       finish();
     } else if (batchHeapBytes > KvTransaction.MAX_WRITE_BYTES) {
       throw new MuroException(
@@ -144,11 +154,7 @@ public final class CopyLoader implements CopySink {
     checkPendingRows();
     try {
 
-      if (bulkLoad == null) {
-        writer.insertCheckedRows(table, batch);
-      } else {
-        bulkLoad.insertRows(batch, evaluation);
-      }
+      batchWriter.accept(batch);
     } catch (MuroException e) {
       throw errorTranslator.apply(e);
     }

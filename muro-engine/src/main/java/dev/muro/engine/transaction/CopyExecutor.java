@@ -1,5 +1,10 @@
 package dev.muro.engine.transaction;
 
+import java.util.function.Consumer;
+import dev.muro.engine.copy.DocumentSeparator;
+import java.util.function.Function;
+import dev.muro.catalog.LayoutChange;
+import java.util.List;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -34,32 +39,64 @@ final class CopyExecutor {
     this.memory = new LedgerAccount(owner.services.controls().memory(), MemoryUse.SESSIONS);
   }
 
-  CopySink beginCopy(
-      CompiledStatement statement, KvTransaction transaction, EvaluationContext session) {
-    Catalog catalog = statement.getSchema().catalog();
-    EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog).attach(owner);
+
+  /** A COPY statement as it is bound in {@code transaction}. */
+  record Access(CompiledStatement statement, KvTransaction transaction) {
+    BoundStatement.CopyFrom getCopy() {
+      return (BoundStatement.CopyFrom) statement.getAction();
+    }
+  }
+
+  /** {@code restarter} ends the unused transaction, runs its argument, and begins a new one. */
+  CopySink beginCopy(Access access, EvaluationContext session, Function<Runnable, Access> restarter) {
+    Catalog catalog = access.statement().getSchema().catalog();
+    EvaluationContext evaluation = owner.services.queries().attachSequences(PostgresCatalog.attachCatalog(session, catalog).attach(owner), () -> catalog);
+    return new CopyLoader(
+        access.getCopy(),
+        createWriter(access, session),
+        evaluation,
+        memory,
+        rows -> owner.options.singleStatement() ? separateDocuments(access, rows, session, restarter) : beginBulkLoad(access.getCopy().table(), evaluation),
+        owner::translateError);
+  }
+
+  private TableWriter createWriter(Access access, EvaluationContext session) {
+    Catalog catalog = access.statement().getSchema().catalog();
+
     boolean defersChecks = owner.options.singleStatement();
     // No check waits for a later batch, since all rows of a self-referencing table form one.
     TableWriter writer =
+
         new WritePipeline(
                 catalog,
-                transaction,
-                owner.services.hints(),
-                evaluation,
+                access.transaction(), owner.services.hints(), PostgresCatalog.attachCatalog(session, catalog).attach(owner),
                 defersChecks
                     ? WriteStrategy.LateFailure.REPORT
                     : WriteStrategy.LateFailure.FORBIDDEN,
                 new PostponedChecks(_ -> false),
                 /* allowsOrphans= */ false)
             .openWriter(WriteStrategy.Shape.INSERTION);
+
     deferringWriter = defersChecks ? writer : null;
-    return new CopyLoader(
-        (BoundStatement.CopyFrom) statement.getAction(),
-        writer,
-        owner.services.queries().attachSequences(evaluation, () -> catalog),
-        memory,
-        this::beginBulkLoad,
-        owner::translateError);
+    return writer;
+  }
+
+  private @Nullable Consumer<List<@Nullable Object[]>> separateDocuments(
+      Access access, List<@Nullable Object[]> firstBatch, EvaluationContext session, Function<Runnable, Access> restarter) {
+    DocumentSeparator documents = owner.services.documents();
+    TableDescriptor original = access.getCopy().table();
+    LayoutChange.Fragment change = access.transaction().getReadCount() > 0 ? null : documents.chooseLayout(original, firstBatch);
+    if (change == null) {
+      return null;
+    }
+    Access restarted = restarter.apply(() -> documents.applyLayout(change));
+    TableDescriptor table = restarted.getCopy().table();
+    // The loader goes on parsing, completing and checking rows for the original table.
+    if ( !table.columns().equals(original.columns()) || !table.checks().equals(original.checks())) {
+      throw TransactionCatalog.createOutdatedError();
+    }
+    TableWriter writer = createWriter(restarted, session);
+    return rows -> writer.insertCheckedRows(table, rows);
   }
 
   /** Returns the error 23505 for {@code failure}, or null if no COPY has deferred its checks. */
@@ -71,8 +108,9 @@ final class CopyExecutor {
     memory.close();
   }
 
-  private @Nullable BulkLoad beginBulkLoad(TableDescriptor table) {
+  private @Nullable Consumer<List<@Nullable Object[]>> beginBulkLoad(TableDescriptor table, EvaluationContext evaluation) {
     SchemaTransaction changes = owner.catalog.findChanges();
-    return changes == null ? null : changes.beginBulkLoad(table);
+    BulkLoad load = changes == null ? null : changes.beginBulkLoad(table);
+ return load == null ? null : rows -> load.insertRows(rows, evaluation);
   }
 }

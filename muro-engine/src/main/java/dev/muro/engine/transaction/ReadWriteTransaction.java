@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.common.Bytes;
@@ -250,19 +251,29 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public CopySink beginCopy(PreparedStatement prepared, StatementContext context) {
+    if (copies == null) {
+      copies = new CopyExecutor(this);
+    }
+    return copies.beginCopy(
+        beginCopyAccess(prepared, context),
+        context.getEvaluationContext(),
+        layoutChange -> {
+          requireNonNull(transaction).rollback();
+          transaction = null;
+          catalog.unpinCatalog();
+          layoutChange.run();
+          return beginCopyAccess(prepared, context);
+        });
+  }
+
+  private CopyExecutor.Access beginCopyAccess(PreparedStatement prepared, StatementContext context) {
     // A COPY cannot be replayed, so rewrites must wait for it.
     catalog.convertToBlock();
     CompiledStatement statement = bindStatement(prepared);
     checkPrivileges(statement, context);
     catalog.recordExecution(statement, context.getEvaluationContext());
     beginLocking(context);
-    if (copies == null) {
-      copies = new CopyExecutor(this);
-    }
-    return copies.beginCopy(
-        statement,
-        beginStatement(statement, context, ReadPolicy.LOCK),
-        context.getEvaluationContext());
+    return new CopyExecutor.Access(statement, beginStatement(statement, context, ReadPolicy.LOCK));
   }
 
   /**
