@@ -1,5 +1,6 @@
 package dev.muro.storage;
 
+import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -22,6 +23,11 @@ public final class ExportRanges {
     if (!range.isEmpty()) {
       rangesByStart.put(range.start(), range);
     }
+  }
+
+  public boolean containsRange(Span range) {
+    Map.Entry<Bytes, Span> outer = rangesByStart.floorEntry(range.start());
+    return outer != null && range.end().compareTo(outer.getValue().end()) <= 0;
   }
 
   /** Removes {@code range}, which must lie within one of the ranges. */

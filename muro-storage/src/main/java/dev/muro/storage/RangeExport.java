@@ -12,7 +12,10 @@ public interface RangeExport extends AutoCloseable {
   /** Returns the store as it was when the export began. Valid until {@link #close}. */
   StoreReader getReader();
 
-  /**
+  /** Returns whether {@code range} lies within one range that has yet to be exported. */
+ boolean containsRange(Span range);
+
+ /**
    * Leaves out {@code range}, which lies within one exported range. Call it before the first chunk.
    */
   void excludeRange(Span range);
@@ -20,6 +23,9 @@ public interface RangeExport extends AutoCloseable {
   /** Returns the next chunk, of about {@code maxBytes} at most, or null after the last one. */
   @Nullable Bytes readChunk(int maxBytes);
 
-  @Override
+  /** Returns the files that the chunks so far belong to. */
+ FileManifest getManifest();
+
+ @Override
   void close();
 }

@@ -81,7 +81,12 @@ public interface Store extends StoreReader, AutoCloseable {
   long estimateSizeBytes(Span range);
 
   /** Starts an export of the disjoint {@code ranges} as they are now. Does not block. */
-  RangeExport openExport(List<Span> ranges);
+  default RangeExport openExport(List<Span> ranges) {
+    return openExport(openScanView(), ranges);
+  }
+
+  /** As above from any {@code view}, such as one of the rows at a timestamp. It closes that. */
+  RangeExport openExport(StoreView view, List<Span> ranges);
 
   /** Opens the staging area {@code id}, which only one import may use at a time. Does not block. */
   RangeImport openImport(long id);

@@ -1,5 +1,13 @@
 package dev.muro.storage;
 
+import java.nio.ByteBuffer;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.DiskFile;
+import java.io.IOException;
+import dev.muro.simenv.SimulatedDisk;
+import dev.muro.simenv.Simulation;
+import java.util.stream.Stream;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -141,14 +149,55 @@ public abstract class StoreContract {
     assertThat(target.listImports()).isEmpty();
   }
 
+  @Test
+  void archiveResumesAfterAFailedWriteAndDetectsDamage() throws IOException {
+    Store source = closeAfterTest(openStore("source"));
+    putKeys(source, "a1", "a2", "b1", "c1", "d1");
+    List<Span> ranges = Stream.of("a", "b", "c").map(prefix -> Span.ofPrefix(encode(prefix))).toList();
+    SimulatedDisk disk = new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk();
+    FileArchive archive = new FileArchive(disk, "backup");
+
+    // The fourth sync is that of the second file.
+    disk.failSyncAfter(3);
+    try (RangeExport export = source.openExport(ranges)) {
+      assertThatThrownBy(() -> archive.writeFiles(export)).isInstanceOf(IOException.class);
+    }
+    assertThat(archive.findManifest()).isNull();
+    FileManifest manifest;
+    try (RangeExport export = source.openExport(ranges)) {
+      manifest = archive.writeFiles(export);
+      assertThat(export.getManifest().files()).hasSize(2);
+    }
+    assertThat(archive.findManifest()).isEqualTo(manifest);
+
+    Store target = closeAfterTest(openStore("target"));
+    try (RangeImport staged = target.openImport(1)) {
+      for (int index = 0; index < manifest.files().size(); index++) {
+        staged.appendChunk(archive.readFile(manifest, index));
+      }
+      staged.finishStaging();
+      staged.commit(ranges);
+    }
+    assertThat(readAllKeys(target)).containsExactly("a1", "a2", "b1", "c1");
+
+    for (String name : List.of("backup.1", "backup.manifest")) {
+      try (DiskFile file = disk.open(name)) {
+        file.write(5, ByteBuffer.wrap(new byte[] {-1, -2}));
+      }
+    }
+    assertThatThrownBy(() -> archive.readFile(manifest, 1)).hasMessageContaining("damaged");
+    assertThatThrownBy(archive::findManifest).hasMessageContaining("damaged");
+  }
+
   protected static void copyChunks(RangeExport export, RangeImport staged, int chunkBytes) {
     for (Bytes chunk = export.readChunk(chunkBytes);
         chunk != null;
         chunk = export.readChunk(chunkBytes)) {
       staged.appendChunk(chunk);
-    }
-    staged.finishStaging();
-  }
+ }
+ staged.finishStaging();
+ assertThat(staged.listReceivedFiles()).isEqualTo(export.getManifest().listDigests());
+ }
 
   protected static void putKeys(Store store, String... keys) {
     WriteBatch batch = store.createBatch();

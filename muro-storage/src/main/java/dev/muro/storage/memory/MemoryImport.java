@@ -1,5 +1,7 @@
 package dev.muro.storage.memory;
 
+import java.util.ArrayList;
+import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Disk;
 import dev.muro.common.Span;
@@ -19,6 +21,7 @@ final class MemoryImport implements RangeImport {
   private final MemoryStore store;
   private final Disk disk;
   private final String partPrefix;
+ private final List<FileManifest.Digest> receivedFiles = new ArrayList<>();
 
   MemoryImport(MemoryStore store, Disk disk, long id) {
     this.store = store;
@@ -71,10 +74,16 @@ final class MemoryImport implements RangeImport {
     List<Integer> parts = listParts();
     store.writeImage(
         partPrefix + (parts.isEmpty() ? 1 : parts.getLast() + 1), MemoryStore.decodeImage(chunk));
+ receivedFiles.add(FileManifest.Digest.of(chunk));
   }
 
   @Override
   public void finishStaging() {}
+
+  @Override
+  public List<FileManifest.Digest> listReceivedFiles() {
+    return List.copyOf(receivedFiles);
+  }
 
   @Override
   public void commit(List<Span> clearedRanges) {

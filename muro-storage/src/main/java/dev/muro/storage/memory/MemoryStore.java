@@ -1,5 +1,7 @@
 package dev.muro.storage.memory;
 
+import java.util.ArrayList;
+import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -210,9 +212,18 @@ public final class MemoryStore implements Store {
   }
 
   @Override
-  public synchronized RangeExport openExport(List<Span> ranges) {
+  public RangeExport openExport(StoreView view, List<Span> ranges) {
     NavigableMap<Bytes, Bytes> copy = new TreeMap<>();
-    ranges.forEach(range -> copy.putAll(getRange(range)));
+    try (view) {
+      for (Span range : ranges) {
+        try (StoreIterator entries = view.openIterator(range, Direction.FORWARD)) {
+          while (entries.next()) {
+            copy.put(entries.getKey(), entries.getValue());
+          }
+        }
+      }
+    }
+    List<FileManifest.Entry> files = new ArrayList<>();
     ExportRanges remaining = new ExportRanges(ranges);
     return new RangeExport() {
       @Override
@@ -221,6 +232,11 @@ public final class MemoryStore implements Store {
       }
 
       @Override
+ public boolean containsRange(Span range) {
+ return remaining.containsRange(range);
+ }
+
+ @Override
       public void excludeRange(Span range) {
         remaining.excludeRange(range);
       }
@@ -229,21 +245,26 @@ public final class MemoryStore implements Store {
       public @Nullable Bytes readChunk(int maxBytes) {
         for (Span range = remaining.pollRange(); range != null; range = remaining.pollRange()) {
           Map<Bytes, Bytes> chunk = new LinkedHashMap<>();
+ Bytes end = range.end();
           long byteCount = 0;
           for (Map.Entry<Bytes, Bytes> entry : copy.subMap(range.start(), range.end()).entrySet()) {
             if (byteCount >= maxBytes) {
-              remaining.addRange(new Span(entry.getKey(), range.end()));
+              end = entry.getKey();
+ remaining.addRange(new Span(end, range.end()));
               break;
             }
             chunk.put(entry.getKey(), entry.getValue());
             byteCount += getSizeBytes(entry);
           }
           if (!chunk.isEmpty()) {
-            return encodeImage(chunk);
-          }
-        }
-        return null;
-      }
+            Bytes image = encodeImage(chunk);
+ files.add(new FileManifest.Entry(new Span(range.start(), end), FileManifest.Digest.of(image)));
+ return image; } } return null; }
+
+ @Override
+ public FileManifest getManifest() {
+ return new FileManifest(List.copyOf(files));
+ }
 
       @Override
       public void close() {}

@@ -1,5 +1,6 @@
 package dev.muro.storage.mvcc;
 
+import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -121,6 +122,11 @@ public final class ObservedStore implements Store {
         staged.finishStaging();
       }
 
+ @Override
+ public List<FileManifest.Digest> listReceivedFiles() {
+ return staged.listReceivedFiles();
+ }
+
       @Override
       public void commit(List<Span> clearedRanges) {
         // A view that is opened during the commit can see any part of it.
@@ -185,8 +191,7 @@ public final class ObservedStore implements Store {
   }
 
   @Override
-  public RangeExport openExport(List<Span> ranges) {
-    return store.openExport(ranges);
+  public RangeExport openExport(StoreView view, List<Span> ranges) { return store.openExport(view, ranges);
   }
 
   @Override

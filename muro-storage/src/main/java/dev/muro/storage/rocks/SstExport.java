@@ -1,5 +1,7 @@
 package dev.muro.storage.rocks;
 
+import java.util.ArrayList;
+import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -36,6 +38,7 @@ final class SstExport implements RangeExport {
   private final StoreView view;
   private final ExportRanges remainingRanges;
   private final Path path;
+ private final List<FileManifest.Entry> files = new ArrayList<>();
   private @Nullable InputStream currentFile;
   private long remainingFileBytes;
 
@@ -55,6 +58,11 @@ final class SstExport implements RangeExport {
   }
 
   @Override
+ public boolean containsRange(Span range) {
+ return remainingRanges.containsRange(range);
+ }
+
+ @Override
   public void excludeRange(Span range) {
     remainingRanges.excludeRange(range);
   }
@@ -72,7 +80,12 @@ final class SstExport implements RangeExport {
     }
   }
 
-  private @Nullable Bytes readNextChunk(int maxBytes) {
+  @Override
+ public FileManifest getManifest() {
+ return new FileManifest(List.copyOf(files));
+ }
+
+ private @Nullable Bytes readNextChunk(int maxBytes) {
     try {
       boolean startsFile = currentFile == null;
       while (currentFile == null) {
@@ -102,7 +115,8 @@ final class SstExport implements RangeExport {
   }
 
   /** Writes a prefix of {@code range} and queues the rest. Returns false if it has no entries. */
-  private boolean writeFile(Span range) throws RocksDBException {
+  private boolean writeFile(Span range) throws IOException, RocksDBException {
+ Bytes end = range.end();
     try (StoreIterator iterator = view.openIterator(range, Direction.FORWARD)) {
       if (!iterator.next()) {
         return false;
@@ -114,7 +128,8 @@ final class SstExport implements RangeExport {
         do {
           Bytes key = iterator.getKey();
           if (byteCount >= MAX_FILE_BYTES) {
-            remainingRanges.addRange(new Span(key, range.end()));
+            end = key;
+remainingRanges.addRange(new Span(key, range.end()));
             break;
           }
           Bytes value = iterator.getValue();
@@ -123,6 +138,7 @@ final class SstExport implements RangeExport {
         } while (iterator.next());
         writer.finish();
       }
+ files.add(new FileManifest.Entry(new Span(range.start(), end), TransferFiles.computeDigest(path)));
       return true;
     }
   }

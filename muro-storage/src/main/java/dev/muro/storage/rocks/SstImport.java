@@ -1,5 +1,7 @@
 package dev.muro.storage.rocks;
 
+import java.util.ArrayList;
+import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.FileChecks;
@@ -56,6 +58,7 @@ final class SstImport implements RangeImport {
 
   private final RocksStore store;
   private final Path directory;
+ private final List<FileManifest.Digest> receivedFiles = new ArrayList<>();
   private @Nullable OutputStream currentFile;
 
   /** The parts that must be ingested; null until the first use. */
@@ -253,7 +256,8 @@ final class SstImport implements RangeImport {
     }
     currentFile.close();
     currentFile = null;
-    publishPart(getParts().isEmpty() ? 1 : getParts().getLast() + 1);
+ receivedFiles.add(TransferFiles.computeDigest(directory.resolve(UNFINISHED_FILE_NAME)));
+ publishPart(getParts().isEmpty() ? 1 : getParts().getLast() + 1);
   }
 
   private void publishPart(int part) throws IOException {
@@ -306,6 +310,11 @@ final class SstImport implements RangeImport {
       writer.delete(encodeIntentKey(directory).unwrap());
       writer.finish();
     }
+  }
+
+  @Override
+  public List<FileManifest.Digest> listReceivedFiles() {
+    return List.copyOf(receivedFiles);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package dev.muro.storage.rocks;
 
+import java.util.zip.CRC32C;
+import dev.muro.storage.FileManifest;
+import java.io.OutputStream;
 import dev.muro.common.FileChecks;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -8,6 +11,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CheckedInputStream;
 
 /** File operations on the temporary files of exports and imports. */
 final class TransferFiles {
@@ -17,6 +21,13 @@ final class TransferFiles {
   static void sync(Path path) throws IOException {
     try (FileChannel channel = FileChannel.open(path, StandardOpenOption.READ)) {
       channel.force(true);
+    }
+  }
+
+  static FileManifest.Digest computeDigest(Path path) throws IOException {
+    try (CheckedInputStream input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+      long sizeBytes = input.transferTo(OutputStream.nullOutputStream());
+      return new FileManifest.Digest(sizeBytes, (int) input.getChecksum().getValue());
     }
   }
 

@@ -1,5 +1,6 @@
 package dev.muro.replica.host.snapshot;
 
+import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.replica.host.BackgroundWork;
@@ -26,28 +27,27 @@ final class ChunkSource {
   private record StagedPart(int part, CompletableFuture<PartPatches.Signature> signature) {}
 
   private final BackgroundWork background;
-  private final Store store;
-  private final List<Span> ranges;
+  
   private final RangeExport export;
   private final IntFunction<CompletableFuture<PartPatches.Signature>> describePart;
   private final Deque<Integer> unrequestedParts = new ArrayDeque<>();
   private final Deque<StagedPart> requestedParts = new ArrayDeque<>();
 
-  /** Captures the current content of {@code ranges}. */
+  
   ChunkSource(
       NodeContext context,
-      List<Span> ranges,
+      RangeExport export,
       IntFunction<CompletableFuture<PartPatches.Signature>> describePart) {
     background = context.background();
-    store = context.store();
-    this.ranges = ranges;
+    
     this.describePart = describePart;
-    export = context.store().openExport(ranges);
+    this.export = export;
   }
 
-  CompletableFuture<Long> estimateSizeBytes() {
-    return background.call(() -> ranges.stream().mapToLong(store::estimateSizeBytes).sum());
-  }
+  /** No read may be running. */
+ FileManifest getManifest() {
+ return export.getManifest();
+ }
 
   void setStagedParts(List<Integer> parts) {
     unrequestedParts.addAll(parts);
@@ -71,7 +71,7 @@ final class ChunkSource {
   private List<Piece> readPatch(int part, PartPatches.Signature signature) {
     Span staged = signature.range();
     // The group's spans may have changed since the part was staged.
-    boolean exported = ranges.stream().anyMatch(range -> staged.equals(range.intersect(staged)));
+    boolean exported = export.containsRange(staged);
     PartPatches.Patch patch =
         exported
             ? PartPatches.createPatch(part, signature, export.getReader())
@@ -81,8 +81,8 @@ final class ChunkSource {
     }
     byte[] encoded = PartPatches.CODEC.encode(patch).unwrap();
     List<Piece> pieces = new ArrayList<>();
-    for (int start = 0; start < encoded.length; start += OutgoingSnapshot.CHUNK_BYTES) {
-      int end = Math.min(encoded.length, start + OutgoingSnapshot.CHUNK_BYTES);
+    for (int start = 0; start < encoded.length; start += OutgoingTransfer.CHUNK_BYTES) {
+      int end = Math.min(encoded.length, start + OutgoingTransfer.CHUNK_BYTES);
       pieces.add(
           new Piece(
               end == encoded.length ? ChunkKind.END_OF_PATCH : ChunkKind.PATCH,
@@ -94,7 +94,7 @@ final class ChunkSource {
   private List<Piece> readExport(int maxCount) {
     List<Piece> pieces = new ArrayList<>();
     while (pieces.size() < maxCount) {
-      Bytes chunk = export.readChunk(OutgoingSnapshot.CHUNK_BYTES);
+      Bytes chunk = export.readChunk(OutgoingTransfer.CHUNK_BYTES);
       if (chunk == null) {
         break;
       }

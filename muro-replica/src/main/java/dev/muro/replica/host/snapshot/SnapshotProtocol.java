@@ -1,5 +1,8 @@
 package dev.muro.replica.host.snapshot;
 
+import dev.muro.common.BytesWriter;
+import dev.muro.storage.FileManifest;
+import java.util.UUID;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -19,6 +22,15 @@ public final class SnapshotProtocol {
   /** The receiver reserves {@code sizeBytes}, an estimate, on its disk. */
   public record Offer(long transferId, StoredReplica snapshot, long sizeBytes) implements Request {}
 
+  /** Like {@link Offer}, for a {@link dev.muro.replica.FileTransfer}. */
+  record OfferFiles(long transferId, String kind, Bytes header, long sizeBytes) implements Request {
+    /** Returns the staging area. It is negative, and so differs from that of any group. */
+    long computeAreaId() {
+      Bytes name = new BytesWriter().writeBytes(Bytes.ofUtf8(kind)).writeRaw(header).toBytes();
+      return UUID.nameUUIDFromBytes(name.unwrap()).getLeastSignificantBits() | Long.MIN_VALUE;
+    }
+  }
+
   /** Chunks are numbered from 0. The receiver delays its response when its disk falls behind. */
   record Chunk(long transferId, long sequenceNumber, ChunkKind kind, Bytes data)
       implements Request {}
@@ -33,7 +45,7 @@ public final class SnapshotProtocol {
   record DescribePart(long transferId, int part) implements Request {}
 
   /** Sent when all chunks are acknowledged. The response follows the ingestion. */
-  record Finish(long transferId) implements Request {}
+  record Finish(long transferId, FileManifest manifest) implements Request {}
 
   record Cancel(long transferId) implements Request {}
 

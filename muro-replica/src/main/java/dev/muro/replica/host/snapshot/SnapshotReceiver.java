@@ -1,5 +1,9 @@
 package dev.muro.replica.host.snapshot;
 
+import dev.muro.storage.FileManifest;
+import dev.muro.replica.FileTransfer;
+import java.util.function.Function;
+import dev.muro.storage.RangeImport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
@@ -38,18 +42,20 @@ public final class SnapshotReceiver {
   private final ReplicaSet replicas;
   private final SnapshotSender sender;
   private final SnapshotDelegate delegate;
+ private final FileTransferService files;
   private final LastCopyGuard lastCopies;
   private final SuspendedImports suspendedImports;
-  private final Map<Long, IncomingSnapshot> transfers = new LinkedHashMap<>();
+  private final Map<Long, IncomingTransfer> transfers = new LinkedHashMap<>();
 
   public SnapshotReceiver(
       NodeContext context,
       ReplicaSet replicas,
       SnapshotSender sender,
-      SnapshotDelegate delegate,
+      SnapshotDelegate delegate, FileTransferService files,
       LastCopyGuard lastCopies) {
     this.lastCopies = lastCopies;
     this.delegate = delegate;
+ this.files = files;
     this.context = context;
     this.replicas = replicas;
     this.sender = sender;
@@ -59,8 +65,9 @@ public final class SnapshotReceiver {
   public CompletableFuture<Response> handleRequest(NodeId source, Request request) {
     return switch (request) {
       case Offer offer -> handleOffer(offer);
+ case SnapshotProtocol.OfferFiles offer -> handleFileOffer(offer);
       case SnapshotProtocol.DescribePart(long transferId, int part) -> {
-        IncomingSnapshot transfer = transfers.get(transferId);
+        IncomingTransfer transfer = transfers.get(transferId);
         yield transfer == null || transfer.isFinishing()
             ? refuseUnknown(transferId)
             : transfer.describePart(part);
@@ -74,15 +81,15 @@ public final class SnapshotReceiver {
           CompletableFuture.completedFuture(
               delegate.pollDelegation(poll, replicas.findActiveReplica(poll.groupId())));
       case Chunk chunk -> {
-        IncomingSnapshot transfer = transfers.get(chunk.transferId());
+        IncomingTransfer transfer = transfers.get(chunk.transferId());
         yield transfer == null ? refuseUnknown(chunk.transferId()) : transfer.receiveChunk(chunk);
       }
-      case Finish(long transferId) -> {
-        IncomingSnapshot transfer = transfers.get(transferId);
+      case Finish(long transferId, FileManifest manifest) -> {
+        IncomingTransfer transfer = transfers.get(transferId);
         yield transfer == null
             ? refuseUnknown(transferId)
             : transfer
-                .finish(replicas)
+                .finish(manifest)
                 .whenComplete((response, _) -> finishTransfer(transferId, response));
       }
       case Cancel(long transferId) -> {
@@ -104,30 +111,46 @@ public final class SnapshotReceiver {
         return refuse("the replica of " + groupId + " may have the last copy of other keys");
       }
     }
-    Map.Entry<Long, IncomingSnapshot> previous =
-        findTransfer(offer.snapshot().descriptor().groupId());
+    StoredReplica snapshot = offer.snapshot();
+    return startTransfer(offer.transferId(), offer.sizeBytes(), new IncomingTransfer.Target(offered.groupId().value(), snapshot.metadata().term(), staging -> ingestSnapshot(snapshot, staging)));
+  }
+
+  private CompletableFuture<Response> ingestSnapshot(StoredReplica snapshot, RangeImport staging) {
+    String obstacle = replicas.findSnapshotObstacle(snapshot);
+    return obstacle != null ? refuse(obstacle) : replicas.ingestSnapshot(snapshot, staging).thenApply(_ -> new Accepted());
+  }
+
+  private CompletableFuture<Response> handleFileOffer(SnapshotProtocol.OfferFiles offer) {
+    FileTransfer.Receiver receiver = files.findReceiver(offer.kind());
+    if (receiver == null) {
+      return refuse("kind " + offer.kind() + " has no receiver");
+    }
+    Function<RangeImport, CompletableFuture<Response>> consumer =
+        staging -> context.background().call(() -> {
+          receiver.acceptFiles(offer.header(), staging);
+          staging.discard();
+          return new Accepted();
+        });
+    return startTransfer(offer.transferId(), offer.sizeBytes(), new IncomingTransfer.Target(offer.computeAreaId(), 0, consumer));
+  }
+
+  private CompletableFuture<Response> startTransfer(long transferId, long sizeBytes, IncomingTransfer.Target target) {
+    Map.Entry<Long, IncomingTransfer> previous = findTransfer(target.areaId());
     if (previous != null) {
-      IncomingSnapshot transfer = previous.getValue();
-      long previousTerm = transfer.getSnapshot().metadata().term();
-      if (transfer.isFinishing() || previousTerm > offer.snapshot().metadata().term()) {
-        return refuse("another snapshot of the group is in transfer");
+      IncomingTransfer transfer = previous.getValue();
+      if (transfer.isFinishing() || transfer.getTarget().term() > target.term()) {
+        return refuse("another transfer of these files is running");
       }
       closeTransfer(previous.getKey());
     }
     if (transfers.size() >= MAX_TRANSFERS) {
       return refuse("the receiver has " + MAX_TRANSFERS + " transfers running");
     }
-    if (!context.diskBudget().canReserve(offer.sizeBytes())) {
-      return refuse(
-          "the receiver's disk has no unreserved space for " + offer.sizeBytes() + " bytes");
+    if (!context.diskBudget().canReserve(sizeBytes)) {
+      return refuse("the receiver's disk has no unreserved space for " + sizeBytes + " bytes");
     }
-    IncomingSnapshot transfer =
-        new IncomingSnapshot(
-            context,
-            offer.snapshot(),
-            offer.sizeBytes(),
-            suspendedImports.takeArea(offer.snapshot().descriptor().groupId()));
-    transfers.put(offer.transferId(), transfer);
+    IncomingTransfer transfer = new IncomingTransfer(context, target, sizeBytes, suspendedImports.takeArea(target.areaId()));
+    transfers.put(transferId, transfer);
     return transfer.listParts();
   }
 
@@ -183,7 +206,7 @@ public final class SnapshotReceiver {
   public void closeIdleTransfers(AdminClient admin) {
     suspendedImports.discardUnneeded(admin);
     for (Long transferId : List.copyOf(transfers.keySet())) {
-      IncomingSnapshot transfer = transfers.get(transferId);
+      IncomingTransfer transfer = transfers.get(transferId);
       if (transfer != null && transfer.getIdleNanos() > IDLE_TIMEOUT_NANOS) {
         closeTransfer(transferId);
       }
@@ -191,20 +214,20 @@ public final class SnapshotReceiver {
   }
 
   public boolean isReceiving(GroupId groupId) {
-    return findTransfer(groupId) != null;
+    return findTransfer(groupId.value()) != null;
   }
 
-  private Map.@Nullable Entry<Long, IncomingSnapshot> findTransfer(GroupId groupId) {
+  private Map.@Nullable Entry<Long, IncomingTransfer> findTransfer(long areaId) {
     return transfers.entrySet().stream()
-        .filter(entry -> entry.getValue().getSnapshot().descriptor().groupId().equals(groupId))
+        .filter(entry -> entry.getValue().getTarget().areaId() == areaId)
         .findFirst()
         .orElse(null);
   }
 
   private void closeTransfer(long transferId) {
-    IncomingSnapshot transfer = transfers.remove(transferId);
+    IncomingTransfer transfer = transfers.remove(transferId);
     if (transfer != null) {
-      suspendedImports.addArea(transfer.getSnapshot().descriptor().groupId(), transfer.close());
+      suspendedImports.addArea(transfer.getTarget().areaId(), transfer.close());
     }
   }
 

@@ -1,5 +1,10 @@
 package dev.muro.replica.host.snapshot;
 
+import java.util.List;
+import java.util.function.LongConsumer;
+import dev.muro.storage.RangeExport;
+import dev.muro.common.Span;
+import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -22,7 +27,7 @@ public final class SnapshotSender {
 
   private final NodeContext context;
   private final Rpc<Request, Response> rpc;
-  private final Map<TransferKey, OutgoingSnapshot> transfers = new LinkedHashMap<>();
+  private final Map<TransferKey, OutgoingTransfer> transfers = new LinkedHashMap<>();
   private final Map<SiteId, SnapshotPacer> pacers = new LinkedHashMap<>();
   private final Map<GroupId, Long> sentBytesByGroup = new LinkedHashMap<>();
 
@@ -47,26 +52,24 @@ public final class SnapshotSender {
             || replica.getRaftGroup().getConfiguration().isVoter(destination))) {
       return CompletableFuture.completedFuture(false);
     }
-    SnapshotPacer pacer =
-        pacers.computeIfAbsent(
-            context.topology().getSiteOf(destination),
-            site ->
-                new SnapshotPacer(
-                    context.getNowNanos(),
-                    site.equals(context.topology().getSiteOf(context.self()))));
-    OutgoingSnapshot transfer =
-        new OutgoingSnapshot(
-            context,
-            rpc,
-            pacer,
-            replica.describeAppliedState(),
+    StoredReplica snapshot = replica.describeAppliedState();
+    List<Span> ranges = StoredReplica.getStoreRanges(snapshot.descriptor());
+    OutgoingTransfer transfer = createTransfer(context.store().openExport(ranges), "a snapshot of " + key.groupId() + " at index " + snapshot.metadata().index(),
             destination,
             () ->
                 isNeeded.getAsBoolean()
                     && replica.getRaftGroup().getConfiguration().isMember(destination),
             byteCount -> addSentBytes(key.groupId(), byteCount));
     transfers.put(key, transfer);
-    return transfer.start().whenComplete((_, _) -> transfers.remove(key));
+    return transfer.start(transferId -> new SnapshotProtocol.Offer(transferId, snapshot, ranges.stream().mapToLong(context.store()::estimateSizeBytes).sum())).whenComplete((_, _) -> transfers.remove(key));
+  }
+
+  OutgoingTransfer createTransfer(RangeExport export, String description, NodeId destination, BooleanSupplier isNeeded, LongConsumer onBytesSent) {
+    SnapshotPacer pacer =
+        pacers.computeIfAbsent(
+            context.topology().getSiteOf(destination),
+            site -> new SnapshotPacer(context.getNowNanos(), site.equals(context.topology().getSiteOf(context.self()))));
+    return new OutgoingTransfer(context, rpc, pacer, export, description, destination, isNeeded, onBytesSent);
   }
 
   int getTransferCount() {

@@ -29,7 +29,7 @@ final class SuspendedImports {
   }
 
   private final NodeContext context;
-  private final Map<GroupId, Area> areas = new LinkedHashMap<>();
+  private final Map<Long, Area> areas = new LinkedHashMap<>();
 
   /** Finds the areas of the previous process, and so blocks. */
   SuspendedImports(NodeContext context) {
@@ -37,19 +37,19 @@ final class SuspendedImports {
     context
         .store()
         .listImports()
-        .forEach(id -> addArea(new GroupId(id), CompletableFuture.completedFuture(null)));
+        .forEach(id -> addArea(id, CompletableFuture.completedFuture(null)));
   }
 
   /** Records an area that is unused once {@code released} completes. */
-  void addArea(GroupId groupId, CompletableFuture<?> released) {
-    areas.put(groupId, new Area(context.getNowNanos(), released));
+  void addArea(long areaId, CompletableFuture<?> released) {
+    areas.put(areaId, new Area(context.getNowNanos(), released));
   }
 
   /**
-   * Gives the area of {@code groupId} to a transfer, which may use it once the future completes.
+   * Gives the area of {@code areaId} to a transfer, which may use it once the future completes.
    */
-  CompletableFuture<?> takeArea(GroupId groupId) {
-    Area area = areas.remove(groupId);
+  CompletableFuture<?> takeArea(long areaId) {
+    Area area = areas.remove(areaId);
     return area == null ? CompletableFuture.completedFuture(null) : area.released;
   }
 
@@ -59,7 +59,7 @@ final class SuspendedImports {
    */
   void discardUnneeded(AdminClient admin) {
     areas.forEach(
-        (groupId, area) -> {
+        (areaId, area) -> {
           if (area.busy) {
             return;
           }
@@ -67,34 +67,37 @@ final class SuspendedImports {
           boolean useless =
               context.getNowNanos() - area.suspendedNanos > RETENTION_NANOS
                   || context.diskSpace().get() != DiskSpace.AVAILABLE
-                  || context.directory().isMerged(groupId);
+                  || (areaId > 0 && context.directory().isMerged(new GroupId(areaId)));
           if (useless) {
-            discardArea(groupId, area);
-          } else {
+            discardArea(areaId, area);
+ } else if (areaId < 0) {
+ // These files belong to no group.
+ area.busy = false;
+ } else {
             context
                 .loop()
                 .onComplete(
-                    admin.checkMembership(groupId),
+                    admin.checkMembership(new GroupId(areaId)),
                     (membership, failure) -> {
                       area.busy =
                           failure == null
                               && !membership.member()
-                              && area.equals(areas.get(groupId));
+                              && area.equals(areas.get(areaId));
                       if (area.busy) {
-                        discardArea(groupId, area);
+                        discardArea(areaId, area);
                       }
                     });
           }
         });
   }
 
-  private void discardArea(GroupId groupId, Area area) {
+  private void discardArea(long areaId, Area area) {
     area.released =
         area.released.thenCompose(
             _ ->
                 context
                     .background()
-                    .runCleanup(() -> context.store().openImport(groupId.value()).discard()));
-    context.loop().detach(area.released.thenRun(() -> areas.remove(groupId, area)));
+                    .runCleanup(() -> context.store().openImport(areaId).discard()));
+    context.loop().detach(area.released.thenRun(() -> areas.remove(areaId, area)));
   }
 }

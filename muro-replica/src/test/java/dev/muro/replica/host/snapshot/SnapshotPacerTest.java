@@ -35,7 +35,7 @@ final class SnapshotPacerTest {
 
     SnapshotPacer pacer = new SnapshotPacer(0, false);
     double linkBytesPerSecond = rateMbitS * 1e6 / 8;
-    long transmissionNanos = (long) (OutgoingSnapshot.CHUNK_BYTES * 1e9 / linkBytesPerSecond);
+    long transmissionNanos = (long) (OutgoingTransfer.CHUNK_BYTES * 1e9 / linkBytesPerSecond);
     Deque<Acknowledgement> inFlight = new ArrayDeque<>();
     List<Long> queueNanos = new ArrayList<>();
     long linkFreeNanos = 0;
@@ -44,7 +44,7 @@ final class SnapshotPacerTest {
         Acknowledgement acknowledgement = inFlight.removeFirst();
         pacer.recordAcknowledgement(acknowledgement.sendNanos(), acknowledgement.arrivalNanos());
       }
-      nowNanos += pacer.reserveDelayNanos(nowNanos, OutgoingSnapshot.CHUNK_BYTES);
+      nowNanos += pacer.reserveDelayNanos(nowNanos, OutgoingTransfer.CHUNK_BYTES);
       queueNanos.add(Math.max(0, linkFreeNanos - nowNanos));
       linkFreeNanos = Math.max(linkFreeNanos, nowNanos) + transmissionNanos;
       // The queue of a busy receiver grows and shrinks within about 300 ms.
@@ -58,7 +58,7 @@ final class SnapshotPacerTest {
     }
 
     double bytesPerSecond =
-        queueNanos.size() * (OutgoingSnapshot.CHUNK_BYTES * 1e9 / DURATION_NANOS);
+        queueNanos.size() * (OutgoingTransfer.CHUNK_BYTES * 1e9 / DURATION_NANOS);
     long p99Nanos = queueNanos.stream().sorted().toList().get(queueNanos.size() * 99 / 100);
     assertThat(bytesPerSecond).isGreaterThan(0.6 * linkBytesPerSecond);
     assertThat(p99Nanos)

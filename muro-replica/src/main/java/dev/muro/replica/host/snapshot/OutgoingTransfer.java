@@ -1,5 +1,7 @@
 package dev.muro.replica.host.snapshot;
 
+import java.util.function.LongFunction;
+import dev.muro.storage.RangeExport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -22,9 +24,9 @@ import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The sender's side of one snapshot transfer. */
-final class OutgoingSnapshot {
-  private static final Logger LOG = LoggerFactory.getLogger(OutgoingSnapshot.class);
+/** The sender's side of one transfer of files. */
+final class OutgoingTransfer {
+  private static final Logger LOG = LoggerFactory.getLogger(OutgoingTransfer.class);
 
   /** A commit that queues behind one chunk waits 1.3 ms on a 100 Mbit/s link. */
   static final int CHUNK_BYTES = 16 << 10;
@@ -43,7 +45,7 @@ final class OutgoingSnapshot {
   private final NodeContext context;
   private final Rpc<Request, Response> rpc;
   private final SnapshotPacer pacer;
-  private final StoredReplica snapshot;
+  private final String description;
   private final NodeId destination;
   private final BooleanSupplier isNeeded;
   private final LongConsumer onBytesSent;
@@ -60,37 +62,39 @@ final class OutgoingSnapshot {
   private boolean waitingForPacer;
   private boolean finishing;
 
-  /** Captures the store's current state, which {@code snapshot} must describe. */
-  OutgoingSnapshot(
+  /** Takes over {@code export}, whose {@code description} is for the log. */
+  OutgoingTransfer(
       NodeContext context,
       Rpc<Request, Response> rpc,
       SnapshotPacer pacer,
-      StoredReplica snapshot,
+      RangeExport export, String description,
       NodeId destination,
       BooleanSupplier isNeeded,
       LongConsumer onBytesSent) {
     this.context = context;
     this.rpc = rpc;
     this.pacer = pacer;
-    this.snapshot = snapshot;
+    this.description = description;
     this.destination = destination;
     this.isNeeded = isNeeded;
     this.onBytesSent = onBytesSent;
     transferId = context.environment().random().nextLong();
     startNanos = context.getNowNanos();
-    GroupDescriptor descriptor = snapshot.descriptor();
-    source = new ChunkSource(context, StoredReplica.getStoreRanges(descriptor), this::describePart);
+    
+    source = new ChunkSource(context, export, this::describePart);
   }
 
-  /** Starts the transfer. The result is whether it succeeded. */
-  CompletableFuture<Boolean> start() {
+  /**
+ * Starts the transfer with the offer that {@code offerFactory}, which may block, creates for its
+ * identifier. The result is whether it succeeded.
+ */
+ CompletableFuture<Boolean> start(LongFunction<Request> offerFactory) {
     context
         .loop()
         .onComplete(
-            source.estimateSizeBytes(),
-            (sizeBytes, failure) -> {
+            context.background().call(() -> offerFactory.apply(transferId)), (offer, failure) -> {
               if (failure == null) {
-                sendOffer(sizeBytes);
+                sendOffer(offer);
               } else {
                 abort("its size is unknown: " + failure);
               }
@@ -98,9 +102,9 @@ final class OutgoingSnapshot {
     return completion;
   }
 
-  private void sendOffer(long sizeBytes) {
+  private void sendOffer(Request offer) {
     call(
-        new SnapshotProtocol.Offer(transferId, snapshot, sizeBytes),
+        offer,
         REQUEST_TIMEOUT_NANOS,
         response -> {
           source.setStagedParts(((SnapshotProtocol.Staged) response).parts());
@@ -139,7 +143,7 @@ final class OutgoingSnapshot {
     }
     if (exhausted && readChunks.isEmpty() && inFlightBytes == 0) {
       finishing = true;
-      call(new SnapshotProtocol.Finish(transferId), FINISH_TIMEOUT_NANOS, _ -> succeed());
+      call(new SnapshotProtocol.Finish(transferId, source.getManifest()), FINISH_TIMEOUT_NANOS, _ -> succeed());
     }
   }
 
@@ -238,10 +242,7 @@ final class OutgoingSnapshot {
 
   private void succeed() {
     LOG.info(
-        "{} sent a snapshot of {} at index {} to {}: {} bytes in {} ms",
-        context.self(),
-        snapshot.descriptor().groupId(),
-        snapshot.metadata().index(),
+        "{} sent {} to {}: {} bytes in {} ms", context.self(), description,
         destination,
         sentBytes,
         NANOSECONDS.toMillis(context.getNowNanos() - startNanos));
@@ -253,9 +254,7 @@ final class OutgoingSnapshot {
       return;
     }
     LOG.info(
-        "{} aborts its snapshot of {} to {} after {} bytes: {}",
-        context.self(),
-        snapshot.descriptor().groupId(),
+        "{} aborts {} to {} after {} bytes: {}", context.self(), description,
         destination,
         sentBytes,
         reason);

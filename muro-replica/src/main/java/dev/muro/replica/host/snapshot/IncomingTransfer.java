@@ -1,5 +1,7 @@
 package dev.muro.replica.host.snapshot;
 
+import dev.muro.storage.FileManifest;
+import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskBudget;
 import dev.muro.common.DiskSpace;
@@ -21,19 +23,28 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
-/** The receiver's side of one snapshot transfer: orders the chunks, stages them and ingests. */
-final class IncomingSnapshot {
+/** The receiver's side of one transfer: it orders, stages and verifies the chunks. */
+final class IncomingTransfer {
   /** Above this, acknowledgements wait for the disk, which slows the sender down. */
   private static final long SOFT_BACKLOG_BYTES = 2 << 20;
 
   /** A sender that respects its window never reaches this. */
-  private static final long MAX_BACKLOG_BYTES = 3L * OutgoingSnapshot.WINDOW_BYTES;
+  private static final long MAX_BACKLOG_BYTES = 3L * OutgoingTransfer.WINDOW_BYTES;
 
   /** Amortizes the thread hop of a write. */
   private static final long MIN_WRITE_BYTES = 256 << 10;
 
+  /**
+   * What becomes of the files.
+   *
+   * @param areaId the staging area
+   * @param term an offer with a lower one does not replace this transfer
+   * @param consumer takes the verified files, and has emptied the area if it accepts them
+   */
+  record Target(long areaId, long term, Function<RangeImport, CompletableFuture<Response>> consumer) {}
+
   private final NodeContext context;
-  private final StoredReplica snapshot;
+  private final Target target;
   private final RangeImport staging;
   private final DiskBudget.Reservation reservation;
   private final NavigableMap<Long, Chunk> pendingChunks = new TreeMap<>();
@@ -51,15 +62,15 @@ final class IncomingSnapshot {
   private long lastRequestNanos;
   private boolean finishing;
 
-  /** {@code released} completes when no earlier transfer uses the group's staging area. */
-  IncomingSnapshot(
-      NodeContext context, StoredReplica snapshot, long sizeBytes, CompletableFuture<?> released) {
+  /** {@code released} completes when no earlier transfer uses the staging area. */
+  IncomingTransfer(
+      NodeContext context, Target target, long sizeBytes, CompletableFuture<?> released) {
     reservation = context.diskBudget().createReservation();
     reservation.setRemainingBytes(sizeBytes);
     lastStep = released;
     this.context = context;
-    this.snapshot = snapshot;
-    staging = context.store().openImport(snapshot.descriptor().groupId().value());
+    this.target = target;
+    staging = context.store().openImport(target.areaId());
     lastRequestNanos = context.getNowNanos();
   }
 
@@ -148,8 +159,8 @@ final class IncomingSnapshot {
     }
   }
 
-  /** Ingests the snapshot into {@code replicas}, if nothing has come to prevent that. */
-  CompletableFuture<Response> finish(ReplicaSet replicas) {
+  /** Passes the files to the target, if they are those of {@code manifest}. */
+ CompletableFuture<Response> finish(FileManifest manifest) {
     if (finishing) {
       return respond(new Refused("the transfer is already finishing"));
     }
@@ -159,16 +170,15 @@ final class IncomingSnapshot {
     if (!pendingChunks.isEmpty()) {
       return respond(new Refused("chunk " + nextSequenceNumber + " is missing"));
     }
-    lastStep = appendStep(() -> runBlocking(staging::finishStaging));
-    return awaitResponse(() -> ingest(replicas));
+    lastStep = appendStep(() -> runBlocking(() -> finishStaging(manifest)));
+    return awaitResponse(() -> target.consumer().apply(staging));
   }
 
-  private CompletableFuture<Response> ingest(ReplicaSet replicas) {
-    String obstacle = replicas.findSnapshotObstacle(snapshot);
-    if (obstacle != null) {
-      return respond(new Refused(obstacle));
+  private void finishStaging(FileManifest manifest) {
+    staging.finishStaging();
+    if (!staging.listReceivedFiles().equals(manifest.listDigests())) {
+      throw new IllegalStateException("the received files differ from the sender's manifest");
     }
-    return replicas.ingestSnapshot(snapshot, staging).thenApply(_ -> new Accepted());
   }
 
   /**
@@ -197,8 +207,7 @@ final class IncomingSnapshot {
     return CompletableFuture.completedFuture(response);
   }
 
-  StoredReplica getSnapshot() {
-    return snapshot;
+  Target getTarget() { return target;
   }
 
   boolean isFinishing() {
