@@ -69,7 +69,9 @@ public final class AllocatorControl {
 
   /** Returns whether the policy lets the cluster change table layouts by itself. */
   public CompletableFuture<Boolean> allowsLayoutChanges() {
-    return store.readPolicy().thenApply(policy -> !policy.paused() && policy.mode() == AllocatorPolicy.Mode.JOINT);
+    return store
+        .readPolicy()
+        .thenApply(policy -> !policy.paused() && policy.mode() == AllocatorPolicy.Mode.JOINT);
   }
 
   /** Changes the policy, and completes once the allocator follows it. */

@@ -125,7 +125,8 @@ public final class BenchOptions implements Cloneable {
 
   @Option(
       names = "--load-connections",
-      description = "Parallel COPY connections per loading site. Default: 8; 4 for the profile region; 1 with --site.")
+      description =
+          "Parallel COPY connections per loading site. Default: 8; 4 for the profile region; 1 with --site.")
   public @Nullable Integer loadConnectionCount;
 
   @Option(
@@ -250,7 +251,8 @@ public final class BenchOptions implements Cloneable {
   /** Returns the connections for each of this process's {@code shareCount} shares. */
   int getLoadConnectionCount(int shareCount) {
     int localCount = shareCount == 1 ? 8 : 4;
-    return Objects.requireNonNullElse(loadConnectionCount, siteName == null || loadsAtHeadOffice ? localCount : 1);
+    return Objects.requireNonNullElse(
+        loadConnectionCount, siteName == null || loadsAtHeadOffice ? localCount : 1);
   }
 
   int getSeconds() {

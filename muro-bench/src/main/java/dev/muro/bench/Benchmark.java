@@ -54,7 +54,10 @@ public final class Benchmark {
   private static @Nullable Double loadWholeBank(RunSetup setup)
       throws SQLException, InterruptedException {
     int siteCount = setup.plan().schedule().siteCount();
-    return setup.loadBank(setup.options().loadsThroughEachSite() ? LoadShare.createPerSite(siteCount) : List.of(LoadShare.createWhole(siteCount)));
+    return setup.loadBank(
+        setup.options().loadsThroughEachSite()
+            ? LoadShare.createPerSite(siteCount)
+            : List.of(LoadShare.createWhole(siteCount)));
   }
 
   private static BenchReport runPhases(RunSetup setup, LocalAccess localAccess)

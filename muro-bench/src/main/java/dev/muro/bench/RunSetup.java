@@ -68,7 +68,13 @@ record RunSetup(
   @Nullable Double loadBank(List<LoadShare> shares) throws SQLException, InterruptedException {
     long startNanos = System.nanoTime();
     int connectionCount = options.getLoadConnectionCount(shares.size());
-    List<BankLoader> loaders = shares.stream().map(share -> new BankLoader(context.bank(), context.cluster(), share, connectionCount, output)).toList();
+    List<BankLoader> loaders =
+        shares.stream()
+            .map(
+                share ->
+                    new BankLoader(
+                        context.bank(), context.cluster(), share, connectionCount, output))
+            .toList();
     if (!BankLoader.loadAllIfAbsent(loaders, options.reload, this::applyLayoutMode)) {
       output.println("load     skipped: the data is already there");
       return null;

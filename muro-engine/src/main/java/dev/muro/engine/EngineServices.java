@@ -1,8 +1,8 @@
 package dev.muro.engine;
 
-import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.planner.QueryEngine;
@@ -27,7 +27,8 @@ public record EngineServices(
     CatalogStore catalogStore,
     CatalogLeases leases,
     SchemaChanger schemaChanger,
-    RewriteService rewrites, DocumentSeparator documents,
+    RewriteService rewrites,
+    DocumentSeparator documents,
     QueryEngine queries,
     StatementRegistry statements,
     StatisticsService statistics,

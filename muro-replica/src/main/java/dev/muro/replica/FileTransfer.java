@@ -1,10 +1,11 @@
 package dev.muro.replica;
 
 import dev.muro.common.Bytes;
-import java.util.concurrent.CompletableFuture;
 import dev.muro.common.NodeId;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.RangeImport;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Ships the sorted files of an export to another node. It shares the protocol, the pacer, the disk
  * budget and the limit of incoming transfers with snapshots. Confined to the node loop.
@@ -29,5 +30,6 @@ public interface FileTransfer {
    * @param sizeBytes the estimate that {@code destination} reserves on its disk
    * @return whether the receiver has accepted the files; after false, that is unknown
    */
-  CompletableFuture<Boolean> sendFiles(NodeId destination, String kind, Bytes header, RangeExport export, long sizeBytes);
+  CompletableFuture<Boolean> sendFiles(
+      NodeId destination, String kind, Bytes header, RangeExport export, long sizeBytes);
 }

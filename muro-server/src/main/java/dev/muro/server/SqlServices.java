@@ -1,12 +1,12 @@
 package dev.muro.server;
 
-import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Environment;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.batch.BatchService;
+import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.schedule.SpanSampler;
@@ -157,7 +157,13 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             data.leases(),
             new SchemaChanger(
                 catalogStore, data.rewrites(), sequences, statistics::getWholeMebibytes),
-            data.rewrites(), new DocumentSeparator(environment, catalogStore, data.rewrites(), data.allocatorControl()::allowsLayoutChanges), queries,
+            data.rewrites(),
+            new DocumentSeparator(
+                environment,
+                catalogStore,
+                data.rewrites(),
+                data.allocatorControl()::allowsLayoutChanges),
+            queries,
             statements,
             statistics,
             hints,

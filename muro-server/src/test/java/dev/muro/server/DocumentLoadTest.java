@@ -1,19 +1,20 @@
 package dev.muro.server;
 
-import java.util.stream.Collectors;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.io.StringReader;
 import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.io.IOException;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.List;
-import org.postgresql.PGConnection;
-import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.io.StringReader;
+import org.postgresql.PGConnection;
 
 /** The first COPY of wide rows into an empty table. */
 class DocumentLoadTest extends ClusterTestBase {
@@ -27,13 +28,19 @@ class DocumentLoadTest extends ClusterTestBase {
         "INSERT INTO owners VALUES (1)",
         "CREATE TABLE deeds (id int PRIMARY KEY, body text, owner int NOT NULL DEFAULT 1 REFERENCES owners, number serial UNIQUE)");
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
-      for (Future<Long> load : IntStream.range(0, 3).mapToObj(site -> executor.submit(() -> copyRows(site, "deeds", site * ROW_COUNT, ""))).toList()) {
+      for (Future<Long> load :
+          IntStream.range(0, 3)
+              .mapToObj(
+                  site -> executor.submit(() -> copyRows(site, "deeds", site * ROW_COUNT, "")))
+              .toList()) {
         assertThat(load.get()).isEqualTo(ROW_COUNT);
       }
     }
 
     assertThat(listRewrites("deeds")).containsExactly("finished|0");
-    assertThat(executeSql("SELECT count(DISTINCT number), min(length(body)), count(body) FROM deeds")).containsExactly("6000|3000|6000");
+    assertThat(
+            executeSql("SELECT count(DISTINCT number), min(length(body)), count(body) FROM deeds"))
+        .containsExactly("6000|3000|6000");
   }
 
   @Test
@@ -41,7 +48,8 @@ class DocumentLoadTest extends ClusterTestBase {
     executeSql("CREATE TABLE wills (id int PRIMARY KEY, body text)");
 
     assertThatThrownBy(() -> copyRows(3, "wills", 0, "7\tduplicate\n"))
-        .isInstanceOfSatisfying(SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("23505"));
+        .isInstanceOfSatisfying(
+            SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("23505"));
 
     assertThat(listRewrites("wills")).hasSize(1);
     assertThat(executeSql("SELECT count(*), count(body) FROM wills")).containsExactly("0|0");
@@ -49,7 +57,8 @@ class DocumentLoadTest extends ClusterTestBase {
 
   @Test
   void layoutStaysIfTheTableHasRowsOrTheAllocatorIsPaused() throws Exception {
-    executeSql("CREATE TABLE leases (id int PRIMARY KEY, body text)", "INSERT INTO leases VALUES (-1)");
+    executeSql(
+        "CREATE TABLE leases (id int PRIMARY KEY, body text)", "INSERT INTO leases VALUES (-1)");
     copyRows(3, "leases", 0, "");
     executeSql("CREATE TABLE bonds (id int PRIMARY KEY, body text)", "CALL muro.pause_allocator()");
     copyRows(3, "bonds", 0, "");
@@ -60,13 +69,23 @@ class DocumentLoadTest extends ClusterTestBase {
   }
 
   private List<String> listRewrites(String table) throws SQLException {
-    return executeSql("SELECT phase, bytes_copied FROM muro.rewrites WHERE reason LIKE '%load' AND table_name = '" + table + "'");
+    return executeSql(
+        "SELECT phase, bytes_copied FROM muro.rewrites WHERE reason LIKE '%load' AND table_name = '"
+            + table
+            + "'");
   }
 
-  private static long copyRows(int site, String table, int firstId, String lastLine) throws SQLException, IOException {
-    String lines = IntStream.range(firstId, firstId + ROW_COUNT).mapToObj(id -> id + "\t" + DOCUMENT + "\n").collect(Collectors.joining());
+  private static long copyRows(int site, String table, int firstId, String lastLine)
+      throws SQLException, IOException {
+    String lines =
+        IntStream.range(firstId, firstId + ROW_COUNT)
+            .mapToObj(id -> id + "\t" + DOCUMENT + "\n")
+            .collect(Collectors.joining());
     try (Connection loader = cluster.connect(site)) {
-      return loader.unwrap(PGConnection.class).getCopyAPI().copyIn("COPY " + table + " (id, body) FROM STDIN", new StringReader(lines + lastLine));
+      return loader
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY " + table + " (id, body) FROM STDIN", new StringReader(lines + lastLine));
     }
   }
 }

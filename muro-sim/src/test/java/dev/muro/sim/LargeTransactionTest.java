@@ -32,6 +32,9 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -110,6 +113,32 @@ class LargeTransactionTest {
     assertNothingIsStaged(cluster);
     cluster.await(beginInserts(cluster, HOME_NEIGHBOR, 0, 500).commit());
     assertThat(countLedgerRows(cluster)).isEqualTo(500);
+  }
+
+  @Test
+  void longSpilledValuesAreCommittedAndLeaveNoFile() {
+    KvCluster cluster = createCluster(1);
+    KvTransaction transaction = beginInserts(cluster, HOME_NEIGHBOR, 0, 100);
+    Random random = new Random(1);
+    Map<Bytes, Bytes> expected = new TreeMap<>();
+    for (int count = 0; count < 300; count++) {
+      byte[] value = new byte[random.nextInt(2000)];
+      random.nextBytes(value);
+      Bytes key = encodeLedgerKey(0, random.nextInt(200));
+      expected.put(key, Bytes.wrap(value));
+      transaction.put(key, Bytes.wrap(value));
+    }
+    cluster.await(transaction.commit());
+
+    List<ReadRequest> requests =
+        expected.keySet().stream().<ReadRequest>map(ReadRequest.Get::new).toList();
+    assertThat(
+            cluster.await(
+                cluster.getClient(HOME_LEADER).beginAdaptiveSnapshot(VERSION).read(requests)))
+        .extracting(ReadResult::getValue)
+        .containsExactlyElementsOf(expected.values());
+    assertThat(cluster.getSimulation().getNode(HOME_NEIGHBOR).getDisk().list())
+        .noneMatch(name -> name.startsWith("spill"));
   }
 
   @Test
@@ -332,7 +361,8 @@ class LargeTransactionTest {
 
   /** Counts the records in section 126 of all groups. */
   private static int countStagedChunks(KvCluster cluster, NodeId node) {
-    return countKeys(cluster, node, Bytes.of(3), key -> StoreKeys.decodeGroupKey(key).get(0) == 126);
+    return countKeys(
+        cluster, node, Bytes.of(3), key -> StoreKeys.decodeGroupKey(key).get(0) == 126);
   }
 
   private static int countKeys(

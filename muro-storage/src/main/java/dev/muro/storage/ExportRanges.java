@@ -1,12 +1,12 @@
 package dev.muro.storage;
 
-import java.util.Map;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;

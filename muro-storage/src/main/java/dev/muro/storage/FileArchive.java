@@ -1,20 +1,21 @@
 package dev.muro.storage;
 
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
 import dev.muro.common.DiskFile;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
+
 /**
  * The files of an export in a directory outside any store, as for a backup. All methods block.
  *
- * <p>File N is {@code NAME.N}. {@code NAME.partial} lists the durable ones, and is renamed to {@code
- * NAME.manifest} after the last.
+ * <p>File N is {@code NAME.N}. {@code NAME.partial} lists the durable ones, and is renamed to
+ * {@code NAME.manifest} after the last.
  */
 public record FileArchive(Disk directory, String name) {
   private static final Codec<FileManifest> MANIFEST_CODEC = Codec.ofStored(FileManifest.class);
@@ -36,9 +37,13 @@ public record FileArchive(Disk directory, String name) {
     List<FileManifest.Entry> files = new ArrayList<>(partial == null ? List.of() : partial.files());
     files.forEach(file -> export.excludeRange(file.range()));
     writePartialManifest(files);
-    for (Bytes content = export.readChunk(MAX_FILE_BYTES); content != null; content = export.readChunk(MAX_FILE_BYTES)) {
+    for (Bytes content = export.readChunk(MAX_FILE_BYTES);
+        content != null;
+        content = export.readChunk(MAX_FILE_BYTES)) {
       writeFile(name + "." + files.size(), content);
-      files.add(new FileManifest.Entry(export.getManifest().files().getLast().range(), FileManifest.Digest.of(content)));
+      files.add(
+          new FileManifest.Entry(
+              export.getManifest().files().getLast().range(), FileManifest.Digest.of(content)));
       writePartialManifest(files);
     }
     directory.rename(name + ".partial", name + ".manifest");
@@ -54,7 +59,8 @@ public record FileArchive(Disk directory, String name) {
   public Bytes readFile(FileManifest manifest, int fileIndex) throws IOException {
     String fileName = name + "." + fileIndex;
     Bytes content = findContent(fileName);
-    if (content == null || !FileManifest.Digest.of(content).equals(manifest.files().get(fileIndex).digest())) {
+    if (content == null
+        || !FileManifest.Digest.of(content).equals(manifest.files().get(fileIndex).digest())) {
       throw new IOException("archive file " + fileName + " is missing or damaged");
     }
     return content;
@@ -79,7 +85,10 @@ public record FileArchive(Disk directory, String name) {
   }
 
   private static Bytes prependChecksum(Bytes body) {
-    return new BytesWriter().writeInt(FileManifest.Digest.of(body).checksum()).writeRaw(body).toBytes();
+    return new BytesWriter()
+        .writeInt(FileManifest.Digest.of(body).checksum())
+        .writeRaw(body)
+        .toBytes();
   }
 
   private void writeFile(String fileName, Bytes content) throws IOException {

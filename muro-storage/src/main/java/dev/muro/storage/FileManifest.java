@@ -1,9 +1,10 @@
 package dev.muro.storage;
 
 import dev.muro.common.Bytes;
-import java.util.zip.CRC32C;
-import java.util.List;
 import dev.muro.common.Span;
+import java.util.List;
+import java.util.zip.CRC32C;
+
 /** The sorted files of an export, in the order in which they were written. */
 public record FileManifest(List<Entry> files) {
   /** The size and the CRC-32C of a file. */

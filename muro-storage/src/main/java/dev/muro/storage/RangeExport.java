@@ -13,9 +13,9 @@ public interface RangeExport extends AutoCloseable {
   StoreReader getReader();
 
   /** Returns whether {@code range} lies within one range that has yet to be exported. */
- boolean containsRange(Span range);
+  boolean containsRange(Span range);
 
- /**
+  /**
    * Leaves out {@code range}, which lies within one exported range. Call it before the first chunk.
    */
   void excludeRange(Span range);
@@ -24,8 +24,8 @@ public interface RangeExport extends AutoCloseable {
   @Nullable Bytes readChunk(int maxBytes);
 
   /** Returns the files that the chunks so far belong to. */
- FileManifest getManifest();
+  FileManifest getManifest();
 
- @Override
+  @Override
   void close();
 }

@@ -31,8 +31,8 @@ public interface RangeImport extends AutoCloseable {
   /** Makes the staged chunks durable and verifies their checksums. The store is not changed. */
   void finishStaging();
 
- /** Returns the digests of the files that {@link #appendChunk} has completed in this import. */
- List<FileManifest.Digest> listReceivedFiles();
+  /** Returns the digests of the files that {@link #appendChunk} has completed in this import. */
+  List<FileManifest.Digest> listReceivedFiles();
 
   /**
    * Deletes {@code clearedRanges} and inserts the staged entries, which must lie within them.

@@ -1,9 +1,9 @@
 package dev.muro.storage;
 
-import java.util.BitSet;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

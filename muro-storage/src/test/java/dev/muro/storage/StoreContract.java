@@ -1,22 +1,22 @@
 package dev.muro.storage;
 
-import java.nio.ByteBuffer;
-import dev.muro.common.ClusterTopology;
-import dev.muro.common.DiskFile;
-import java.io.IOException;
-import dev.muro.simenv.SimulatedDisk;
-import dev.muro.simenv.Simulation;
-import java.util.stream.Stream;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.DiskFile;
 import dev.muro.common.Span;
+import dev.muro.simenv.SimulatedDisk;
+import dev.muro.simenv.Simulation;
+import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
@@ -153,8 +153,10 @@ public abstract class StoreContract {
   void archiveResumesAfterAFailedWriteAndDetectsDamage() throws IOException {
     Store source = closeAfterTest(openStore("source"));
     putKeys(source, "a1", "a2", "b1", "c1", "d1");
-    List<Span> ranges = Stream.of("a", "b", "c").map(prefix -> Span.ofPrefix(encode(prefix))).toList();
-    SimulatedDisk disk = new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk();
+    List<Span> ranges =
+        Stream.of("a", "b", "c").map(prefix -> Span.ofPrefix(encode(prefix))).toList();
+    SimulatedDisk disk =
+        new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk();
     FileArchive archive = new FileArchive(disk, "backup");
 
     // The fourth sync is that of the second file.
@@ -194,10 +196,10 @@ public abstract class StoreContract {
         chunk != null;
         chunk = export.readChunk(chunkBytes)) {
       staged.appendChunk(chunk);
- }
- staged.finishStaging();
- assertThat(staged.listReceivedFiles()).isEqualTo(export.getManifest().listDigests());
- }
+    }
+    staged.finishStaging();
+    assertThat(staged.listReceivedFiles()).isEqualTo(export.getManifest().listDigests());
+  }
 
   protected static void putKeys(Store store, String... keys) {
     WriteBatch batch = store.createBatch();

@@ -31,7 +31,10 @@ import org.postgresql.copy.CopyIn;
  */
 public final class BankLoader {
   private static final int ROWS_PER_TRANSACTION = 5_000;
-  private static final int MAX_BYTES_PER_TRANSACTION = 8 << 20;
+
+  /** With keys and index entries, this stays below the size from which a commit is staged. */
+  private static final int MAX_BYTES_PER_TRANSACTION = 7 << 20;
+
   private static final int ROW_BYTES_WITHOUT_DOCUMENT = 120;
   private static final int COPY_MESSAGE_BYTES = 64 << 10;
   private static final Duration TRANSACTION_TIMEOUT = Duration.ofMinutes(2);
@@ -136,7 +139,8 @@ public final class BankLoader {
   }
 
   /** Runs {@link #loadIfAbsent} of all {@code loaders} at once. The first failure ends them. */
-  public static boolean loadAllIfAbsent(List<BankLoader> loaders, boolean reload, SchemaListener listener)
+  public static boolean loadAllIfAbsent(
+      List<BankLoader> loaders, boolean reload, SchemaListener listener)
       throws SQLException, InterruptedException {
     try (ExecutorService executor = Executors.newCachedThreadPool()) {
       ExecutorCompletionService<Boolean> results = new ExecutorCompletionService<>(executor);
@@ -244,7 +248,8 @@ public final class BankLoader {
         table.name(),
         loadedRowCount,
         table.rowCount(),
-        loadedRowCount * 1e9 / (System.nanoTime() - startNanos), cluster.sites().get(share.siteIndex()).name());
+        loadedRowCount * 1e9 / (System.nanoTime() - startNanos),
+        cluster.sites().get(share.siteIndex()).name());
   }
 
   private static boolean awaitWorker(Future<?> worker) throws SQLException, InterruptedException {

@@ -1,11 +1,11 @@
 package dev.muro.bench.bank;
 
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.stream.IntStream;
-import java.util.List;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.concurrent.BrokenBarrierException;
 import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 
 /**
  * The regions that one process loads, through the nodes of {@code siteIndex}. The process at the
@@ -23,7 +23,8 @@ public record LoadShare(int siteIndex, int firstRegion, int endRegion, Barrier b
   public static List<LoadShare> createPerSite(int regionCount) {
     AtomicLong pendingValue = new AtomicLong();
     AtomicLong highestValue = new AtomicLong();
-    CyclicBarrier threads = new CyclicBarrier(regionCount, () -> highestValue.set(pendingValue.getAndSet(0)));
+    CyclicBarrier threads =
+        new CyclicBarrier(regionCount, () -> highestValue.set(pendingValue.getAndSet(0)));
     Barrier barrier =
         (_, value) -> {
           pendingValue.accumulateAndGet(value, Math::max);
@@ -34,7 +35,9 @@ public record LoadShare(int siteIndex, int firstRegion, int endRegion, Barrier b
           }
           return highestValue.get();
         };
-    return IntStream.range(0, regionCount).mapToObj(site -> new LoadShare(site, site, site + 1, barrier)).toList();
+    return IntStream.range(0, regionCount)
+        .mapToObj(site -> new LoadShare(site, site, site + 1, barrier))
+        .toList();
   }
 
   /** Returns the share of a process that loads alone. */

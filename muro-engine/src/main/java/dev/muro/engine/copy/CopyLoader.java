@@ -1,7 +1,5 @@
 package dev.muro.engine.copy;
 
-import java.util.function.Consumer;
-import java.util.Objects;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
@@ -9,7 +7,6 @@ import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.ResultColumn;
-import dev.muro.schema.BulkLoad;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.KvTransaction;
@@ -19,8 +16,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalLong;
-import java.util.function.Function;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -34,7 +32,6 @@ public final class CopyLoader implements CopySink {
   private final BoundStatement.CopyFrom copy;
   private final TableDescriptor table;
   private final TableWriter writer;
-  private final EvaluationContext evaluation;
   private final UnaryOperator<MuroException> errorTranslator;
   private final CopyDefaults defaults;
 
@@ -68,12 +65,11 @@ public final class CopyLoader implements CopySink {
       LoadPlanner planner,
       UnaryOperator<MuroException> errorTranslator) {
     this.planner = planner;
- this.batchWriter = rows -> writer.insertCheckedRows(copy.table(), rows);
+    this.batchWriter = rows -> writer.insertCheckedRows(copy.table(), rows);
     this.copy = copy;
     this.memory = memory;
     this.table = copy.table();
     this.writer = writer;
-    this.evaluation = evaluation;
     this.errorTranslator = errorTranslator;
     this.defaults = new CopyDefaults(copy.defaults(), evaluation);
     this.isSelfReferencing = table.isSelfReferencing();
@@ -108,9 +104,9 @@ public final class CopyLoader implements CopySink {
             || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
     if (!isSelfReferencing && isFull) {
       if (planner != null) {
- batchWriter = Objects.requireNonNullElse(planner.planLoad(batch), batchWriter);
- planner = null;
- }
+        batchWriter = Objects.requireNonNullElse(planner.planLoad(batch), batchWriter);
+        planner = null;
+      }
       finish();
     } else if (batchHeapBytes > KvTransaction.MAX_WRITE_BYTES) {
       throw new MuroException(

@@ -1,38 +1,44 @@
 package dev.muro.engine.copy;
 
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.CancellationScope;
-import dev.muro.schema.store.CatalogStore;
-import java.util.concurrent.CompletableFuture;
-import java.time.Duration;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
-import java.util.stream.IntStream;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
+import dev.muro.jobs.Timers;
+import dev.muro.schema.rewrite.RewriteService;
+import dev.muro.schema.store.CatalogStore;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.catalog.LayoutChange;
-import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
-import dev.muro.common.MuroException;
-import org.jspecify.annotations.Nullable;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
-import dev.muro.schema.rewrite.RewriteService;
-import dev.muro.common.Span;
-import java.util.function.Supplier;
-import dev.muro.catalog.TableDescriptor;
-import dev.muro.jobs.Timers;
 import dev.muro.types.Values;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
 /**
  * Gives the documents of an empty table a column group of their own when its first load begins. A
  * later rewrite would read all of them, and scans would until then. Thread-safe; all methods block.
  */
 public record DocumentSeparator(
-    Environment environment, CatalogStore store, RewriteService rewrites, Supplier<CompletableFuture<Boolean>> policyCheck) {
+    Environment environment,
+    CatalogStore store,
+    RewriteService rewrites,
+    Supplier<CompletableFuture<Boolean>> policyCheck) {
   private static final Logger LOG = LoggerFactory.getLogger(DocumentSeparator.class);
   private static final String REASON = "separate the documents of a load";
 
-  /** The mean size from which a column's values outweigh the key and the lookup of their own entry. */
+  /**
+   * The mean size from which a column's values outweigh the key and the lookup of their own entry.
+   */
   private static final long MIN_DOCUMENT_BYTES = 1024;
 
   /** Longer than a rewrite waits for the table's open transactions. */
@@ -44,15 +50,20 @@ public record DocumentSeparator(
    * Returns the layout with which a load of {@code table} should begin again, or null. {@code rows}
    * are its first batch.
    */
-  public LayoutChange.@Nullable Fragment chooseLayout(TableDescriptor table, List<@Nullable Object[]> rows) {
+  public LayoutChange.@Nullable Fragment chooseLayout(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
     List<Integer> documents = listDocumentColumns(table, rows);
     if (documents.isEmpty()) {
       return null;
     }
-    LayoutChange.Fragment change = LayoutChange.Fragment.of(table).withColumnGroups(List.of(documents));
+    LayoutChange.Fragment change =
+        LayoutChange.Fragment.of(table).withColumnGroups(List.of(documents));
     try {
       boolean startsRewrite =
-          !table.layout().isFragmented() && !table.isBeingRewritten() && isEmpty(table) && Futures.await(policyCheck.get());
+          !table.layout().isFragmented()
+              && !table.isBeingRewritten()
+              && isEmpty(table)
+              && Futures.await(policyCheck.get());
       // The rewrite of a parallel load would otherwise wait for this one, and then fail it.
       return startsRewrite || isSeparating(table.name()) ? change : null;
     } catch (MuroException e) {
@@ -62,18 +73,26 @@ public record DocumentSeparator(
     }
   }
 
-  private static List<Integer> listDocumentColumns(TableDescriptor table, List<@Nullable Object[]> rows) {
+  private static List<Integer> listDocumentColumns(
+      TableDescriptor table, List<@Nullable Object[]> rows) {
     return IntStream.range(0, table.columns().size())
-        .filter(column -> rows.stream().mapToLong(row -> Values.estimateHeapBytes(row[column])).sum() >= MIN_DOCUMENT_BYTES * rows.size())
+        .filter(
+            column ->
+                rows.stream().mapToLong(row -> Values.estimateHeapBytes(row[column])).sum()
+                    >= MIN_DOCUMENT_BYTES * rows.size())
         .filter(column -> !table.getClusteredIndex().columns().contains(column))
         .boxed()
         .toList();
   }
 
   private boolean isEmpty(TableDescriptor table) {
-    try (KvSnapshot snapshot = store.getClient().beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
+    try (KvSnapshot snapshot =
+        store.getClient().beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
       for (Span span = table.getClusteredIndex().getSpan(); span != null; ) {
-        ReadResult result = Futures.await(snapshot.read(List.of(new ReadRequest.Scan(span, false, 1, Integer.MAX_VALUE)))).getFirst();
+        ReadResult result =
+            Futures.await(
+                    snapshot.read(List.of(new ReadRequest.Scan(span, false, 1, Integer.MAX_VALUE))))
+                .getFirst();
         if (!result.rows().isEmpty()) {
           return false;
         }
@@ -85,10 +104,16 @@ public record DocumentSeparator(
 
   private boolean isSeparating(String tableName) {
     return rewrites.listRewrites().stream()
-        .anyMatch(job -> !job.isFinished() && job.tableName().equals(tableName) && job.reason().equals(REASON));
+        .anyMatch(
+            job ->
+                !job.isFinished()
+                    && job.tableName().equals(tableName)
+                    && job.reason().equals(REASON));
   }
 
-  /** Tries to apply {@code change}, or waits for the load that does. The caller holds no catalog. */
+  /**
+   * Tries to apply {@code change}, or waits for the load that does. The caller holds no catalog.
+   */
   public void applyLayout(LayoutChange.Fragment change) {
     try {
       Futures.await(rewrites.startRewrite(change, REASON));
@@ -98,7 +123,8 @@ public record DocumentSeparator(
       store.refreshCache();
     }
     long deadlineNanos = environment.clock().getMonotonicNanos() + REWRITE_TIMEOUT.toNanos();
-    while (isSeparating(change.tableName()) && environment.clock().getMonotonicNanos() < deadlineNanos) {
+    while (isSeparating(change.tableName())
+        && environment.clock().getMonotonicNanos() < deadlineNanos) {
       CancellationScope.checkCancellation();
       Timers.sleepFor(environment, POLL_INTERVAL);
     }

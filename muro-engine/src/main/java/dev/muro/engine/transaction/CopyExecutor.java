@@ -1,17 +1,14 @@
 package dev.muro.engine.transaction;
 
-import java.util.function.Consumer;
-import dev.muro.engine.copy.DocumentSeparator;
-import java.util.function.Function;
-import dev.muro.catalog.LayoutChange;
-import java.util.List;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.copy.CopyLoader;
+import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.modify.WritePipeline;
 import dev.muro.exec.modify.WriteStrategy;
@@ -24,6 +21,9 @@ import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Begins the COPY FROM statements of one transaction, and owns their memory until it ends. */
@@ -39,7 +39,6 @@ final class CopyExecutor {
     this.memory = new LedgerAccount(owner.services.controls().memory(), MemoryUse.SESSIONS);
   }
 
-
   /** A COPY statement as it is bound in {@code transaction}. */
   record Access(CompiledStatement statement, KvTransaction transaction) {
     BoundStatement.CopyFrom getCopy() {
@@ -48,15 +47,24 @@ final class CopyExecutor {
   }
 
   /** {@code restarter} ends the unused transaction, runs its argument, and begins a new one. */
-  CopySink beginCopy(Access access, EvaluationContext session, Function<Runnable, Access> restarter) {
+  CopySink beginCopy(
+      Access access, EvaluationContext session, Function<Runnable, Access> restarter) {
     Catalog catalog = access.statement().getSchema().catalog();
-    EvaluationContext evaluation = owner.services.queries().attachSequences(PostgresCatalog.attachCatalog(session, catalog).attach(owner), () -> catalog);
+    EvaluationContext evaluation =
+        owner
+            .services
+            .queries()
+            .attachSequences(
+                PostgresCatalog.attachCatalog(session, catalog).attach(owner), () -> catalog);
     return new CopyLoader(
         access.getCopy(),
         createWriter(access, session),
         evaluation,
         memory,
-        rows -> owner.options.singleStatement() ? separateDocuments(access, rows, session, restarter) : beginBulkLoad(access.getCopy().table(), evaluation),
+        rows ->
+            owner.options.singleStatement()
+                ? separateDocuments(access, rows, session, restarter)
+                : beginBulkLoad(access.getCopy().table(), evaluation),
         owner::translateError);
   }
 
@@ -82,17 +90,23 @@ final class CopyExecutor {
   }
 
   private @Nullable Consumer<List<@Nullable Object[]>> separateDocuments(
-      Access access, List<@Nullable Object[]> firstBatch, EvaluationContext session, Function<Runnable, Access> restarter) {
+      Access access,
+      List<@Nullable Object[]> firstBatch,
+      EvaluationContext session,
+      Function<Runnable, Access> restarter) {
     DocumentSeparator documents = owner.services.documents();
     TableDescriptor original = access.getCopy().table();
-    LayoutChange.Fragment change = access.transaction().getReadCount() > 0 ? null : documents.chooseLayout(original, firstBatch);
+    LayoutChange.Fragment change =
+        access.transaction().getReadCount() > 0
+            ? null
+            : documents.chooseLayout(original, firstBatch);
     if (change == null) {
       return null;
     }
     Access restarted = restarter.apply(() -> documents.applyLayout(change));
     TableDescriptor table = restarted.getCopy().table();
     // The loader goes on parsing, completing and checking rows for the original table.
-    if ( !table.columns().equals(original.columns()) || !table.checks().equals(original.checks())) {
+    if (!table.columns().equals(original.columns()) || !table.checks().equals(original.checks())) {
       throw TransactionCatalog.createOutdatedError();
     }
     TableWriter writer = createWriter(restarted, session);
@@ -108,9 +122,10 @@ final class CopyExecutor {
     memory.close();
   }
 
-  private @Nullable Consumer<List<@Nullable Object[]>> beginBulkLoad(TableDescriptor table, EvaluationContext evaluation) {
+  private @Nullable Consumer<List<@Nullable Object[]>> beginBulkLoad(
+      TableDescriptor table, EvaluationContext evaluation) {
     SchemaTransaction changes = owner.catalog.findChanges();
     BulkLoad load = changes == null ? null : changes.beginBulkLoad(table);
- return load == null ? null : rows -> load.insertRows(rows, evaluation);
+    return load == null ? null : rows -> load.insertRows(rows, evaluation);
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.engine.transaction;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.common.Bytes;
@@ -266,7 +267,8 @@ public final class ReadWriteTransaction extends AbstractTransaction
         });
   }
 
-  private CopyExecutor.Access beginCopyAccess(PreparedStatement prepared, StatementContext context) {
+  private CopyExecutor.Access beginCopyAccess(
+      PreparedStatement prepared, StatementContext context) {
     // A COPY cannot be replayed, so rewrites must wait for it.
     catalog.convertToBlock();
     CompiledStatement statement = bindStatement(prepared);

@@ -1,11 +1,13 @@
 package dev.muro.pgwire.copy;
 
-import java.nio.ByteOrder;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+
 /** Skips the bytes that have no meaning in COPY's formats, eight at a time. */
 final class ByteScanner {
-  private static final VarHandle WORD = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+  private static final VarHandle WORD =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
   private static final long LOW_BITS = 0x0101010101010101L;
   private static final long HIGH_BITS = 0x8080808080808080L;
 
@@ -23,14 +25,19 @@ final class ByteScanner {
   }
 
   /**
-   * Returns an index below {@code end} before which none of the characters occurs. It is that of the
-   * first one, unless that is among the last eight bytes. {@code start} must be below {@code end}.
+   * Returns an index below {@code end} before which none of the characters occurs. It is that of
+   * the first one, unless that is among the last eight bytes. {@code start} must be below {@code
+   * end}.
    */
   int skipPlainBytes(byte[] bytes, int start, int end) {
     int index = start;
     for (; index + Long.BYTES < end; index += Long.BYTES) {
       long word = (long) WORD.get(bytes, index);
-      long matches = markZeroBytes(word ^ firstPattern) | markZeroBytes(word ^ secondPattern) | markZeroBytes(word ^ thirdPattern) | markZeroBytes(word ^ fourthPattern);
+      long matches =
+          markZeroBytes(word ^ firstPattern)
+              | markZeroBytes(word ^ secondPattern)
+              | markZeroBytes(word ^ thirdPattern)
+              | markZeroBytes(word ^ fourthPattern);
       if (matches != 0) {
         return index + Long.numberOfTrailingZeros(matches) / Byte.SIZE;
       }

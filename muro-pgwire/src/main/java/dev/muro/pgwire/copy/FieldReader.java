@@ -15,7 +15,7 @@ final class FieldReader {
 
   private final CopyOptions options;
   private final byte[] nullText;
- private final ByteScanner scanner;
+  private final ByteScanner scanner;
   private byte[] record = new byte[0];
   private int length;
 
@@ -24,8 +24,11 @@ final class FieldReader {
 
   FieldReader(CopyOptions options) {
     this.options = options;
- char delimiter = options.delimiter();
- scanner = options.csv() ? new ByteScanner(delimiter, delimiter, options.quote(), options.escape()) : new ByteScanner(delimiter, delimiter, '\\', '\\');
+    char delimiter = options.delimiter();
+    scanner =
+        options.csv()
+            ? new ByteScanner(delimiter, delimiter, options.quote(), options.escape())
+            : new ByteScanner(delimiter, delimiter, '\\', '\\');
     this.nullText = options.nullText().getBytes(StandardCharsets.UTF_8);
   }
 
@@ -63,7 +66,7 @@ final class FieldReader {
     char quote = options.quote();
     char escape = options.escape();
     int end = movePlainBytes(position);
- boolean isInQuotes = false;
+    boolean isInQuotes = false;
     while (position < length && (isInQuotes || record[position] != options.delimiter())) {
       byte current = record[position++];
       if (isInQuotes
@@ -75,16 +78,16 @@ final class FieldReader {
         isInQuotes = !isInQuotes;
       } else {
         record[end++] = current;
- }
- end = movePlainBytes(end);
- }
- return end;
- }
+      }
+      end = movePlainBytes(end);
+    }
+    return end;
+  }
 
   /** Advances to the delimiter and returns the end of the field's unescaped bytes. */
   private int unescapeTextField() {
     int end = movePlainBytes(position);
- while (position < length && record[position] != options.delimiter()) {
+    while (position < length && record[position] != options.delimiter()) {
       byte current = record[position++];
       if (current != '\\') {
         record[end++] = current;
@@ -96,7 +99,9 @@ final class FieldReader {
     return end;
   }
 
-  /** Advances over bytes without a meaning, appends them at {@code end}, and returns the new end. */
+  /**
+   * Advances over bytes without a meaning, appends them at {@code end}, and returns the new end.
+   */
   private int movePlainBytes(int end) {
     int count = position < length ? scanner.skipPlainBytes(record, position, length) - position : 0;
     if (end < position) {

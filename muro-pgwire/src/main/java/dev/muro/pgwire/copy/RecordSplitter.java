@@ -18,7 +18,7 @@ final class RecordSplitter {
 
   private final CopyOptions options;
   private final RecordConsumer consumer;
- private final ByteScanner scanner;
+  private final ByteScanner scanner;
   private byte[] record = new byte[INITIAL_RECORD_BYTES];
   private int recordLength;
   private boolean isOversized;
@@ -51,7 +51,10 @@ final class RecordSplitter {
   RecordSplitter(CopyOptions options, RecordConsumer consumer) {
     this.options = options;
     this.consumer = consumer;
- scanner = options.csv() ? new ByteScanner('\n', '\r', options.quote(), options.escape()) : new ByteScanner('\n', '\r', '\\', '\\');
+    scanner =
+        options.csv()
+            ? new ByteScanner('\n', '\r', options.quote(), options.escape())
+            : new ByteScanner('\n', '\r', '\\', '\\');
   }
 
   /** Returns the current line, counted as PostgreSQL does: with newlines inside quotes. */
@@ -100,7 +103,7 @@ final class RecordSplitter {
   private int findTextLineEnd(byte[] chunk, int start, int end) {
     for (int index = start; index < end; index++) {
       index = isEscaped ? index : scanner.skipPlainBytes(chunk, index, end);
-byte current = chunk[index];
+      byte current = chunk[index];
       if (!isEscaped && (current == '\n' || current == '\r')) {
         return index;
       }
@@ -114,7 +117,7 @@ byte current = chunk[index];
     char escape = options.escape();
     for (int index = start; index < end; index++) {
       index = isEscaped ? index : scanner.skipPlainBytes(chunk, index, end);
-byte current = chunk[index];
+      byte current = chunk[index];
       if (current == '\n' || current == '\r') {
         if (!isInQuotes) {
           return index;

@@ -1,9 +1,11 @@
 package dev.muro.pgwire.copy;
 
-import java.util.stream.IntStream;
-import java.util.Random;
-import org.junit.jupiter.api.Test;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
 final class ByteScannerTest {
   @Test
   void stopsAtTheFirstMatchOrWithinTheLastWord() {
@@ -13,7 +15,11 @@ final class ByteScannerTest {
       byte[] bytes = new byte[1 + random.nextInt(100)];
       random.nextBytes(bytes);
       int start = random.nextInt(bytes.length);
-      int matchIndex = IntStream.range(start, bytes.length).filter(index -> "\n\r\"\\".indexOf(bytes[index]) >= 0).findFirst().orElse(bytes.length - 1);
+      int matchIndex =
+          IntStream.range(start, bytes.length)
+              .filter(index -> "\n\r\"\\".indexOf(bytes[index]) >= 0)
+              .findFirst()
+              .orElse(bytes.length - 1);
 
       assertThat(scanner.skipPlainBytes(bytes, start, bytes.length))
           .isBetween(Math.clamp(bytes.length - Long.BYTES, start, matchIndex), matchIndex);

@@ -1,17 +1,19 @@
 package dev.muro.replica.host;
 
-import org.junit.jupiter.api.BeforeEach;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.muro.common.Bytes;
-import java.util.concurrent.CompletableFuture;
+import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.net.Service;
+import dev.muro.storage.StoreKeys;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import dev.muro.common.NodeId;
-import dev.muro.net.Service;
-import dev.muro.common.Span;
-import dev.muro.storage.StoreKeys;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 /** Node 1 sends its rows to node 4, which has no replica of them. */
 final class FileTransferTest {
   private static final int ROW_COUNT = 6000;
@@ -27,19 +29,24 @@ final class FileTransferTest {
   void loadRows() {
     cluster.runForSeconds(3);
     cluster.addBallast(ROW_COUNT, SIZE_BYTES / ROW_COUNT);
-    cluster.getSimulation().getNetwork().setMessageFilter(
-        (_, destination, service, message) -> {
-          boolean arrives = cluster.getSimulation().getNode(destination).isRunning();
-          sentBytes += service == Service.SNAPSHOT && arrives ? message.length() : 0;
-          return false;
-        });
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setMessageFilter(
+            (_, destination, service, message) -> {
+              boolean arrives = cluster.getSimulation().getNode(destination).isRunning();
+              sentBytes += service == Service.SNAPSHOT && arrives ? message.length() : 0;
+              return false;
+            });
   }
 
   @Test
   void transferResumesAfterAPowerLossOfTheReceiver() {
     registerReceiver();
     CompletableFuture<Boolean> interrupted = sendRows();
-    cluster.getSimulation().runUntil(() -> sentBytes > SIZE_BYTES * 2 / 3, SimulatedCluster.TIMEOUT);
+    cluster
+        .getSimulation()
+        .runUntil(() -> sentBytes > SIZE_BYTES * 2 / 3, SimulatedCluster.TIMEOUT);
     cluster.crashNode(4);
     assertThat(cluster.await(interrupted)).isFalse();
     assertThat(receivedRows).isEmpty();
@@ -51,8 +58,8 @@ final class FileTransferTest {
 
     assertThat(sentBytes).isLessThan(SIZE_BYTES * 4L / 3);
     // The other rows are the client's counters, which go on changing.
- receivedRows.values().removeIf(value -> value.length() < SIZE_BYTES / ROW_COUNT);
- assertThat(receivedRows).hasSize(ROW_COUNT);
+    receivedRows.values().removeIf(value -> value.length() < SIZE_BYTES / ROW_COUNT);
+    assertThat(receivedRows).hasSize(ROW_COUNT);
     receivedRows.forEach((key, value) -> assertThat(cluster.getStore(1).get(key)).isEqualTo(value));
     assertThat(cluster.getStore(4).listImports()).isEmpty();
   }
@@ -64,13 +71,26 @@ final class FileTransferTest {
   }
 
   private void registerReceiver() {
-    cluster.getManager(4).getFileTransfer().registerReceiver("rows", (header, files) -> {
-      assertThat(header).isEqualTo(HEADER);
-      files.listParts().forEach(part -> receivedRows.putAll(files.readPart(part)));
-    });
+    cluster
+        .getManager(4)
+        .getFileTransfer()
+        .registerReceiver(
+            "rows",
+            (header, files) -> {
+              assertThat(header).isEqualTo(HEADER);
+              files.listParts().forEach(part -> receivedRows.putAll(files.readPart(part)));
+            });
   }
 
   private CompletableFuture<Boolean> sendRows() {
-    return cluster.getManager(1).getFileTransfer().sendFiles(new NodeId(4), "rows", HEADER, cluster.getStore(1).openExport(List.of(ROWS)), SIZE_BYTES);
+    return cluster
+        .getManager(1)
+        .getFileTransfer()
+        .sendFiles(
+            new NodeId(4),
+            "rows",
+            HEADER,
+            cluster.getStore(1).openExport(List.of(ROWS)),
+            SIZE_BYTES);
   }
 }

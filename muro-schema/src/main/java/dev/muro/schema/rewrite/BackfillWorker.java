@@ -1,13 +1,5 @@
 package dev.muro.schema.rewrite;
 
-import java.util.ArrayDeque;
-import java.util.concurrent.CompletableFuture;
-import dev.muro.common.Futures;
-import dev.muro.txn.api.KvTransaction;
-import java.util.function.Supplier;
-import dev.muro.common.resource.BackgroundClass;
-import dev.muro.txn.api.ConditionFailedException;
-import dev.muro.table.write.DeferredChecks;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -15,9 +7,11 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.BackgroundClass;
 import dev.muro.jobs.JobError;
 import dev.muro.jobs.SpanPass;
 import dev.muro.jobs.SpanPass.Step;
@@ -26,7 +20,9 @@ import dev.muro.schema.rewrite.RewriteProtocol.RunPass;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.TableBackfill;
+import dev.muro.table.write.DeferredChecks;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.txn.api.Transactions;
@@ -34,8 +30,11 @@ import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
+import java.util.ArrayDeque;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,8 +47,6 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
 
   /** Each follower receives what a node writes, so this is about half of the slowest link. */
   private static final long MAX_BYTES_PER_SECOND = 6 << 20;
-
-  
 
   /** Covers a round trip of 80 ms at 20 ms per batch. */
   private static final int MAX_PENDING_COMMITS = 4;
@@ -71,7 +68,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
    */
   private volatile int batchRows;
 
- private volatile long nextPipelineNanos = Long.MIN_VALUE;
+  private volatile long nextPipelineNanos = Long.MIN_VALUE;
 
   /** The suffixes that are left, or null, and the work so far. */
   private record PassProgress(@Nullable Span remainder, PassResult result) {}
@@ -135,7 +132,8 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         if (request.pass().isReadOnly()) {
           progress = sumBatch(backfill, request.snapshotTimestamp(), progress);
         } else if (context.getNowNanos() >= nextPipelineNanos) {
-          progress = runPipeline(backfill, () -> createEvaluation(request), progress, deadlineNanos);
+          progress =
+              runPipeline(backfill, () -> createEvaluation(request), progress, deadlineNanos);
         } else {
           progress = runBatch(backfill, createEvaluation(request), progress);
         }
@@ -173,16 +171,21 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
     long startNanos = context.getNowNanos();
     Span suffixes = requireNonNull(before.remainder());
     Bytes end = findBatchEnd(backfill, suffixes);
-    Transactions.Committed<TableBackfill.Batch> committed = commitBatch(backfill, evaluation, new Span(suffixes.start(), end));
+    Transactions.Committed<TableBackfill.Batch> committed =
+        commitBatch(backfill, evaluation, new Span(suffixes.start(), end));
     TableBackfill.Batch batch = committed.value();
-    return new PassProgress(finishBatch(batch, end, suffixes, startNanos),
+    return new PassProgress(
+        finishBatch(batch, end, suffixes, startNanos),
         before
             .result()
             .addResult(new PassResult(batch.writtenBytes(), committed.timestamp(), 0, null)));
   }
 
-  /** Pauses after {@code batch}, which ends by {@code end}. Returns the rest of {@code suffixes}. */
-  private @Nullable Span finishBatch(TableBackfill.Batch batch, Bytes end, Span suffixes, long startNanos) {
+  /**
+   * Pauses after {@code batch}, which ends by {@code end}. Returns the rest of {@code suffixes}.
+   */
+  private @Nullable Span finishBatch(
+      TableBackfill.Batch batch, Bytes end, Span suffixes, long startNanos) {
     Bytes next = batch.remainder() == null ? end : batch.remainder().start();
     if (next.compareTo(suffixes.end()) >= 0) {
       return null;
@@ -195,7 +198,11 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
    * Prepares batches while earlier ones commit, and leaves their unique keys to the commits. It
    * returns the progress before the first failure, which {@link #runBatch} then retries or reports.
    */
-  private PassProgress runPipeline(TableBackfill backfill, Supplier<EvaluationContext> evaluations, PassProgress before, long deadlineNanos) {
+  private PassProgress runPipeline(
+      TableBackfill backfill,
+      Supplier<EvaluationContext> evaluations,
+      PassProgress before,
+      long deadlineNanos) {
     ArrayDeque<CompletableFuture<PassProgress>> commits = new ArrayDeque<>();
     PassProgress progress = before;
     Span unread = before.remainder();
@@ -207,7 +214,9 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         if (context.getNowNanos() >= deadlineNanos) {
           unread = null;
         }
-        if (unread == null || commits.size() >= MAX_PENDING_COMMITS || commits.getFirst().isDone()) {
+        if (unread == null
+            || commits.size() >= MAX_PENDING_COMMITS
+            || commits.getFirst().isDone()) {
           PassProgress step = Futures.await(commits.removeFirst());
           progress = new PassProgress(step.remainder(), progress.result().addResult(step.result()));
         }
@@ -219,17 +228,33 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
     return progress;
   }
 
-  /** Adds the commit of the first batch of {@code suffixes} to {@code commits}. Returns the rest. */
-  private @Nullable Span startBatch(TableBackfill backfill, EvaluationContext evaluation, Span suffixes, ArrayDeque<CompletableFuture<PassProgress>> commits) {
+  /**
+   * Adds the commit of the first batch of {@code suffixes} to {@code commits}. Returns the rest.
+   */
+  private @Nullable Span startBatch(
+      TableBackfill backfill,
+      EvaluationContext evaluation,
+      Span suffixes,
+      ArrayDeque<CompletableFuture<PassProgress>> commits) {
     long startNanos = context.getNowNanos();
     Bytes end = findBatchEnd(backfill, suffixes);
     KvTransaction transaction = context.client().begin(backfill.catalog().version(), null);
     CompletableFuture<Long> commit = null;
     try {
-      TableBackfill.Batch batch = backfill.processBatch(transaction, evaluation, new Span(suffixes.start(), end), batchRows + 1, DeferredChecks.UNIQUE_KEYS);
+      TableBackfill.Batch batch =
+          backfill.processBatch(
+              transaction,
+              evaluation,
+              new Span(suffixes.start(), end),
+              batchRows + 1,
+              DeferredChecks.UNIQUE_KEYS);
       commit = transaction.commit();
       Span remainder = finishBatch(batch, end, suffixes, startNanos);
-      commits.add(commit.thenApply(timestamp -> new PassProgress(remainder, new PassResult(batch.writtenBytes(), timestamp, 0, null))));
+      commits.add(
+          commit.thenApply(
+              timestamp ->
+                  new PassProgress(
+                      remainder, new PassResult(batch.writtenBytes(), timestamp, 0, null))));
       return remainder;
     } finally {
       if (commit == null) {
@@ -257,17 +282,27 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
                 default -> Math.max(Math.ceilDiv(maxBatchRows, MIN_BATCH_DIVISOR), batchRows / 2);
               };
           if (attemptCount[0] > 1) {
- suspendPipelining();
-}
- return backfill.processBatch(transaction, evaluation, suffixes, batchRows + 1);
+            suspendPipelining();
+          }
+          return backfill.processBatch(transaction, evaluation, suffixes, batchRows + 1);
         });
   }
 
   private void pauseAfterBatch(long startNanos, long writtenBytes) {
     long elapsedNanos = context.getNowNanos() - startNanos;
-    boolean hasFollowers = context.directory().getLayout().getRoutes().stream().anyMatch(route -> route.descriptor().voters().size() > 1);
-    long linkNanos = hasFollowers ? Duration.ofSeconds(writtenBytes).dividedBy(MAX_BYTES_PER_SECOND).toNanos() : 0;
-    long budgetNanos = context.environment().controls().background().chargeWork(BackgroundClass.JOBS, elapsedNanos);
+    boolean hasFollowers =
+        context.directory().getLayout().getRoutes().stream()
+            .anyMatch(route -> route.descriptor().voters().size() > 1);
+    long linkNanos =
+        hasFollowers
+            ? Duration.ofSeconds(writtenBytes).dividedBy(MAX_BYTES_PER_SECOND).toNanos()
+            : 0;
+    long budgetNanos =
+        context
+            .environment()
+            .controls()
+            .background()
+            .chargeWork(BackgroundClass.JOBS, elapsedNanos);
     context.sleepFor(Duration.ofNanos(Math.max(budgetNanos, linkNanos - elapsedNanos)));
   }
 

@@ -15,6 +15,8 @@ public interface NetWrites {
   interface LoadedRun {
     Span getRange();
 
+    long getSizeBytes();
+
     /** Visits the writes in key order. */
     void visitWrites(Visitor visitor);
 

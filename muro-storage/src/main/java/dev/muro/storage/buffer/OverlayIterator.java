@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 /** Merges buffered writes into an iteration over the store below them. */
 final class OverlayIterator implements StoreIterator {
   /** The write at {@code index} of {@code segment}. A higher sequence overrides a lower. */
- record Entry(Bytes key, Segment segment, int index, int sequence) {}
+  record Entry(Bytes key, Segment segment, int index, int sequence) {}
 
   private final Comparator<Bytes> keyOrder;
   private final PriorityQueue<Entry> entries;

@@ -74,10 +74,7 @@ final class OverlayReader implements StoreReader {
   long measureBufferedBytes(Span range) {
     List<OverlayIterator.Entry> entries = new ArrayList<>();
     collectEntries(range, entries);
-    return entries.stream()
-        .mapToLong(
-            entry -> entry.segment().getStoredBytes(entry.index()))
-        .sum();
+    return entries.stream().mapToLong(entry -> entry.segment().getStoredBytes(entry.index())).sum();
   }
 
   /** Returns the parts of {@code range} that no segment has deleted, in order. */
@@ -92,8 +89,7 @@ final class OverlayReader implements StoreReader {
             getLimit(segmentIndex),
             index ->
                 entries.add(
-                    new OverlayIterator.Entry(
-                        segment.getKey(index), segment, index, sequence)));
+                    new OverlayIterator.Entry(segment.getKey(index), segment, index, sequence)));
       }
       if (!segment.getDeletedRanges().isEmpty()) {
         remaining = SpanSets.subtract(remaining, segment.getDeletedRanges());

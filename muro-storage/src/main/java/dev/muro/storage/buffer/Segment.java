@@ -1,16 +1,16 @@
 package dev.muro.storage.buffer;
 
-import java.util.ArrayList;
-import dev.muro.storage.StoreKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.PointWrites;
+import dev.muro.storage.StoreKeys;
 import dev.muro.storage.WriteBatch;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -108,8 +108,13 @@ final class Segment implements NetWrites {
     slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(2 * capacity - 1);
     slotMask = (1 << slotBits) - 1;
     slots = new AtomicIntegerArray(1 << slotBits);
-    isOversized = capacity > MAX_ENTRY_COUNT || first.getSizeBytes() > Math.max(MAX_BYTES, planned.byteCount() / 2);
-    data = new byte[Math.toIntExact(Math.max(isOversized ? 0 : planned.byteCount(), first.getSizeBytes()))];
+    isOversized =
+        capacity > MAX_ENTRY_COUNT
+            || first.getSizeBytes() > Math.max(MAX_BYTES, planned.byteCount() / 2);
+    data =
+        new byte
+            [Math.toIntExact(
+                Math.max(isOversized ? 0 : planned.byteCount(), first.getSizeBytes()))];
     keyOffsets = new int[capacity + 1];
     valueOffsets = new int[capacity];
     deletions = new boolean[capacity];
@@ -167,7 +172,10 @@ final class Segment implements NetWrites {
   /** Returns the room of the successor of this segment, which is full. */
   Capacity planCapacityAfterOverflow() {
     return isPartOfLoad()
-        ? new Capacity(MAX_ENTRY_COUNT, Math.clamp((long) getSizeBytes() * MAX_ENTRY_COUNT / entryCount, MAX_BYTES, MAX_LOAD_BYTES))
+        ? new Capacity(
+            MAX_ENTRY_COUNT,
+            Math.clamp(
+                (long) getSizeBytes() * MAX_ENTRY_COUNT / entryCount, MAX_BYTES, MAX_LOAD_BYTES))
         : Capacity.MAX;
   }
 
@@ -289,14 +297,17 @@ final class Segment implements NetWrites {
   @Override
   public int visitWrites(Visitor visitor) {
     int[] indexes = getNetIndexes();
-    for (int position = writtenPositions.nextClearBit(0); position < indexes.length; position = writtenPositions.nextClearBit(position + 1)) {
+    for (int position = writtenPositions.nextClearBit(0);
+        position < indexes.length;
+        position = writtenPositions.nextClearBit(position + 1)) {
       visitEntry(indexes[position], visitor);
     }
     return indexes.length - writtenPositions.cardinality();
   }
 
   private void visitEntry(int index, Visitor visitor) {
-    visitor.visitWrite(data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);
+    visitor.visitWrite(
+        data, keyOffsets[index], valueOffsets[index], keyOffsets[index + 1], deletions[index]);
   }
 
   private int[] getNetIndexes() {
@@ -315,11 +326,13 @@ final class Segment implements NetWrites {
     List<LoadedRun> runs = new ArrayList<>();
     for (int start = 0, end; start < indexes.length; start = Math.max(end, start + 1)) {
       long runBytes = 0;
-      for (end = start; end < indexes.length && continuesRun(indexes[Math.max(start, end - 1)], indexes[end]); end++) {
+      for (end = start;
+          end < indexes.length && continuesRun(indexes[Math.max(start, end - 1)], indexes[end]);
+          end++) {
         runBytes += getStoredBytes(indexes[end]);
       }
       if (runBytes >= minBytes) {
-        runs.add(new Run(start, end));
+        runs.add(new Run(start, end, runBytes));
       }
     }
     runs.removeIf(run -> deletedRanges.stream().anyMatch(run.getRange()::overlaps));
@@ -339,15 +352,24 @@ final class Segment implements NetWrites {
   private final class Run implements LoadedRun {
     private final int startPosition;
     private final int endPosition;
+    private final long sizeBytes;
 
-    Run(int startPosition, int endPosition) {
+    Run(int startPosition, int endPosition, long sizeBytes) {
+      this.sizeBytes = sizeBytes;
       this.startPosition = startPosition;
       this.endPosition = endPosition;
     }
 
     @Override
+    public long getSizeBytes() {
+      return sizeBytes;
+    }
+
+    @Override
     public Span getRange() {
-      return new Span(getKey(getNetIndexes()[startPosition]), getKey(getNetIndexes()[endPosition - 1]).successor());
+      return new Span(
+          getKey(getNetIndexes()[startPosition]),
+          getKey(getNetIndexes()[endPosition - 1]).successor());
     }
 
     @Override

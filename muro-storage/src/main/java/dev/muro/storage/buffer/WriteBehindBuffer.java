@@ -94,7 +94,8 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
     return failure != null
         || (batchBytes > Store.LARGE_BATCH_BYTES
             ? countBufferedBytes() <= LARGE_BATCH_LIMIT_BYTES
-            : segments.size() <= SMALL_BATCH_LIMIT_COUNT && countBufferedBytes() <= MAX_BUFFERED_BYTES - Segment.MAX_LOAD_BYTES);
+            : segments.size() <= SMALL_BATCH_LIMIT_COUNT
+                && countBufferedBytes() <= MAX_BUFFERED_BYTES - Segment.MAX_LOAD_BYTES);
   }
 
   /** Writes every batch that was applied before the call to the base. Blocking. */
@@ -188,12 +189,15 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   /** Returns whether {@code batch} started a segment. */
   private synchronized boolean appendBatch(WriteBatch batch) {
     Segment open = openSegment;
- if (open != null && open.canAppend(batch)) { open.appendWrites(batch);
+    if (open != null && open.canAppend(batch)) {
+      open.appendWrites(batch);
       return false;
     }
     Segment segment =
         new Segment(
-            batch, open == null ? nextCapacity : open.planCapacityAfterOverflow(), System.nanoTime());
+            batch,
+            open == null ? nextCapacity : open.planCapacityAfterOverflow(),
+            System.nanoTime());
     List<Segment> extended = new ArrayList<>(segments);
     extended.add(segment);
     segments = List.copyOf(extended);
@@ -202,10 +206,11 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   }
 
   /** Leaves out a segment that still gathers a load, which would otherwise keep that waiting. */
- private long countBufferedBytes() {
+  private long countBufferedBytes() {
     long byteCount = 0;
     for (Segment segment : segments) {
-      byteCount += segment.isGathering() && segment.equals(openSegment) ? 0 : segment.getCapacityBytes();
+      byteCount +=
+          segment.isGathering() && segment.equals(openSegment) ? 0 : segment.getCapacityBytes();
     }
     return byteCount;
   }
@@ -254,7 +259,11 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       long waitNanos =
           switch (current.size()) {
             case 0 -> Long.MAX_VALUE;
-            case 1 -> current.getFirst().isOversized() ? 0 : (current.getFirst().isGathering() ? LOAD_DELAY_FACTOR : 1) * delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
+            case 1 ->
+                current.getFirst().isOversized()
+                    ? 0
+                    : (current.getFirst().isGathering() ? LOAD_DELAY_FACTOR : 1) * delayNanos
+                        - (System.nanoTime() - current.getFirst().getCreatedNanos());
             default -> 0;
           };
       if (waitNanos > 0) {

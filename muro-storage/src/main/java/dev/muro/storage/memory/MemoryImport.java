@@ -1,14 +1,14 @@
 package dev.muro.storage.memory;
 
-import java.util.ArrayList;
-import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Disk;
 import dev.muro.common.Span;
+import dev.muro.storage.FileManifest;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.WriteBatch;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
@@ -21,7 +21,7 @@ final class MemoryImport implements RangeImport {
   private final MemoryStore store;
   private final Disk disk;
   private final String partPrefix;
- private final List<FileManifest.Digest> receivedFiles = new ArrayList<>();
+  private final List<FileManifest.Digest> receivedFiles = new ArrayList<>();
 
   MemoryImport(MemoryStore store, Disk disk, long id) {
     this.store = store;
@@ -74,7 +74,7 @@ final class MemoryImport implements RangeImport {
     List<Integer> parts = listParts();
     store.writeImage(
         partPrefix + (parts.isEmpty() ? 1 : parts.getLast() + 1), MemoryStore.decodeImage(chunk));
- receivedFiles.add(FileManifest.Digest.of(chunk));
+    receivedFiles.add(FileManifest.Digest.of(chunk));
   }
 
   @Override

@@ -1,7 +1,5 @@
 package dev.muro.storage.memory;
 
-import java.util.ArrayList;
-import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -11,6 +9,7 @@ import dev.muro.common.Span;
 import dev.muro.storage.ColdReadException;
 import dev.muro.storage.Direction;
 import dev.muro.storage.ExportRanges;
+import dev.muro.storage.FileManifest;
 import dev.muro.storage.PointWrites;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.RangeImport;
@@ -23,6 +22,7 @@ import dev.muro.storage.WriteBatch;
 import dev.muro.storage.cache.RowCache;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -232,11 +232,11 @@ public final class MemoryStore implements Store {
       }
 
       @Override
- public boolean containsRange(Span range) {
- return remaining.containsRange(range);
- }
+      public boolean containsRange(Span range) {
+        return remaining.containsRange(range);
+      }
 
- @Override
+      @Override
       public void excludeRange(Span range) {
         remaining.excludeRange(range);
       }
@@ -245,12 +245,12 @@ public final class MemoryStore implements Store {
       public @Nullable Bytes readChunk(int maxBytes) {
         for (Span range = remaining.pollRange(); range != null; range = remaining.pollRange()) {
           Map<Bytes, Bytes> chunk = new LinkedHashMap<>();
- Bytes end = range.end();
+          Bytes end = range.end();
           long byteCount = 0;
           for (Map.Entry<Bytes, Bytes> entry : copy.subMap(range.start(), range.end()).entrySet()) {
             if (byteCount >= maxBytes) {
               end = entry.getKey();
- remaining.addRange(new Span(end, range.end()));
+              remaining.addRange(new Span(end, range.end()));
               break;
             }
             chunk.put(entry.getKey(), entry.getValue());
@@ -258,13 +258,19 @@ public final class MemoryStore implements Store {
           }
           if (!chunk.isEmpty()) {
             Bytes image = encodeImage(chunk);
- files.add(new FileManifest.Entry(new Span(range.start(), end), FileManifest.Digest.of(image)));
- return image; } } return null; }
+            files.add(
+                new FileManifest.Entry(
+                    new Span(range.start(), end), FileManifest.Digest.of(image)));
+            return image;
+          }
+        }
+        return null;
+      }
 
- @Override
- public FileManifest getManifest() {
- return new FileManifest(List.copyOf(files));
- }
+      @Override
+      public FileManifest getManifest() {
+        return new FileManifest(List.copyOf(files));
+      }
 
       @Override
       public void close() {}

@@ -1,12 +1,12 @@
 package dev.muro.storage.mvcc;
 
-import dev.muro.storage.StoreView;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
+import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -82,14 +82,20 @@ public final class Mvcc {
     List<KeyValue> rows = new ArrayList<>();
     long newestTimestamp = 0;
     long byteCount = 0;
- try (HistoryCursor history = new HistoryCursor(reader, span); StoreIterator iterator =
-        reader.openIterator(VersionCodec.getNewestRange(span), direction)) {
+    try (HistoryCursor history = new HistoryCursor(reader, span);
+        StoreIterator iterator =
+            reader.openIterator(VersionCodec.getNewestRange(span), direction)) {
       while (iterator.next()) {
         Bytes key = VersionCodec.decodeNewestKey(iterator.getKey());
         Bytes newest = iterator.getValue();
         newestTimestamp = Math.max(newestTimestamp, VersionCodec.decodeTimestamp(newest));
-        Bytes value = direction == Direction.FORWARD && reader instanceof StoreView && timestamp > 0 && VersionChain.getOldestTimestamp(newest) > timestamp
-            ? history.findValue(key, timestamp) : resolveValue(reader, key, newest, timestamp);
+        Bytes value =
+            direction == Direction.FORWARD
+                    && reader instanceof StoreView
+                    && timestamp > 0
+                    && VersionChain.getOldestTimestamp(newest) > timestamp
+                ? history.findValue(key, timestamp)
+                : resolveValue(reader, key, newest, timestamp);
         if (value != null) {
           rows.add(new KeyValue(key, value));
         }
@@ -126,7 +132,8 @@ public final class Mvcc {
 
   /** Like {@link #insert}, as a {@link WriteBatch#putLoaded write of a load}. */
   public static void insertLoaded(WriteBatch batch, Bytes key, long timestamp, Bytes value) {
-    batch.putLoaded(VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
+    batch.putLoaded(
+        VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
   }
 
   /** Like {@link #put} with what {@code updater} makes of the newest value, if there is one. */

@@ -1,9 +1,9 @@
 package dev.muro.storage.mvcc;
 
-import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
+import dev.muro.storage.FileManifest;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
@@ -122,10 +122,10 @@ public final class ObservedStore implements Store {
         staged.finishStaging();
       }
 
- @Override
- public List<FileManifest.Digest> listReceivedFiles() {
- return staged.listReceivedFiles();
- }
+      @Override
+      public List<FileManifest.Digest> listReceivedFiles() {
+        return staged.listReceivedFiles();
+      }
 
       @Override
       public void commit(List<Span> clearedRanges) {
@@ -176,11 +176,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
- public StoreView openSamplingView() {
- return store.openSamplingView();
- }
+  public StoreView openSamplingView() {
+    return store.openSamplingView();
+  }
 
- @Override
+  @Override
   public void flush() {
     store.flush();
   }
@@ -191,7 +191,8 @@ public final class ObservedStore implements Store {
   }
 
   @Override
-  public RangeExport openExport(StoreView view, List<Span> ranges) { return store.openExport(view, ranges);
+  public RangeExport openExport(StoreView view, List<Span> ranges) {
+    return store.openExport(view, ranges);
   }
 
   @Override

@@ -86,7 +86,7 @@ public final class SpanStatistics {
     void locateQuantiles(Span range, double low, double high, List<Double> quantiles, int depth) {
       Bytes first = quantiles.isEmpty() ? null : findEndKey(range, Direction.FORWARD);
       boolean isLeaf = first == null || high - low <= tolerance || depth >= MAX_BISECTION_DEPTH;
- Bytes last = isLeaf ? first : findEndKey(range, Direction.REVERSE);
+      Bytes last = isLeaf ? first : findEndKey(range, Direction.REVERSE);
       if (first == null || last == null) {
         return;
       }

@@ -1,9 +1,7 @@
 package dev.muro.storage.rocks;
 
-import dev.muro.common.BytesWriter;
-import java.util.List;
-import java.util.function.Consumer;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Span;
 import dev.muro.common.ThreadClass;
 import dev.muro.storage.Direction;
@@ -17,12 +15,14 @@ import dev.muro.storage.buffer.NetWrites;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -115,7 +115,12 @@ final class AbsenceFilters {
   void clearRanges(List<Span> ranges) {
     keySpaces.forEach(
         (id, space) -> {
-          Span range = Span.ofPrefix(new BytesWriter().writeByte(StoreKeys.NEWEST_VERSION_SECTION).writeInt(id).toBytes());
+          Span range =
+              Span.ofPrefix(
+                  new BytesWriter()
+                      .writeByte(StoreKeys.NEWEST_VERSION_SECTION)
+                      .writeInt(id)
+                      .toBytes());
           if (ranges.stream().anyMatch(range::overlaps)) {
             space.filter = null;
           }

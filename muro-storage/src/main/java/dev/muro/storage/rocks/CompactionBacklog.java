@@ -17,6 +17,7 @@ final class CompactionBacklog {
 
   private final RocksDB database;
   private long nextMeasurementNanos = System.nanoTime();
+  private boolean awaitsLevel0;
   private volatile boolean isExcessive;
 
   CompactionBacklog(RocksDB database) {
@@ -27,12 +28,20 @@ final class CompactionBacklog {
   void measureIfDue(long nowNanos) throws RocksDBException {
     if (nowNanos - nextMeasurementNanos >= 0) {
       nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
+      int fileCount = countLevel0Files(database);
+      awaitsLevel0 &= fileCount >= RocksOptions.LEVEL_0_FILE_COUNT;
       isExcessive =
-          countLevel0Files(database)
-                  > MAX_LEVEL_0_FILE_COUNT
+          awaitsLevel0
+              || fileCount > MAX_LEVEL_0_FILE_COUNT
               || database.getLongProperty("rocksdb.estimate-pending-compaction-bytes")
                   > MAX_PENDING_BYTES;
     }
+  }
+
+  /** Counts the backlog as excessive until no compaction of level 0 is due. */
+  void awaitLevel0Compaction() {
+    awaitsLevel0 = true;
+    isExcessive = true;
   }
 
   static int countLevel0Files(RocksDB database) throws RocksDBException {

@@ -1,7 +1,7 @@
 package dev.muro.storage.rocks;
 
-import dev.muro.storage.StoreKeys;
 import dev.muro.common.resource.DescriptorShare;
+import dev.muro.storage.StoreKeys;
 import org.rocksdb.BlockBasedTableConfig;
 import org.rocksdb.BloomFilter;
 import org.rocksdb.Cache;
@@ -42,8 +42,9 @@ final class RocksOptions implements AutoCloseable {
 
   private final Cache blockCache;
   private final BloomFilter bloomFilter = new BloomFilter(10);
-  private final SstPartitionerFixedPrefixFactory partitioner = new SstPartitionerFixedPrefixFactory(StoreKeys.PARTITION_PREFIX_LENGTH);
-private final Options options;
+  private final SstPartitionerFixedPrefixFactory partitioner =
+      new SstPartitionerFixedPrefixFactory(StoreKeys.PARTITION_PREFIX_LENGTH);
+  private final Options options;
 
   RocksOptions(long blockCacheBytes) {
     // Index and filter blocks are charged to the cache, so memory does not grow with the data.
@@ -79,8 +80,8 @@ private final Options options;
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setAllowConcurrentMemtableWrite(false)
             .setTargetFileSizeBase(32 * MIB)
- // No file then covers the end of a key space, where a load adds its own files.
- .setSstPartitionerFactory(partitioner)
+            // No file then covers the end of a key space, where a load adds its own files.
+            .setSstPartitionerFactory(partitioner)
             .setLevel0FileNumCompactionTrigger(LEVEL_0_FILE_COUNT)
             .setMaxBytesForLevelBase(2 * LEVEL_0_FILE_COUNT * memtableBytes)
             // The last level holds most of the data, and the others are rewritten most often.
@@ -117,7 +118,7 @@ private final Options options;
   public void close() {
     options.close();
     partitioner.close();
-bloomFilter.close();
+    bloomFilter.close();
     blockCache.close();
   }
 }

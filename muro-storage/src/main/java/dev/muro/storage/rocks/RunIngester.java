@@ -1,32 +1,33 @@
 package dev.muro.storage.rocks;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
-import java.lang.foreign.Arena;
-import java.util.ArrayList;
-import java.nio.ByteBuffer;
+
 import dev.muro.common.Bytes;
-import org.rocksdb.EnvOptions;
+import dev.muro.common.Span;
+import dev.muro.storage.StoreException;
+import dev.muro.storage.buffer.NetWrites;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
-import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.util.Map;
 import java.util.NavigableMap;
-import dev.muro.storage.buffer.NetWrites;
+import java.util.TreeMap;
+import org.rocksdb.EnvOptions;
 import org.rocksdb.Options;
-import java.nio.file.Path;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 import org.rocksdb.RocksIterator;
 import org.rocksdb.Slice;
-import dev.muro.common.Span;
-import org.rocksdb.SstFileWriter;
-import dev.muro.storage.StoreException;
-import java.util.TreeMap;
 import org.rocksdb.SstFileMetaData;
+import org.rocksdb.SstFileWriter;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Writes the long runs of a load as table files of the last level, so that no flush or compaction
@@ -44,6 +45,9 @@ final class RunIngester {
   /** The minimum grows by this per file, so runs of at most 8 MiB create at most 8,192 files. */
   private static final long MIN_RUN_BYTES_PER_FILE = 1 << 10;
 
+  /** A load with such runs waits for a compaction, or else its own flushes would cause the next. */
+  private static final long WIDE_RUN_BYTES = 3 << 20;
+
   /** Listing the files takes at most the inverse of this as its share of the time. */
   private static final int LISTING_INTERVAL_FACTOR = 100;
 
@@ -52,22 +56,24 @@ final class RunIngester {
 
   private final RocksDB database;
   private final Options options;
-  
+  private final CompactionBacklog backlog;
+
   private final Path directory;
 
   /** The end of each file of the last level by its first key, as of the latest listing. */
   private final NavigableMap<Bytes, Bytes> lastLevelFiles = new TreeMap<>();
 
   private long nextListingNanos = System.nanoTime();
- private long suspensionEndNanos = nextListingNanos;
+  private long suspensionEndNanos = nextListingNanos;
   private ByteBuffer keyBuffer = ByteBuffer.allocateDirect(0);
   private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(0);
 
   /** Files are built in {@code directory}. */
-  RunIngester(RocksDB database, Options options, Path directory) {
+  RunIngester(RocksDB database, Options options, CompactionBacklog backlog, Path directory) {
+    this.backlog = backlog;
     this.database = database;
     this.options = options;
-    
+
     this.directory = directory;
   }
 
@@ -76,7 +82,15 @@ final class RunIngester {
     List<NetWrites.LoadedRun> runs = new ArrayList<>(0);
     List<String> files = new ArrayList<>(0);
     List<NetWrites.LoadedRun> candidates = findLongRuns(writes);
-    if (candidates.isEmpty() || !mayReachLastLevel()) {
+    if (candidates.isEmpty() || System.nanoTime() - suspensionEndNanos < 0) {
+      return runs;
+    }
+    // A compaction of level 0 covers all keys, and RocksDB ingests no file below a running one.
+    if (CompactionBacklog.countLevel0Files(database) >= RocksOptions.LEVEL_0_FILE_COUNT) {
+      if (candidates.stream()
+          .anyMatch(run -> run.getSizeBytes() >= WIDE_RUN_BYTES && fitsLastLevel(run.getRange()))) {
+        backlog.awaitLevel0Compaction();
+      }
       return runs;
     }
     for (NetWrites.LoadedRun run : candidates) {
@@ -98,26 +112,25 @@ final class RunIngester {
     return runs;
   }
 
-  /** A compaction of level 0 covers all keys, and RocksDB ingests no file below a running one. */
-  private boolean mayReachLastLevel() throws RocksDBException {
-    return System.nanoTime() - suspensionEndNanos >= 0
-        && CompactionBacklog.countLevel0Files(database) < RocksOptions.LEVEL_0_FILE_COUNT;
-  }
-
   private List<NetWrites.LoadedRun> findLongRuns(NetWrites writes) {
     long startNanos = System.nanoTime();
     if (startNanos - nextListingNanos >= 0 && !writes.findLoadedRuns(MIN_RUN_BYTES).isEmpty()) {
       lastLevelFiles.clear();
       for (SstFileMetaData file : database.getColumnFamilyMetaData().levels().getLast().files()) {
-        lastLevelFiles.put(Bytes.wrap(file.smallestKey()), Bytes.wrap(file.largestKey()).successor());
+        lastLevelFiles.put(
+            Bytes.wrap(file.smallestKey()), Bytes.wrap(file.largestKey()).successor());
       }
       nextListingNanos = startNanos + LISTING_INTERVAL_FACTOR * (System.nanoTime() - startNanos);
     }
-    return writes.findLoadedRuns(Math.max(MIN_RUN_BYTES, MIN_RUN_BYTES_PER_FILE * lastLevelFiles.size()));
+    return writes.findLoadedRuns(
+        Math.max(MIN_RUN_BYTES, MIN_RUN_BYTES_PER_FILE * lastLevelFiles.size()));
   }
 
-  /** A file in a higher level would be compacted, at a higher cost than the same rows in a flush. */
-  private boolean fitsLastLevel(Span range) { Map.Entry<Bytes, Bytes> previous = lastLevelFiles.lowerEntry(range.end());
+  /**
+   * A file in a higher level would be compacted, at a higher cost than the same rows in a flush.
+   */
+  private boolean fitsLastLevel(Span range) {
+    Map.Entry<Bytes, Bytes> previous = lastLevelFiles.lowerEntry(range.end());
     if (previous != null && previous.getValue().compareTo(range.start()) > 0) {
       return false;
     }
@@ -157,7 +170,8 @@ final class RunIngester {
   }
 
   private static ByteBuffer fillBuffer(ByteBuffer buffer, byte[] data, int start, int end) {
-    ByteBuffer target = buffer.capacity() >= end - start ? buffer : ByteBuffer.allocateDirect(2 * (end - start));
+    ByteBuffer target =
+        buffer.capacity() >= end - start ? buffer : ByteBuffer.allocateDirect(2 * (end - start));
     return target.clear().put(data, start, end - start).flip();
   }
 

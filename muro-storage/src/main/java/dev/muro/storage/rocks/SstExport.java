@@ -1,11 +1,10 @@
 package dev.muro.storage.rocks;
 
-import java.util.ArrayList;
-import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.ExportRanges;
+import dev.muro.storage.FileManifest;
 import dev.muro.storage.RangeExport;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
@@ -15,6 +14,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.EnvOptions;
@@ -38,7 +38,7 @@ final class SstExport implements RangeExport {
   private final StoreView view;
   private final ExportRanges remainingRanges;
   private final Path path;
- private final List<FileManifest.Entry> files = new ArrayList<>();
+  private final List<FileManifest.Entry> files = new ArrayList<>();
   private @Nullable InputStream currentFile;
   private long remainingFileBytes;
 
@@ -58,11 +58,11 @@ final class SstExport implements RangeExport {
   }
 
   @Override
- public boolean containsRange(Span range) {
- return remainingRanges.containsRange(range);
- }
+  public boolean containsRange(Span range) {
+    return remainingRanges.containsRange(range);
+  }
 
- @Override
+  @Override
   public void excludeRange(Span range) {
     remainingRanges.excludeRange(range);
   }
@@ -81,11 +81,11 @@ final class SstExport implements RangeExport {
   }
 
   @Override
- public FileManifest getManifest() {
- return new FileManifest(List.copyOf(files));
- }
+  public FileManifest getManifest() {
+    return new FileManifest(List.copyOf(files));
+  }
 
- private @Nullable Bytes readNextChunk(int maxBytes) {
+  private @Nullable Bytes readNextChunk(int maxBytes) {
     try {
       boolean startsFile = currentFile == null;
       while (currentFile == null) {
@@ -116,7 +116,7 @@ final class SstExport implements RangeExport {
 
   /** Writes a prefix of {@code range} and queues the rest. Returns false if it has no entries. */
   private boolean writeFile(Span range) throws IOException, RocksDBException {
- Bytes end = range.end();
+    Bytes end = range.end();
     try (StoreIterator iterator = view.openIterator(range, Direction.FORWARD)) {
       if (!iterator.next()) {
         return false;
@@ -129,7 +129,7 @@ final class SstExport implements RangeExport {
           Bytes key = iterator.getKey();
           if (byteCount >= MAX_FILE_BYTES) {
             end = key;
-remainingRanges.addRange(new Span(key, range.end()));
+            remainingRanges.addRange(new Span(key, range.end()));
             break;
           }
           Bytes value = iterator.getValue();
@@ -138,7 +138,8 @@ remainingRanges.addRange(new Span(key, range.end()));
         } while (iterator.next());
         writer.finish();
       }
- files.add(new FileManifest.Entry(new Span(range.start(), end), TransferFiles.computeDigest(path)));
+      files.add(
+          new FileManifest.Entry(new Span(range.start(), end), TransferFiles.computeDigest(path)));
       return true;
     }
   }

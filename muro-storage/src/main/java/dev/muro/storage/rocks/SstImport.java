@@ -1,13 +1,12 @@
 package dev.muro.storage.rocks;
 
-import java.util.ArrayList;
-import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.FileChecks;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
+import dev.muro.storage.FileManifest;
 import dev.muro.storage.RangeImport;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
@@ -18,6 +17,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -58,7 +58,7 @@ final class SstImport implements RangeImport {
 
   private final RocksStore store;
   private final Path directory;
- private final List<FileManifest.Digest> receivedFiles = new ArrayList<>();
+  private final List<FileManifest.Digest> receivedFiles = new ArrayList<>();
   private @Nullable OutputStream currentFile;
 
   /** The parts that must be ingested; null until the first use. */
@@ -256,8 +256,8 @@ final class SstImport implements RangeImport {
     }
     currentFile.close();
     currentFile = null;
- receivedFiles.add(TransferFiles.computeDigest(directory.resolve(UNFINISHED_FILE_NAME)));
- publishPart(getParts().isEmpty() ? 1 : getParts().getLast() + 1);
+    receivedFiles.add(TransferFiles.computeDigest(directory.resolve(UNFINISHED_FILE_NAME)));
+    publishPart(getParts().isEmpty() ? 1 : getParts().getLast() + 1);
   }
 
   private void publishPart(int part) throws IOException {

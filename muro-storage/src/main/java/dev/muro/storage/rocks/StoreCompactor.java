@@ -38,7 +38,9 @@ final class StoreCompactor {
   /** A smaller deleted range waits for the next full compaction. */
   private static final long MIN_RANGE_BYTES = 4 << 20;
 
-  /** The same for records. A large transaction's spill and chunks exceed it, but outcomes do not. */
+  /**
+   * The same for records. A large transaction's spill and chunks exceed it, but outcomes do not.
+   */
   private static final long MIN_RECORD_RANGE_BYTES = 64 << 20;
 
   /** Exceeds the output of one compaction job, which RocksDB limits to about 25 files. */
@@ -97,7 +99,8 @@ final class StoreCompactor {
       List<Span> ranges = new ArrayList<>();
       deletedRanges.drainTo(ranges);
       for (Span range : SpanSets.normalize(ranges)) {
-        if (store.estimateSizeBytes(range) >= (range.overlaps(USER_KEYS) ? MIN_RANGE_BYTES : MIN_RECORD_RANGE_BYTES)) {
+        if (store.estimateSizeBytes(range)
+            >= (range.overlaps(USER_KEYS) ? MIN_RANGE_BYTES : MIN_RECORD_RANGE_BYTES)) {
           compactRange(range);
         }
       }

@@ -1,16 +1,16 @@
 package dev.muro.storage.rocks;
 
-import java.util.zip.CRC32C;
-import dev.muro.storage.FileManifest;
-import java.io.OutputStream;
 import dev.muro.common.FileChecks;
+import dev.muro.storage.FileManifest;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import java.util.zip.CheckedInputStream;
 
 /** File operations on the temporary files of exports and imports. */
@@ -25,7 +25,8 @@ final class TransferFiles {
   }
 
   static FileManifest.Digest computeDigest(Path path) throws IOException {
-    try (CheckedInputStream input = new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
+    try (CheckedInputStream input =
+        new CheckedInputStream(Files.newInputStream(path), new CRC32C())) {
       long sizeBytes = input.transferTo(OutputStream.nullOutputStream());
       return new FileManifest.Digest(sizeBytes, (int) input.getChecksum().getValue());
     }

@@ -1,37 +1,39 @@
 package dev.muro.storage.rocks;
 
-import org.rocksdb.RocksDB;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import dev.muro.common.ClusterTopology;
-import dev.muro.simenv.Simulation;
-import java.util.ArrayList;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
-import dev.muro.storage.Direction;
-import java.nio.file.Files;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
-import java.io.IOException;
-import java.util.stream.IntStream;
-import java.util.List;
-import dev.muro.storage.memory.MemoryStore;
-import org.junit.jupiter.params.provider.MethodSource;
-import dev.muro.storage.mvcc.Mvcc;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.nio.file.Path;
-import org.rocksdb.MutableColumnFamilyOptions;
-import org.rocksdb.RocksDBException;
 import dev.muro.common.Span;
-import java.util.SplittableRandom;
+import dev.muro.simenv.Simulation;
+import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
 import dev.muro.storage.StoreView;
-import java.util.stream.Stream;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.Test;
 import dev.muro.storage.WriteBatch;
-import static org.assertj.core.api.Assertions.assertThat;
+import dev.muro.storage.memory.MemoryStore;
+import dev.muro.storage.mvcc.Mvcc;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+import org.rocksdb.MutableColumnFamilyOptions;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
 final class RunIngesterTest {
   private static final int ROW_BYTES = 3000;
   private static final Bytes APPLIED_INDEX_KEY = StoreKeys.encodeAppliedPositionKey(new GroupId(2));
@@ -90,7 +92,8 @@ final class RunIngesterTest {
     try (RocksStore store = RocksStore.open(directory)) {
       RocksDB database = store.getDatabase();
       CompactionBacklog backlog = new CompactionBacklog(database);
-      database.setOptions(MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      database.setOptions(
+          MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
       for (int index = 1; index <= CompactionBacklog.MAX_LEVEL_0_FILE_COUNT + 1; index++) {
         applyCommand(store, index, new Command(Kind.UPDATE, listRows(0, 1)));
         store.flush();
@@ -111,10 +114,12 @@ final class RunIngesterTest {
   /** A crash keeps the ingested runs and loses the memtables. The log is then applied again. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void replayAfterCrashesGivesTheRowsOfTheMemoryStore(int seed) throws IOException, RocksDBException {
+  void replayAfterCrashesGivesTheRowsOfTheMemoryStore(int seed)
+      throws IOException, RocksDBException {
     SplittableRandom random = new SplittableRandom(seed);
-    Store expected = new MemoryStore(
-        new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk());
+    Store expected =
+        new MemoryStore(
+            new Simulation(1, ClusterTopology.createUniform(1, 1)).getNodes().getFirst().getDisk());
     List<Command> log = new ArrayList<>();
     for (int round = 0; round < 5; round++) {
       Path path = directory.resolve(Integer.toString(round));
@@ -139,27 +144,40 @@ final class RunIngesterTest {
           assertThat(readRows(store, timestamp)).isEqualTo(readRows(expected, timestamp));
         }
         store.getDatabase().pauseBackgroundWork();
- store.getDatabase().disableFileDeletions();
- copyDirectory(path, directory.resolve(Integer.toString(round + 1)));
- store.getDatabase().continueBackgroundWork();
- }
+        store.getDatabase().disableFileDeletions();
+        copyDirectory(path, directory.resolve(Integer.toString(round + 1)));
+        store.getDatabase().continueBackgroundWork();
+      }
     }
   }
 
   private static Command drawCommand(SplittableRandom random, Store store, boolean clears) {
     List<Integer> rows = listRows(150 * random.nextInt(40), 1 + random.nextInt(300));
-    Kind kind = clears ? Kind.CLEAR : List.of(Kind.LOAD, Kind.LOAD, Kind.UPDATE, Kind.DELETE).get(random.nextInt(4));
+    Kind kind =
+        clears
+            ? Kind.CLEAR
+            : List.of(Kind.LOAD, Kind.LOAD, Kind.UPDATE, Kind.DELETE).get(random.nextInt(4));
     return new Command(
         kind,
         rows.stream()
-            .filter(row -> clears || (kind == Kind.LOAD) == (Mvcc.get(store, encodeKey(row), Mvcc.MAX_TIMESTAMP).value() == null))
+            .filter(
+                row ->
+                    clears
+                        || (kind == Kind.LOAD)
+                            == (Mvcc.get(store, encodeKey(row), Mvcc.MAX_TIMESTAMP).value()
+                                == null))
             .toList());
   }
 
   private static void applyCommand(Store store, int index, Command command) {
     WriteBatch batch = store.createBatch();
     for (int row : command.rows()) {
-      Bytes value = new BytesWriter().writeInt(index).writeInt(row).toBytes().concat(Bytes.wrap(new byte[ROW_BYTES]));
+      Bytes value =
+          new BytesWriter()
+              .writeInt(index)
+              .writeInt(row)
+              .toBytes()
+              .concat(Bytes.wrap(new byte[ROW_BYTES]));
       switch (command.kind()) {
         case LOAD -> Mvcc.insertLoaded(batch, encodeKey(row), index, value);
         case UPDATE -> Mvcc.put(batch, encodeKey(row), index, value);
@@ -181,7 +199,9 @@ final class RunIngesterTest {
 
   /** Returns the index and the row number of each value. */
   private static List<Bytes> readRows(StoreReader reader, long timestamp) {
-    return Mvcc.scan(reader, Span.ALL, timestamp, Direction.FORWARD, Long.MAX_VALUE, Long.MAX_VALUE).rows().stream()
+    return Mvcc.scan(reader, Span.ALL, timestamp, Direction.FORWARD, Long.MAX_VALUE, Long.MAX_VALUE)
+        .rows()
+        .stream()
         .map(row -> row.value().slice(0, Long.BYTES))
         .toList();
   }

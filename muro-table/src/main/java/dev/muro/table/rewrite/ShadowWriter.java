@@ -1,8 +1,5 @@
 package dev.muro.table.rewrite;
 
-import java.util.Collection;
-import dev.muro.table.write.DeferredChecks;
-import dev.muro.common.Invariants;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -13,6 +10,7 @@ import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.table.IndexExpressions;
@@ -22,12 +20,14 @@ import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
 import dev.muro.table.write.ConstraintChecker;
+import dev.muro.table.write.DeferredChecks;
 import dev.muro.table.write.RowEncoder;
 import dev.muro.table.write.ViolationFactory;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import java.time.ZoneId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -115,13 +115,15 @@ public final class ShadowWriter {
   }
 
   /** As {@link #copyRows}, but a violation is final. */
-  void backfillRows(TableDescriptor table, List<@Nullable Object[]> rows, DeferredChecks deferredChecks) {
- uncheckedKeys = deferredChecks == DeferredChecks.NONE ? null : new HashSet<>();
+  void backfillRows(
+      TableDescriptor table, List<@Nullable Object[]> rows, DeferredChecks deferredChecks) {
+    uncheckedKeys = deferredChecks == DeferredChecks.NONE ? null : new HashSet<>();
     checkConstraints(table, rows, /* isUpdate= */ false);
     replaceEntries(table, List.of(), toCompleteShadowRows(table, rows), rows);
- Invariants.check(uncheckedKeys == null || uncheckedKeys.isEmpty(), "an unchecked key was not written");
- uncheckedKeys = null;
-}
+    Invariants.check(
+        uncheckedKeys == null || uncheckedKeys.isEmpty(), "an unchecked key was not written");
+    uncheckedKeys = null;
+  }
 
   /** Fails with 23503 for a row without a parent, even if its statement has yet to write that. */
   private List<@Nullable Object[]> toCompleteShadowRows(
@@ -345,7 +347,8 @@ public final class ShadowWriter {
             .distinct()
             .toList();
     TableScan scan = TableScan.ofWholeRows(form, true);
-    lockNewEntries(keys).forEach(entry -> owners.put(entry.key(), toOwner.apply(scan.decodeRow(entry))));
+    lockNewEntries(keys)
+        .forEach(entry -> owners.put(entry.key(), toOwner.apply(scan.decodeRow(entry))));
     Set<KeyValue> unstored =
         removed.stream()
             .map(toOwner)

@@ -111,7 +111,12 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
    * As above. With {@code deferredChecks}, the commit fails if a unique key of the shadow exists,
    * even for the same row.
    */
-  public Batch processBatch(KvTransaction transaction, EvaluationContext session, Span suffixes, int rowCount, DeferredChecks deferredChecks) {
+  public Batch processBatch(
+      KvTransaction transaction,
+      EvaluationContext session,
+      Span suffixes,
+      int rowCount,
+      DeferredChecks deferredChecks) {
     EvaluationContext evaluation = PostgresCatalog.attachCatalog(session, catalog);
     boolean updatesRows = pass == Pass.COPY && !table.listUnfilledColumns().isEmpty();
     TableWriter writer =

@@ -10,6 +10,7 @@ import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
 import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -30,6 +31,15 @@ public final class SpillArea {
     this.store = store;
     this.limits = limits;
     SpilledWrites.deleteAll(store);
+    try {
+      for (String name : environment.disk().list()) {
+        if (name.startsWith(SpilledValues.NAME_PREFIX)) {
+          environment.disk().delete(name);
+        }
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot delete the spilled values of an earlier process", e);
+    }
   }
 
   StagingLimits getLimits() {
@@ -91,6 +101,6 @@ public final class SpillArea {
   }
 
   SpilledWrites createSpill(ValueSizes valueSizes) {
-    return new SpilledWrites(store, valueSizes, lastId.incrementAndGet());
+    return new SpilledWrites(environment, store, valueSizes, lastId.incrementAndGet());
   }
 }

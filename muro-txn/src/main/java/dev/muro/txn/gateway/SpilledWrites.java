@@ -1,12 +1,17 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.storage.KeyFilter;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.DiskFullException;
+import dev.muro.common.Environment;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
+import dev.muro.common.WorkClass;
 import dev.muro.storage.Direction;
+import dev.muro.storage.KeyFilter;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
@@ -16,7 +21,9 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.Write;
+import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -32,12 +39,19 @@ final class SpilledWrites {
   private static final Bytes SECTION = StoreKeys.encodeNodeKey(Bytes.ofUtf8("spill/"));
   private static final int INSERT_FLAG = 1;
   private static final int DELETION_FLAG = 2;
+  private static final int REFERENCE_FLAG = 4;
+
+  /** A value of this size is worth the system call that reads it from {@link SpilledValues}. */
+  private static final int MIN_SEPARATE_BYTES = 512;
 
   /** The node loop's own write waits for a running one, so these are short. */
   private static final int MAX_BATCH_WRITE_COUNT = 256;
 
   /** Lets 4% of the absent keys pass at 4 million keys. */
-  static final int FILTER_BYTES = 4 << 20;
+  private static final int FILTER_BYTES = 4 << 20;
+
+  /** A first spill of this many writes releases more heap than the filter takes. */
+  private static final int MIN_FILTERED_WRITE_COUNT = 32_768;
 
   /** What is known about the writes of one key space. */
   private static final class KeySpace {
@@ -50,6 +64,8 @@ final class SpilledWrites {
     }
   }
 
+  private final Environment environment;
+  private final long id;
   private final Store store;
   private final ValueSizes valueSizes;
   private final Bytes prefix;
@@ -60,9 +76,14 @@ final class SpilledWrites {
   /** Has all keys. It spares each scattered insert a lookup in the store. */
   private @Nullable KeyFilter keyFilter;
 
-  private boolean discarded;
+  /** Created for the first long value. */
+  private volatile @Nullable SpilledValues longValues;
 
-  SpilledWrites(Store store, ValueSizes valueSizes, long id) {
+  private volatile boolean discarded;
+
+  SpilledWrites(Environment environment, Store store, ValueSizes valueSizes, long id) {
+    this.environment = environment;
+    this.id = id;
     this.valueSizes = valueSizes;
     this.store = store;
     prefix = new BytesWriter().writeRaw(SECTION).writeLong(id).toBytes();
@@ -79,27 +100,62 @@ final class SpilledWrites {
     }
   }
 
-  /** Allocates {@link #FILTER_BYTES} for a filter of the keys. Call it before the first write. */
-  void createFilter() {
-    keyFilter = new KeyFilter(FILTER_BYTES / Long.BYTES);
-    keyFilter.markComplete();
-  }
-
   long getHeapBytes() {
     return keyFilter == null ? 0 : FILTER_BYTES;
   }
 
   /** Adds {@code writes}, which are sorted by key and replace earlier writes of their keys. */
   synchronized void addWrites(List<Write> writes) {
-    for (int start = 0; start < writes.size() && !discarded; start += MAX_BATCH_WRITE_COUNT) {
+    if (discarded) {
+      return;
+    }
+    if (keySpaces.isEmpty() && writes.size() >= MIN_FILTERED_WRITE_COUNT) {
+      keyFilter = new KeyFilter(FILTER_BYTES / Long.BYTES);
+      keyFilter.markComplete();
+    }
+    // First, so that a failure adds none of the writes.
+    Iterator<Bytes> references = writeLongValues(writes).iterator();
+    for (int start = 0; start < writes.size(); start += MAX_BATCH_WRITE_COUNT) {
       WriteBatch batch = store.createBatch();
       for (Write write :
           writes.subList(start, Math.min(writes.size(), start + MAX_BATCH_WRITE_COUNT))) {
         recordKey(write);
-        batch.putLoaded(prefix.concat(write.key()), encodeValue(write));
+        batch.putLoaded(
+            prefix.concat(write.key()),
+            encodeValue(write, hasLongValue(write) ? references.next() : null));
       }
       store.write(batch);
     }
+  }
+
+  private static boolean hasLongValue(Write write) {
+    Bytes value = write.value();
+    return value != null && value.length() >= MIN_SEPARATE_BYTES;
+  }
+
+  private List<Bytes> writeLongValues(List<Write> writes) {
+    List<Bytes> references = new ArrayList<>();
+    try {
+      SpilledValues values = longValues;
+      for (Write write : writes) {
+        if (hasLongValue(write)) {
+          if (values == null) {
+            values = new SpilledValues(environment.disk(), id);
+            longValues = values;
+          }
+          references.add(values.appendValue(requireNonNull(write.value())));
+        }
+      }
+      if (values != null) {
+        values.flush();
+      }
+    } catch (IOException e) {
+      throw new MuroException(
+          DiskFullException.isCauseOf(e) ? SqlState.DISK_FULL : SqlState.IO_ERROR,
+          "the gateway could not spill the writes of a large transaction: " + e.getMessage(),
+          e);
+    }
+    return references;
   }
 
   ValueSizes getValueSizes() {
@@ -107,8 +163,9 @@ final class SpilledWrites {
   }
 
   @Nullable Write findWrite(Bytes key) {
-    boolean isAbsent = findKeySpace(key) == null || (keyFilter != null && keyFilter.excludesKey(key));
- Bytes value = isAbsent ? null : store.get(prefix.concat(key));
+    boolean isAbsent =
+        findKeySpace(key) == null || (keyFilter != null && keyFilter.excludesKey(key));
+    Bytes value = isAbsent ? null : store.get(prefix.concat(key));
     return value == null ? null : decodeWrite(key, value);
   }
 
@@ -155,6 +212,19 @@ final class SpilledWrites {
     if (!discarded) {
       discarded = true;
       deletePrefix(store, prefix);
+      SpilledValues values = longValues;
+      if (values != null) {
+        // Freeing a large file takes long. A failure leaves nothing to clean up.
+        var _ =
+            environment
+                .loop()
+                .offload(
+                    WorkClass.REBALANCE,
+                    () -> {
+                      values.close();
+                      return true;
+                    });
+      }
     }
   }
 
@@ -172,9 +242,9 @@ final class SpilledWrites {
 
   private void recordKey(Write write) {
     Bytes key = write.key();
- if (keyFilter != null) {
- keyFilter.addKey(key);
- }
+    if (keyFilter != null) {
+      keyFilter.addKey(key);
+    }
     KeySpace keySpace =
         keySpaces.computeIfAbsent(
             PackedWrites.getKeySpace(key).start(), _ -> new KeySpace(Span.ofKey(key)));
@@ -187,17 +257,35 @@ final class SpilledWrites {
     keySpace.hasDeletions |= write.value() == null;
   }
 
-  private static Bytes encodeValue(Write write) {
+  private static Bytes encodeValue(Write write, @Nullable Bytes reference) {
     Bytes value = write.value();
     int flags = write.kind() == Write.Kind.INSERT ? INSERT_FLAG : 0;
+    if (reference != null) {
+      return Bytes.of(flags | REFERENCE_FLAG).concat(reference);
+    }
     return value == null ? Bytes.of(flags | DELETION_FLAG) : Bytes.of(flags).concat(value);
   }
 
-  private static Write decodeWrite(Bytes key, Bytes stored) {
+  private Write decodeWrite(Bytes key, Bytes stored) {
     int flags = stored.get(0);
     return new Write(
         key,
-        (flags & DELETION_FLAG) == 0 ? stored.slice(1, stored.length()) : null,
+        (flags & DELETION_FLAG) == 0 ? resolveValue(flags, stored.slice(1, stored.length())) : null,
         (flags & INSERT_FLAG) == 0 ? Write.Kind.REPLACE : Write.Kind.INSERT);
+  }
+
+  private Bytes resolveValue(int flags, Bytes content) {
+    try {
+      return (flags & REFERENCE_FLAG) == 0
+          ? content
+          : requireNonNull(longValues).readValue(content);
+    } catch (IOException e) {
+      throw discarded
+          ? LockingSession.createCancellation()
+          : new MuroException(
+              SqlState.IO_ERROR,
+              "the gateway could not read its spilled writes: " + e.getMessage(),
+              e);
+    }
   }
 }

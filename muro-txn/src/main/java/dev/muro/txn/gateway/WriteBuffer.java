@@ -143,9 +143,10 @@ final class WriteBuffer {
   }
 
   private long estimateHeapBytes() {
- SpilledWrites spilled = spill;
+    SpilledWrites spilled = spill;
     return COPY_COUNT * sizeBytes
-        + undoLog.getHeapBytes() + (spilled == null ? 0 : spilled.getHeapBytes())
+        + undoLog.getHeapBytes()
+        + (spilled == null ? 0 : spilled.getHeapBytes())
         + ENTRY_HEAP_BYTES
             * (writes.size()
                 + conditions.size()
@@ -483,7 +484,7 @@ final class WriteBuffer {
     }
     spillArea.checkDiskSpace();
     spillArea.awaitCapacity();
-    SpilledWrites spilled = spill == null ? createSpill(moved.size()) : spill;
+    SpilledWrites spilled = spill == null ? spillArea.createSpill(valueSizes) : spill;
     spill = spilled;
     spilled.addWrites(moved);
     List<Write> retained =
@@ -497,15 +498,6 @@ final class WriteBuffer {
     writeBytes -= movedBytes;
     sizeBytes -= movedBytes;
     memory.shrinkTo(estimateHeapBytes());
-  }
-
-  private SpilledWrites createSpill(int writeCount) {
-    SpilledWrites created = spillArea.createSpill(valueSizes);
-    // The filter takes over memory that the spilled writes release.
-    if (writeCount * ENTRY_HEAP_BYTES >= SpilledWrites.FILTER_BYTES) {
-      created.createFilter();
-    }
-    return created;
   }
 
   /** Returns false, with no effect, if later writes could not be undone cheaply. */

@@ -26,8 +26,8 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   private static final int DELETION_FLAG = 2;
   private static final int KEY_SPACE_LENGTH = 4;
 
- /** The flag byte and two lengths of up to 16 KiB. */
- private static final int TYPICAL_HEADER_BYTES = 5;
+  /** The flag byte and two lengths of up to 16 KiB. */
+  private static final int TYPICAL_HEADER_BYTES = 5;
 
   private final byte[] data;
 
@@ -46,7 +46,9 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
 
   /** Packs {@code writes}, which are sorted by key. */
   public static PackedWrites pack(Collection<Write> writes) {
-    BytesWriter writer = new BytesWriter(writes.stream().mapToInt(write -> write.getSizeBytes() + TYPICAL_HEADER_BYTES).sum());
+    BytesWriter writer =
+        new BytesWriter(
+            writes.stream().mapToInt(write -> write.getSizeBytes() + TYPICAL_HEADER_BYTES).sum());
     int[] offsets = new int[writes.size() + 1];
     int count = 0;
     for (Write write : writes) {
@@ -202,10 +204,10 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   }
 
   /** Returns a list in which the writes at {@code indexes} are inserts too. */
- public PackedWrites markInserts(BitSet indexes) {
- if (indexes.stream().allMatch(this::isInsert)) {
- return this;
- }
+  public PackedWrites markInserts(BitSet indexes) {
+    if (indexes.stream().allMatch(this::isInsert)) {
+      return this;
+    }
     int[] copiedOffsets = new int[size + 1];
     Arrays.setAll(copiedOffsets, index -> offsets[firstIndex + index] - offsets[firstIndex]);
     byte[] copy = Arrays.copyOfRange(data, offsets[firstIndex], offsets[firstIndex + size]);

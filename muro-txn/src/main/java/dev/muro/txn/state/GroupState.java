@@ -1,6 +1,5 @@
 package dev.muro.txn.state;
 
-import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.GroupId;
@@ -15,6 +14,7 @@ import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.TransactionId;
@@ -135,7 +135,8 @@ public final class GroupState {
         new StagedWrites(
             store,
             encodeSectionKey(groupId, STAGED_BOUNDS),
-            encodeSectionKey(groupId, STAGED_CHUNK), encodeSectionKey(groupId, FORMAT_3_STAGED_CHUNK));
+            encodeSectionKey(groupId, STAGED_CHUNK),
+            encodeSectionKey(groupId, FORMAT_3_STAGED_CHUNK));
     scanSection(
         STAGED_BOUNDS, value -> stagedWrites.addBounds(StagedWrites.BOUNDS_CODEC.decode(value)));
     partners =

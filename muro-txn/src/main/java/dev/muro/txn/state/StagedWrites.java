@@ -60,8 +60,9 @@ public final class StagedWrites {
   /** No index is empty. */
   private final Map<TransactionId, ChunkIndex> chunks = new LinkedHashMap<>();
 
-  StagedWrites(StoreReader store, Bytes boundsSection, Bytes chunkSection, Bytes format3ChunkSection) {
- this.format3ChunkSection = format3ChunkSection;
+  StagedWrites(
+      StoreReader store, Bytes boundsSection, Bytes chunkSection, Bytes format3ChunkSection) {
+    this.format3ChunkSection = format3ChunkSection;
     this.store = store;
     this.boundsSection = boundsSection;
     this.chunkSection = chunkSection;
@@ -134,7 +135,8 @@ public final class StagedWrites {
       index.sizeBytes += SortedWrites.computeSizeBytes(stage.writes());
     }
     batch.put(encodeKey(boundsSection, stage.transaction(), firstKey), BOUNDS_CODEC.encode(bounds));
-    batch.putLoaded(encodeKey(chunkSection, stage.transaction(), firstKey),
+    batch.putLoaded(
+        encodeKey(chunkSection, stage.transaction(), firstKey),
         WRITES_CODEC.encode(stage.writes()));
   }
 
@@ -221,7 +223,11 @@ public final class StagedWrites {
 
   private List<Write> readChunk(TransactionId transaction, Bytes firstKey) {
     Bytes chunk = store.get(encodeKey(chunkSection, transaction, firstKey));
-    return WRITES_CODEC.decode(requireNonNull(chunk != null ? chunk : store.get(encodeKey(format3ChunkSection, transaction, firstKey)),
+    return WRITES_CODEC.decode(
+        requireNonNull(
+            chunk != null
+                ? chunk
+                : store.get(encodeKey(format3ChunkSection, transaction, firstKey)),
             "a staged chunk is missing"));
   }
 

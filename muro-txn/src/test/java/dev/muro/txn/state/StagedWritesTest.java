@@ -1,7 +1,5 @@
 package dev.muro.txn.state;
 
-import dev.muro.storage.Direction;
-import dev.muro.storage.StoreIterator;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
@@ -9,7 +7,9 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.simenv.Simulation;
+import dev.muro.storage.Direction;
 import dev.muro.storage.Store;
+import dev.muro.storage.StoreIterator;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.txn.protocol.KeyRange;
@@ -32,7 +32,8 @@ final class StagedWritesTest {
   private final Store store =
       new MemoryStore(
           new Simulation(1, ClusterTopology.createUniform(1, 1)).getNode(NODE).getDisk());
-  private final StagedWrites staged = new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 2), Bytes.of(3, 3));
+  private final StagedWrites staged =
+      new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 2), Bytes.of(3, 3));
 
   @Test
   void longBoundsStayOffTheHeap() throws InterruptedException {
@@ -49,7 +50,8 @@ final class StagedWritesTest {
   void chunkOfFormat3IsAppliedAndDeleted() {
     List<Write> writes = PackedWrites.pack(List.of(new Write(createKey(1, 4), Bytes.of(1))));
     WriteBatch staging = store.createBatch();
-    new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 3), Bytes.of(3, 3)).addChunk(new Command.Stage(TRANSACTION, writes), staging);
+    new StagedWrites(store, Bytes.of(3, 1), Bytes.of(3, 3), Bytes.of(3, 3))
+        .addChunk(new Command.Stage(TRANSACTION, writes), staging);
     store.write(staging);
     staged.addBounds(new StagedWrites.ChunkBounds(TRANSACTION, Span.ofKey(createKey(1, 4))));
 
@@ -57,7 +59,8 @@ final class StagedWritesTest {
     assertThat(staged.removeFirstChunk(TRANSACTION, application)).isEqualTo(writes);
     store.write(application);
 
-    try (StoreIterator records = store.openIterator(Span.ofPrefix(Bytes.of(3)), Direction.FORWARD)) {
+    try (StoreIterator records =
+        store.openIterator(Span.ofPrefix(Bytes.of(3)), Direction.FORWARD)) {
       assertThat(records.next()).isFalse();
     }
   }

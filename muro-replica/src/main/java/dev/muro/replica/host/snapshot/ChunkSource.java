@@ -1,13 +1,12 @@
 package dev.muro.replica.host.snapshot;
 
-import dev.muro.storage.FileManifest;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import dev.muro.replica.host.BackgroundWork;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.ChunkKind;
+import dev.muro.storage.FileManifest;
 import dev.muro.storage.RangeExport;
-import dev.muro.storage.Store;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -27,27 +26,26 @@ final class ChunkSource {
   private record StagedPart(int part, CompletableFuture<PartPatches.Signature> signature) {}
 
   private final BackgroundWork background;
-  
+
   private final RangeExport export;
   private final IntFunction<CompletableFuture<PartPatches.Signature>> describePart;
   private final Deque<Integer> unrequestedParts = new ArrayDeque<>();
   private final Deque<StagedPart> requestedParts = new ArrayDeque<>();
 
-  
   ChunkSource(
       NodeContext context,
       RangeExport export,
       IntFunction<CompletableFuture<PartPatches.Signature>> describePart) {
     background = context.background();
-    
+
     this.describePart = describePart;
     this.export = export;
   }
 
   /** No read may be running. */
- FileManifest getManifest() {
- return export.getManifest();
- }
+  FileManifest getManifest() {
+    return export.getManifest();
+  }
 
   void setStagedParts(List<Integer> parts) {
     unrequestedParts.addAll(parts);

@@ -1,14 +1,15 @@
 package dev.muro.replica.host.snapshot;
 
 import dev.muro.common.Bytes;
-import java.util.concurrent.CompletableFuture;
-import dev.muro.replica.FileTransfer;
-import java.util.HashMap;
 import dev.muro.common.Invariants;
-import java.util.Map;
 import dev.muro.common.NodeId;
-import org.jspecify.annotations.Nullable;
+import dev.muro.replica.FileTransfer;
 import dev.muro.storage.RangeExport;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
 /** The transfers whose files are no replica. */
 public final class FileTransferService implements FileTransfer {
   private final SnapshotSender sender;
@@ -28,7 +29,8 @@ public final class FileTransferService implements FileTransfer {
   }
 
   @Override
-  public CompletableFuture<Boolean> sendFiles(NodeId destination, String kind, Bytes header, RangeExport export, long sizeBytes) {
+  public CompletableFuture<Boolean> sendFiles(
+      NodeId destination, String kind, Bytes header, RangeExport export, long sizeBytes) {
     return sender
         .createTransfer(export, "files of kind " + kind, destination, () -> true, _ -> {})
         .start(transferId -> new SnapshotProtocol.OfferFiles(transferId, kind, header, sizeBytes));

@@ -1,18 +1,15 @@
 package dev.muro.replica.host.snapshot;
 
-import dev.muro.storage.FileManifest;
-import java.util.function.Function;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskBudget;
 import dev.muro.common.DiskSpace;
 import dev.muro.replica.host.NodeContext;
-import dev.muro.replica.host.lifecycle.ReplicaSet;
-import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Accepted;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Chunk;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.ChunkKind;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Refused;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Response;
+import dev.muro.storage.FileManifest;
 import dev.muro.storage.RangeImport;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -21,6 +18,7 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** The receiver's side of one transfer: it orders, stages and verifies the chunks. */
@@ -41,7 +39,8 @@ final class IncomingTransfer {
    * @param term an offer with a lower one does not replace this transfer
    * @param consumer takes the verified files, and has emptied the area if it accepts them
    */
-  record Target(long areaId, long term, Function<RangeImport, CompletableFuture<Response>> consumer) {}
+  record Target(
+      long areaId, long term, Function<RangeImport, CompletableFuture<Response>> consumer) {}
 
   private final NodeContext context;
   private final Target target;
@@ -160,7 +159,7 @@ final class IncomingTransfer {
   }
 
   /** Passes the files to the target, if they are those of {@code manifest}. */
- CompletableFuture<Response> finish(FileManifest manifest) {
+  CompletableFuture<Response> finish(FileManifest manifest) {
     if (finishing) {
       return respond(new Refused("the transfer is already finishing"));
     }
@@ -207,7 +206,8 @@ final class IncomingTransfer {
     return CompletableFuture.completedFuture(response);
   }
 
-  Target getTarget() { return target;
+  Target getTarget() {
+    return target;
   }
 
   boolean isFinishing() {

@@ -1,26 +1,24 @@
 package dev.muro.replica.host.snapshot;
 
-import java.util.function.LongFunction;
-import dev.muro.storage.RangeExport;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.NodeId;
 import dev.muro.net.Rpc;
 import dev.muro.net.TrafficClass;
-import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.host.NodeContext;
-import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Chunk;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Refused;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Request;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Response;
+import dev.muro.storage.RangeExport;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -67,7 +65,8 @@ final class OutgoingTransfer {
       NodeContext context,
       Rpc<Request, Response> rpc,
       SnapshotPacer pacer,
-      RangeExport export, String description,
+      RangeExport export,
+      String description,
       NodeId destination,
       BooleanSupplier isNeeded,
       LongConsumer onBytesSent) {
@@ -80,19 +79,20 @@ final class OutgoingTransfer {
     this.onBytesSent = onBytesSent;
     transferId = context.environment().random().nextLong();
     startNanos = context.getNowNanos();
-    
+
     source = new ChunkSource(context, export, this::describePart);
   }
 
   /**
- * Starts the transfer with the offer that {@code offerFactory}, which may block, creates for its
- * identifier. The result is whether it succeeded.
- */
- CompletableFuture<Boolean> start(LongFunction<Request> offerFactory) {
+   * Starts the transfer with the offer that {@code offerFactory}, which may block, creates for its
+   * identifier. The result is whether it succeeded.
+   */
+  CompletableFuture<Boolean> start(LongFunction<Request> offerFactory) {
     context
         .loop()
         .onComplete(
-            context.background().call(() -> offerFactory.apply(transferId)), (offer, failure) -> {
+            context.background().call(() -> offerFactory.apply(transferId)),
+            (offer, failure) -> {
               if (failure == null) {
                 sendOffer(offer);
               } else {
@@ -143,7 +143,10 @@ final class OutgoingTransfer {
     }
     if (exhausted && readChunks.isEmpty() && inFlightBytes == 0) {
       finishing = true;
-      call(new SnapshotProtocol.Finish(transferId, source.getManifest()), FINISH_TIMEOUT_NANOS, _ -> succeed());
+      call(
+          new SnapshotProtocol.Finish(transferId, source.getManifest()),
+          FINISH_TIMEOUT_NANOS,
+          _ -> succeed());
     }
   }
 
@@ -242,7 +245,9 @@ final class OutgoingTransfer {
 
   private void succeed() {
     LOG.info(
-        "{} sent {} to {}: {} bytes in {} ms", context.self(), description,
+        "{} sent {} to {}: {} bytes in {} ms",
+        context.self(),
+        description,
         destination,
         sentBytes,
         NANOSECONDS.toMillis(context.getNowNanos() - startNanos));
@@ -254,7 +259,9 @@ final class OutgoingTransfer {
       return;
     }
     LOG.info(
-        "{} aborts {} to {} after {} bytes: {}", context.self(), description,
+        "{} aborts {} to {} after {} bytes: {}",
+        context.self(),
+        description,
         destination,
         sentBytes,
         reason);

@@ -1,13 +1,13 @@
 package dev.muro.replica.host.snapshot;
 
-import dev.muro.common.BytesWriter;
-import dev.muro.storage.FileManifest;
-import java.util.UUID;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.replica.host.lifecycle.StoredReplica;
+import dev.muro.storage.FileManifest;
 import java.util.List;
+import java.util.UUID;
 
 /**
  * The messages of a snapshot transfer: one {@link Offer}, a window of {@link Chunk}s that may be

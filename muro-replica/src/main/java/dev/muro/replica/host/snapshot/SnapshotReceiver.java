@@ -1,13 +1,10 @@
 package dev.muro.replica.host.snapshot;
 
-import dev.muro.storage.FileManifest;
-import dev.muro.replica.FileTransfer;
-import java.util.function.Function;
-import dev.muro.storage.RangeImport;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.replica.FileTransfer;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.admin.AdminClient;
@@ -24,10 +21,13 @@ import dev.muro.replica.host.snapshot.SnapshotProtocol.Refused;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Request;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Response;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Solicit;
+import dev.muro.storage.FileManifest;
+import dev.muro.storage.RangeImport;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Answers snapshot requests: admits at most one transfer per group, and a few in all. */
@@ -42,7 +42,7 @@ public final class SnapshotReceiver {
   private final ReplicaSet replicas;
   private final SnapshotSender sender;
   private final SnapshotDelegate delegate;
- private final FileTransferService files;
+  private final FileTransferService files;
   private final LastCopyGuard lastCopies;
   private final SuspendedImports suspendedImports;
   private final Map<Long, IncomingTransfer> transfers = new LinkedHashMap<>();
@@ -51,11 +51,12 @@ public final class SnapshotReceiver {
       NodeContext context,
       ReplicaSet replicas,
       SnapshotSender sender,
-      SnapshotDelegate delegate, FileTransferService files,
+      SnapshotDelegate delegate,
+      FileTransferService files,
       LastCopyGuard lastCopies) {
     this.lastCopies = lastCopies;
     this.delegate = delegate;
- this.files = files;
+    this.files = files;
     this.context = context;
     this.replicas = replicas;
     this.sender = sender;
@@ -65,7 +66,7 @@ public final class SnapshotReceiver {
   public CompletableFuture<Response> handleRequest(NodeId source, Request request) {
     return switch (request) {
       case Offer offer -> handleOffer(offer);
- case SnapshotProtocol.OfferFiles offer -> handleFileOffer(offer);
+      case SnapshotProtocol.OfferFiles offer -> handleFileOffer(offer);
       case SnapshotProtocol.DescribePart(long transferId, int part) -> {
         IncomingTransfer transfer = transfers.get(transferId);
         yield transfer == null || transfer.isFinishing()
@@ -112,12 +113,20 @@ public final class SnapshotReceiver {
       }
     }
     StoredReplica snapshot = offer.snapshot();
-    return startTransfer(offer.transferId(), offer.sizeBytes(), new IncomingTransfer.Target(offered.groupId().value(), snapshot.metadata().term(), staging -> ingestSnapshot(snapshot, staging)));
+    return startTransfer(
+        offer.transferId(),
+        offer.sizeBytes(),
+        new IncomingTransfer.Target(
+            offered.groupId().value(),
+            snapshot.metadata().term(),
+            staging -> ingestSnapshot(snapshot, staging)));
   }
 
   private CompletableFuture<Response> ingestSnapshot(StoredReplica snapshot, RangeImport staging) {
     String obstacle = replicas.findSnapshotObstacle(snapshot);
-    return obstacle != null ? refuse(obstacle) : replicas.ingestSnapshot(snapshot, staging).thenApply(_ -> new Accepted());
+    return obstacle != null
+        ? refuse(obstacle)
+        : replicas.ingestSnapshot(snapshot, staging).thenApply(_ -> new Accepted());
   }
 
   private CompletableFuture<Response> handleFileOffer(SnapshotProtocol.OfferFiles offer) {
@@ -126,15 +135,23 @@ public final class SnapshotReceiver {
       return refuse("kind " + offer.kind() + " has no receiver");
     }
     Function<RangeImport, CompletableFuture<Response>> consumer =
-        staging -> context.background().call(() -> {
-          receiver.acceptFiles(offer.header(), staging);
-          staging.discard();
-          return new Accepted();
-        });
-    return startTransfer(offer.transferId(), offer.sizeBytes(), new IncomingTransfer.Target(offer.computeAreaId(), 0, consumer));
+        staging ->
+            context
+                .background()
+                .call(
+                    () -> {
+                      receiver.acceptFiles(offer.header(), staging);
+                      staging.discard();
+                      return new Accepted();
+                    });
+    return startTransfer(
+        offer.transferId(),
+        offer.sizeBytes(),
+        new IncomingTransfer.Target(offer.computeAreaId(), 0, consumer));
   }
 
-  private CompletableFuture<Response> startTransfer(long transferId, long sizeBytes, IncomingTransfer.Target target) {
+  private CompletableFuture<Response> startTransfer(
+      long transferId, long sizeBytes, IncomingTransfer.Target target) {
     Map.Entry<Long, IncomingTransfer> previous = findTransfer(target.areaId());
     if (previous != null) {
       IncomingTransfer transfer = previous.getValue();
@@ -149,7 +166,9 @@ public final class SnapshotReceiver {
     if (!context.diskBudget().canReserve(sizeBytes)) {
       return refuse("the receiver's disk has no unreserved space for " + sizeBytes + " bytes");
     }
-    IncomingTransfer transfer = new IncomingTransfer(context, target, sizeBytes, suspendedImports.takeArea(target.areaId()));
+    IncomingTransfer transfer =
+        new IncomingTransfer(
+            context, target, sizeBytes, suspendedImports.takeArea(target.areaId()));
     transfers.put(transferId, transfer);
     return transfer.listParts();
   }

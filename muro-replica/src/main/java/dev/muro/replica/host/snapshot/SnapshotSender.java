@@ -1,22 +1,22 @@
 package dev.muro.replica.host.snapshot;
 
-import java.util.List;
-import java.util.function.LongConsumer;
-import dev.muro.storage.RangeExport;
-import dev.muro.common.Span;
-import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.common.Span;
 import dev.muro.net.Rpc;
 import dev.muro.replica.host.NodeContext;
 import dev.muro.replica.host.lifecycle.HostedReplica;
+import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Request;
 import dev.muro.replica.host.snapshot.SnapshotProtocol.Response;
+import dev.muro.storage.RangeExport;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.LongConsumer;
 
 /** Limits, paces and counts the snapshots that this node sends. */
 public final class SnapshotSender {
@@ -54,22 +54,41 @@ public final class SnapshotSender {
     }
     StoredReplica snapshot = replica.describeAppliedState();
     List<Span> ranges = StoredReplica.getStoreRanges(snapshot.descriptor());
-    OutgoingTransfer transfer = createTransfer(context.store().openExport(ranges), "a snapshot of " + key.groupId() + " at index " + snapshot.metadata().index(),
+    OutgoingTransfer transfer =
+        createTransfer(
+            context.store().openExport(ranges),
+            "a snapshot of " + key.groupId() + " at index " + snapshot.metadata().index(),
             destination,
             () ->
                 isNeeded.getAsBoolean()
                     && replica.getRaftGroup().getConfiguration().isMember(destination),
             byteCount -> addSentBytes(key.groupId(), byteCount));
     transfers.put(key, transfer);
-    return transfer.start(transferId -> new SnapshotProtocol.Offer(transferId, snapshot, ranges.stream().mapToLong(context.store()::estimateSizeBytes).sum())).whenComplete((_, _) -> transfers.remove(key));
+    return transfer
+        .start(
+            transferId ->
+                new SnapshotProtocol.Offer(
+                    transferId,
+                    snapshot,
+                    ranges.stream().mapToLong(context.store()::estimateSizeBytes).sum()))
+        .whenComplete((_, _) -> transfers.remove(key));
   }
 
-  OutgoingTransfer createTransfer(RangeExport export, String description, NodeId destination, BooleanSupplier isNeeded, LongConsumer onBytesSent) {
+  OutgoingTransfer createTransfer(
+      RangeExport export,
+      String description,
+      NodeId destination,
+      BooleanSupplier isNeeded,
+      LongConsumer onBytesSent) {
     SnapshotPacer pacer =
         pacers.computeIfAbsent(
             context.topology().getSiteOf(destination),
-            site -> new SnapshotPacer(context.getNowNanos(), site.equals(context.topology().getSiteOf(context.self()))));
-    return new OutgoingTransfer(context, rpc, pacer, export, description, destination, isNeeded, onBytesSent);
+            site ->
+                new SnapshotPacer(
+                    context.getNowNanos(),
+                    site.equals(context.topology().getSiteOf(context.self()))));
+    return new OutgoingTransfer(
+        context, rpc, pacer, export, description, destination, isNeeded, onBytesSent);
   }
 
   int getTransferCount() {

@@ -45,9 +45,7 @@ final class SuspendedImports {
     areas.put(areaId, new Area(context.getNowNanos(), released));
   }
 
-  /**
-   * Gives the area of {@code areaId} to a transfer, which may use it once the future completes.
-   */
+  /** Gives the area of {@code areaId} to a transfer, which may use it once the future completes. */
   CompletableFuture<?> takeArea(long areaId) {
     Area area = areas.remove(areaId);
     return area == null ? CompletableFuture.completedFuture(null) : area.released;
@@ -70,19 +68,17 @@ final class SuspendedImports {
                   || (areaId > 0 && context.directory().isMerged(new GroupId(areaId)));
           if (useless) {
             discardArea(areaId, area);
- } else if (areaId < 0) {
- // These files belong to no group.
- area.busy = false;
- } else {
+          } else if (areaId < 0) {
+            // These files belong to no group.
+            area.busy = false;
+          } else {
             context
                 .loop()
                 .onComplete(
                     admin.checkMembership(new GroupId(areaId)),
                     (membership, failure) -> {
                       area.busy =
-                          failure == null
-                              && !membership.member()
-                              && area.equals(areas.get(areaId));
+                          failure == null && !membership.member() && area.equals(areas.get(areaId));
                       if (area.busy) {
                         discardArea(areaId, area);
                       }

@@ -71,8 +71,10 @@ public final class StagedCommits {
       onApplied.run();
       return;
     }
-    int addedCount = group.node().getControls().background().isConstrained() ? 1 : CHUNKS_PER_INTERVAL;
-    int maxCount = Math.min(unappliedIndexes.size() + addedCount, Math.min(chunkCount, MAX_UNAPPLIED_CHUNKS));
+    int addedCount =
+        group.node().getControls().background().isConstrained() ? 1 : CHUNKS_PER_INTERVAL;
+    int maxCount =
+        Math.min(unappliedIndexes.size() + addedCount, Math.min(chunkCount, MAX_UNAPPLIED_CHUNKS));
     while (unappliedIndexes.size() < maxCount
         && group.replica().getStore().hasCapacity(Integer.MAX_VALUE)
         && log.appendCommand(command)) {
