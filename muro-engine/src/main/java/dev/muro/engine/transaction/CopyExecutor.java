@@ -74,10 +74,11 @@ final class CopyExecutor {
     boolean defersChecks = owner.options.singleStatement();
     // No check waits for a later batch, since all rows of a self-referencing table form one.
     TableWriter writer =
-
         new WritePipeline(
                 catalog,
-                access.transaction(), owner.services.hints(), PostgresCatalog.attachCatalog(session, catalog).attach(owner),
+                access.transaction(),
+                owner.services.hints(),
+                PostgresCatalog.attachCatalog(session, catalog).attach(owner),
                 defersChecks
                     ? WriteStrategy.LateFailure.REPORT
                     : WriteStrategy.LateFailure.FORBIDDEN,

@@ -54,6 +54,9 @@ final class RunIngester {
   /** Follows a file that has landed in level 0, where many small ones would add compactions. */
   private static final long SUSPENSION_NANOS = SECONDS.toNanos(2);
 
+  /** Concurrent flushes explain this many. */
+  private static final int MAX_LEVEL_0_COUNT = 2;
+
   private final RocksDB database;
   private final Options options;
   private final CompactionBacklog backlog;
@@ -65,6 +68,10 @@ final class RunIngester {
 
   private long nextListingNanos = System.nanoTime();
   private long suspensionEndNanos = nextListingNanos;
+
+  /** The consecutive ingestions during which level 0 has grown. */
+  private int level0Count;
+
   private ByteBuffer keyBuffer = ByteBuffer.allocateDirect(0);
   private ByteBuffer valueBuffer = ByteBuffer.allocateDirect(0);
 
@@ -103,7 +110,9 @@ final class RunIngester {
     if (!files.isEmpty()) {
       int previousCount = CompactionBacklog.countLevel0Files(database);
       RocksStore.moveFilesInto(database, files);
-      if (CompactionBacklog.countLevel0Files(database) > previousCount) {
+      level0Count =
+          CompactionBacklog.countLevel0Files(database) > previousCount ? level0Count + 1 : 0;
+      if (level0Count > MAX_LEVEL_0_COUNT) {
         suspensionEndNanos = System.nanoTime() + SUSPENSION_NANOS;
         nextListingNanos = suspensionEndNanos;
       }
