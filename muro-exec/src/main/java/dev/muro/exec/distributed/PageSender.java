@@ -28,7 +28,8 @@ final class PageSender {
   private final ClusterTopology topology;
   private final Map<Integer, List<NodeId>> relaysByChannel = new ConcurrentHashMap<>();
 
-  private final AtomicLong unsentBytes = new AtomicLong();
+  private final Map<Integer, Integer> siteSenderCountsByChannel = new ConcurrentHashMap<>();
+private final AtomicLong unsentBytes = new AtomicLong();
 
   /** Guarded by this object. */
   private final Map<StreamId, Long> outstandingBytes = new HashMap<>();
@@ -64,8 +65,7 @@ final class PageSender {
         unsentBytes.addAndGet(page.getSizeBytes());
         service.submitPage(
             topology.getSiteOf(node),
-            page.getSizeBytes(),
-            () -> {
+            page.getSizeBytes(), countSiteSenders(channel), () -> {
               unsentBytes.addAndGet(-page.getSizeBytes());
               return query.hasEnded() ? null : query.sendRequest(node, data);
             });
@@ -73,6 +73,10 @@ final class PageSender {
         var _ = query.sendRequest(node, data);
       }
     }
+  }
+
+  private int countSiteSenders(Channel channel) {
+    return siteSenderCountsByChannel.computeIfAbsent(channel.id(), _ -> (int) channel.senders().stream().filter(node -> !isInOtherSite(node)).count());
   }
 
   /** Sends all {@code pages} of a channel with one sender, and its end. */

@@ -217,17 +217,17 @@ public final class TaskService implements AutoCloseable {
   }
 
   /**
-   * Runs {@code action}, which sends {@code byteCount} bytes to {@code site}, at the link's rate.
+   * Runs {@code action}, which sends {@code byteCount} bytes to {@code site}, at this node's share of the link's rate. Its exchange has {@code senderCount} senders in this site.
    */
   void submitPage(
-      SiteId site, int byteCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {
+      SiteId site, int byteCount, int senderCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {
     ClusterTopology topology = node.topology();
     int siteNodeCount = topology.getNodesOf(topology.getSiteOf(node.nodeId())).size();
     control.execute(
         () ->
             links
                 .computeIfAbsent(site, _ -> new PacedLink(siteNodeCount, control))
-                .submitPage(byteCount, action));
+                .submitPage(byteCount, senderCount, action));
   }
 
   /** Sends {@code request}. The future never fails; it gives {@code NodeLost} instead. */

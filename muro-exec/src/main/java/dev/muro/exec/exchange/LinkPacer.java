@@ -11,7 +11,7 @@ public final class LinkPacer {
   /** Four fifths of a link of 100 Mbit/s. */
   private static final double INITIAL_SITE_BYTES_PER_SECOND = 10e6;
 
-  /** The nodes of a larger site seldom all send to one other site at once. */
+  /** In separate exchanges, more nodes of a site seldom send to one other site at once. */
   private static final int MAX_ASSUMED_SENDERS = 4;
 
   private static final double MAX_BYTES_PER_SECOND = 100e6;
@@ -38,7 +38,8 @@ public final class LinkPacer {
   private static final double MAX_GROWTH = 0.2;
   private static final double DECREASE_FACTOR = 0.8;
 
-  private final double minBytesPerSecond;
+  private final int assumedSenderCount;
+private final double minBytesPerSecond;
   private double bytesPerSecond;
   private double congestedBytesPerSecond;
   private long nextSendNanos;
@@ -58,7 +59,8 @@ public final class LinkPacer {
 
   /** Creates the pacer of a node that shares its links with {@code siteNodeCount - 1} others. */
   public LinkPacer(int siteNodeCount, long nowNanos) {
-    bytesPerSecond = INITIAL_SITE_BYTES_PER_SECOND / Math.min(siteNodeCount, MAX_ASSUMED_SENDERS);
+    assumedSenderCount = Math.min(siteNodeCount, MAX_ASSUMED_SENDERS);
+bytesPerSecond = INITIAL_SITE_BYTES_PER_SECOND / assumedSenderCount;
     minBytesPerSecond = bytesPerSecond / 2;
     nextSendNanos = nowNanos;
     holdUntilNanos = nowNanos;
@@ -71,11 +73,12 @@ public final class LinkPacer {
     return Math.max(0, nextSendNanos - nowNanos);
   }
 
-  /** Records that {@code byteCount} bytes were sent. */
-  public void recordSend(long nowNanos, long byteCount) {
+  /** Records that {@code byteCount} bytes were sent for an exchange with {@code senderCount} senders in this site. More than the assumed number share the same total rate. */
+  public void recordSend(long nowNanos, long byteCount, int senderCount) {
+    double share = Math.min(1, (double) assumedSenderCount / senderCount);
     nextSendNanos =
         Math.max(nextSendNanos, nowNanos - MAX_CREDIT_NANOS)
-            + (long) (byteCount * 1e9 / bytesPerSecond);
+            + (long) (byteCount * 1e9 / (share * bytesPerSecond));
   }
 
   /**

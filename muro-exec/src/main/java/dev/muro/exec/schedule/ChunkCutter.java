@@ -1,5 +1,7 @@
 package dev.muro.exec.schedule;
 
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
@@ -27,6 +29,9 @@ public final class ChunkCutter {
    */
   private static final int MAX_CHUNKS_PER_SEGMENT = 128;
 
+  /** A table with many groups gets fewer chunks in each, since the gateway tracks them all. */
+  private static final int MAX_CHUNKS_PER_TABLE = 16_384;
+
   /** A query waits this long for missing samples. Segments without one are not cut. */
   private static final long SAMPLE_TIMEOUT_MILLIS = 500;
 
@@ -35,13 +40,16 @@ public final class ChunkCutter {
   /** A sample is replaced when its table has grown or shrunk by this factor. */
   private static final double RESAMPLE_FACTOR = 1.5;
 
-  private static final int MAX_CACHED_SAMPLES = 4096;
+  /** Six tables of 5,000 groups. */
+ private static final int MAX_CACHED_SAMPLES = 32_768;
 
   private record CachedSample(
       CompletableFuture<SpanSampler.Sample> sample, double tableBytes, long createdAtNanos) {}
 
   private final SpanSampler sampler;
-  private final Map<Span, CachedSample> samples = new ConcurrentHashMap<>();
+  
+/** Oldest first. Guarded by this object. */
+ private final SequencedMap<Span, CachedSample> samples = new LinkedHashMap<>();
 
   public ChunkCutter(SpanSampler sampler) {
     this.sampler = sampler;
@@ -55,12 +63,13 @@ public final class ChunkCutter {
             StorageKeys.createSpan(placement.keySpaceId(), StorageKeys.ALL_SUFFIXES));
     SpanSampler.Sample uncut =
         new SpanSampler.Sample((long) tableBytes / segments.size(), List.of());
-    List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();
+    int keyCount = Math.clamp(MAX_CHUNKS_PER_TABLE / segments.size(), 1, MAX_CHUNKS_PER_SEGMENT) - 1;
+List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();
     for (Layout.Segment segment : segments) {
       segmentSamples.add(
-          tableBytes < 2 * MIN_CHUNK_BYTES
+          tableBytes < 2 * MIN_CHUNK_BYTES || keyCount == 0
               ? CompletableFuture.completedFuture(uncut)
-              : getSample(segment.span(), tableBytes)
+              : getSample(segment.span(), keyCount, tableBytes)
                   .exceptionally(_ -> uncut)
                   .completeOnTimeout(uncut, SAMPLE_TIMEOUT_MILLIS, TimeUnit.MILLISECONDS));
     }
@@ -108,20 +117,18 @@ public final class ChunkCutter {
     return pieces;
   }
 
-  private CompletableFuture<SpanSampler.Sample> getSample(Span span, double tableBytes) {
-    long nowNanos = System.nanoTime();
+  private synchronized CompletableFuture<SpanSampler.Sample> getSample(Span span, int keyCount, double tableBytes) { long nowNanos = System.nanoTime();
+ while (!samples.isEmpty() && (samples.size() > MAX_CACHED_SAMPLES || nowNanos - samples.firstEntry().getValue().createdAtNanos() > SAMPLE_LIFETIME_NANOS)) { samples.pollFirstEntry(); }
     CachedSample cached = samples.get(span);
     if (cached == null
         || cached.sample().isCompletedExceptionally()
-        || nowNanos - cached.createdAtNanos() > SAMPLE_LIFETIME_NANOS
+        
         || Math.abs(Math.log(tableBytes / cached.tableBytes())) > Math.log(RESAMPLE_FACTOR)) {
-      if (samples.size() >= MAX_CACHED_SAMPLES) {
-        samples.clear();
-      }
+      
       cached =
           new CachedSample(
-              sampler.sampleSpan(span, MAX_CHUNKS_PER_SEGMENT - 1), tableBytes, nowNanos);
-      samples.put(span, cached);
+              sampler.sampleSpan(span, keyCount), tableBytes, nowNanos);
+      samples.putLast(span, cached);
     }
     return cached.sample();
   }

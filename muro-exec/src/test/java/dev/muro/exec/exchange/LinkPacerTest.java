@@ -25,6 +25,15 @@ class LinkPacerTest {
     }
   }
 
+  @Test
+  void allNodesOfALargeSiteStartBelowTheSlowestLinksRate() {
+    int senderCount = 24;
+    LinkPacer pacer = new LinkPacer(senderCount, 0);
+    pacer.recordSend(0, Page.TARGET_BYTES, senderCount);
+    double siteBitsPerSecond = 8e9 * senderCount * Page.TARGET_BYTES / pacer.getDelayNanos(0);
+    assertThat(siteBitsPerSecond).isBetween(70e6, 100e6);
+  }
+
   private static void checkLink(int megabitsPerSecond, int roundTripMillis, int senderCount) {
     List<LinkPacer> pacers = Stream.generate(() -> new LinkPacer(2, 0)).limit(senderCount).toList();
     long pageNanos = Page.TARGET_BYTES * 8_000L / megabitsPerSecond;
@@ -40,7 +49,7 @@ class LinkPacerTest {
       }
       for (LinkPacer pacer : pacers) {
         if (pacer.getDelayNanos(nowNanos) == 0) {
-          pacer.recordSend(nowNanos, Page.TARGET_BYTES);
+          pacer.recordSend(nowNanos, Page.TARGET_BYTES, senderCount);
           idleAtNanos = Math.max(idleAtNanos, nowNanos) + pageNanos;
           busyNanos += pageNanos;
           inFlight.add(

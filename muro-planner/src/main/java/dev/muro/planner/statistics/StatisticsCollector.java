@@ -33,8 +33,14 @@ import java.util.function.Supplier;
  */
 final class StatisticsCollector {
   private static final int SAMPLE_ROW_COUNT = 1024;
-  private static final int QUANTILE_COUNT = 255;
-  private static final int QUANTILES_PER_BLOCK = 4;
+  private static final int MIN_QUANTILE_COUNT = 255;
+  private static final int MAX_QUANTILE_COUNT = 10_000;
+
+  /** The planner takes a group's share of a table from the quantiles that lie in it. */
+  private static final int QUANTILES_PER_GROUP = 3;
+
+  private static final int MAX_BLOCK_COUNT = 64;
+  private static final int MIN_QUANTILES_PER_BLOCK = 4;
 
   /** A larger table is read only in blocks, so a collection reads at most about 100 MiB. */
   private static final long MAX_FULLY_READ_BYTES = 32 << 20;
@@ -131,8 +137,8 @@ final class StatisticsCollector {
 
   private TableStatistics collectTable(Catalog catalog, TableDescriptor table, long storedBytes) {
     Span span = table.getClusteredIndex().getSpan();
-    List<Bytes> quantiles =
-        awaitAdmin(admin.sampleKeys(span, QUANTILE_COUNT)).stream()
+    int quantileCount = Math.clamp((long) QUANTILES_PER_GROUP * layouts.get().partitionSpan(span).size(), MIN_QUANTILE_COUNT, MAX_QUANTILE_COUNT);
+List<Bytes> quantiles = awaitAdmin(admin.sampleKeys(span, quantileCount)).stream()
             .map(StorageKeys::getSuffix)
             .toList();
     boolean readsAllRows = storedBytes <= MAX_FULLY_READ_BYTES;
@@ -180,9 +186,8 @@ final class StatisticsCollector {
       TableDescriptor table, List<Bytes> quantiles) {
     Layout layout = layouts.get();
     NavigableSet<Bytes> starts = new TreeSet<>(List.of(StorageKeys.ALL_SUFFIXES.start()));
-    for (int index = QUANTILES_PER_BLOCK - 1;
-        index < quantiles.size();
-        index += QUANTILES_PER_BLOCK) {
+    int stride = Math.max(MIN_QUANTILES_PER_BLOCK, Math.ceilDiv(quantiles.size() + 1, MAX_BLOCK_COUNT));
+for (int index = stride - 1; index < quantiles.size(); index += stride) {
       starts.add(quantiles.get(index));
     }
     if (quantiles.isEmpty()) {
