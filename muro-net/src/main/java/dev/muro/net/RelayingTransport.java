@@ -213,10 +213,21 @@ public final class RelayingTransport implements Transport {
           && !relays.isEmpty()
           && (roundCount <= EAGER_ROUND_COUNT
               || (roundCount + peer.value()) % intervalRounds == 0)) {
-        NodeId candidate = relays.get(environment.random().nextInt(relays.size()));
-        sendThrough(candidate, peer, TrafficClass.CONTROL, new Probe(false));
+        probeNewRoute(peer, relays);
       }
     }
+  }
+
+  /** A relay in another site would dial {@code peer}, so after a start it is the last resort. */
+  private void probeNewRoute(NodeId peer, List<NodeId> relays) {
+    NodeId relay = null;
+    if (forwarding.needsForwarder(peer)) {
+      relay = forwarding.findForwarder(peer);
+      if (relay == null && forwarding.isStarting()) {
+        return;
+      }
+    }
+    sendThrough(relay == null ? relays.get(environment.random().nextInt(relays.size())) : relay, peer, TrafficClass.CONTROL, new Probe(false));
   }
 
   private boolean isExpired(Route route) {

@@ -27,6 +27,9 @@ final class SiteForwarding {
   /** Shorter than the time after which the transport closes an idle connection. */
   private static final long DIRECT_IDLE_TIMEOUT_NANOS = TimeUnit.MINUTES.toNanos(4);
 
+  /** Within this time of its start, a node may not have connected to its neighbors yet. */
+  private static final long START_NANOS = TimeUnit.SECONDS.toNanos(30);
+
   private record FlowKey(NodeId peer, TrafficClass trafficClass) {}
 
   private static final class Flow {
@@ -46,6 +49,7 @@ final class SiteForwarding {
 
   private final PeerGrid grid;
   private final Clock clock;
+private final long startedAtNanos;
   private final Predicate<NodeId> isReachable;
   private final BiConsumer<NodeId, TrafficClass> connectionOpener;
   private final Map<FlowKey, Flow> flows = new ConcurrentHashMap<>();
@@ -58,6 +62,7 @@ final class SiteForwarding {
       BiConsumer<NodeId, TrafficClass> connectionOpener) {
     this.grid = grid;
     this.clock = clock;
+this.startedAtNanos = clock.getMonotonicNanos();
     this.isReachable = isReachable;
     this.connectionOpener = connectionOpener;
   }
@@ -81,7 +86,15 @@ final class SiteForwarding {
     if (flow.countMessage(nowNanos)) {
       connectionOpener.accept(peer, trafficClass);
     }
-    return findForwarder(peer);
+    NodeId forwarder = findForwarder(peer);
+    return forwarder == null && isStarting() && !isReachable.test(peer)
+        ? grid.getNeighborsIn(grid.getTopology().getSiteOf(peer)).getFirst()
+        : forwarder;
+  }
+
+  /** Returns whether messages wait for an unreachable forwarder, so that a start dials only neighbors. */
+  boolean isStarting() {
+    return clock.getMonotonicNanos() - startedAtNanos < START_NANOS;
   }
 
   /** Records that a message has arrived on a direct connection to {@code peer}. */

@@ -55,12 +55,11 @@ public final class ChunkCutter {
     this.sampler = sampler;
   }
 
-  /** Returns the chunks of {@code placement}, whose table has about {@code tableBytes}. Blocks. */
-  public List<SizedChunk> cutTable(
-      StagePlacement.AtData placement, Layout layout, double tableBytes) {
+  /** Returns the chunks of a table of about {@code tableBytes}, cut within the first {@code cutDepth} values of its keys. Blocks. */
+  public List<SizedChunk> cutTable(int keySpaceId, int cutDepth, Layout layout, double tableBytes) {
     List<Layout.Segment> segments =
         layout.partitionSpan(
-            StorageKeys.createSpan(placement.keySpaceId(), StorageKeys.ALL_SUFFIXES));
+            StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES));
     SpanSampler.Sample uncut =
         new SpanSampler.Sample((long) tableBytes / segments.size(), List.of());
     int keyCount = Math.clamp(MAX_CHUNKS_PER_TABLE / segments.size(), 1, MAX_CHUNKS_PER_SEGMENT) - 1;
@@ -80,7 +79,7 @@ List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();
           listPieces(segments.get(index).span(), Futures.await(segmentSamples.get(index)))) {
         Bytes start =
             StorageKeys.truncateSuffix(
-                StorageKeys.getSuffix(piece.firstKey()), placement.cutDepth());
+                StorageKeys.getSuffix(piece.firstKey()), cutDepth);
         pieces.merge(start, piece, Piece::merge);
       }
     }

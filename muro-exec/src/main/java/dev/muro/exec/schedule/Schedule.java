@@ -85,7 +85,7 @@ public record Schedule(
     Layout layout = context.copies().getLayout();
     double tableBytes = context.copies().estimateStoredBytes(placement.table());
     return ChunkAssignment.create(
-        context.cutter().cutTable(placement, layout, tableBytes),
+        context.cutter().cutTable(placement.keySpaceId(), placement.cutDepth(), layout, tableBytes),
         placement,
         layout,
         hasInputs,
