@@ -69,12 +69,12 @@ public final class KvCluster {
 
   /** Starts a cluster of another size, whose sites from 3 on are all distant. */
   public KvCluster(long seed, WorkloadObserver observer, int siteCount) {
-    this(seed, observer, siteCount, StagingLimits.DEFAULT, CachePolicy.DEFAULT);
+    this(seed, observer, siteCount, 2, StagingLimits.DEFAULT, CachePolicy.DEFAULT);
   }
 
   /** Starts a cluster in which the second node of each site has {@code stagingLimits}. */
   public KvCluster(long seed, StagingLimits stagingLimits) {
-    this(seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, CachePolicy.DEFAULT);
+    this(seed, WorkloadObserver.NONE, SITE_COUNT, 2, stagingLimits, CachePolicy.DEFAULT);
   }
 
   /** Makes each miss of a row cache wait for the disk, also after a restart. */
@@ -103,19 +103,22 @@ public final class KvCluster {
    */
   public static KvCluster createWithMirrors(long seed, StagingLimits stagingLimits) {
     return new KvCluster(
-        seed, WorkloadObserver.NONE, SITE_COUNT, stagingLimits, new CachePolicy(0, 0, 1));
+        seed, WorkloadObserver.NONE, SITE_COUNT, 2, stagingLimits, new CachePolicy(0, 0, 1)); }
+
+  /** Starts three sites of {@code nodesPerSite} nodes, which {@link #getNode} does not number. */
+  static KvCluster createWithMirrors(long seed, int nodesPerSite) {
+    return new KvCluster(seed, WorkloadObserver.NONE, 3, nodesPerSite, StagingLimits.DEFAULT, new CachePolicy(0, 0, 1));
   }
 
   private KvCluster(
       long seed,
       WorkloadObserver observer,
-      int siteCount,
-      StagingLimits stagingLimits,
+      int siteCount, int nodesPerSite, StagingLimits stagingLimits,
       CachePolicy cachePolicy) {
     this.cachePolicy = cachePolicy;
     this.stagingLimits = stagingLimits;
     this.observer = observer;
-    simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, 2));
+    simulation = new Simulation(seed, ClusterTopology.createUniform(siteCount, nodesPerSite));
     for (int farSite = 3; farSite < siteCount; farSite++) {
       for (int site = 0; site < farSite; site++) {
         getNetwork().setRoundTrip(new SiteId(site), new SiteId(farSite), Duration.ofMillis(80));

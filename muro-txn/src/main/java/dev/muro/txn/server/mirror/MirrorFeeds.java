@@ -33,6 +33,11 @@ public final class MirrorFeeds implements PendingWrites.Listener {
   /** Each feed adds a few percent to the CPU time of a write. */
   private static final int MAX_FEED_COUNT = 4;
 
+  /** Otherwise one node would serve a large site's reads of a reference table. */
+  private static final int MAX_FEED_COUNT_WITHOUT_WRITES = 64;
+
+  private static final long MIN_TICKS_WITHOUT_WRITES = 2000 * Timeouts.MILLISECOND / Timeouts.TICK_NANOS;
+
   /** No lease is granted this soon after a revocation, so that its cause can proceed. */
   private static final long QUIET_PERIOD_NANOS = 100 * Timeouts.MILLISECOND;
 
@@ -43,6 +48,7 @@ public final class MirrorFeeds implements PendingWrites.Listener {
   private final Runnable wakeListener;
   private final Map<Long, MirrorFeed> feedsByMirrorId = new LinkedHashMap<>();
   private long quietUntilNanos = Long.MIN_VALUE;
+private long ticksSinceWrite = MIN_TICKS_WITHOUT_WRITES;
 
   /** {@code wakeListener} is called when a revocation may have completed. */
   public MirrorFeeds(
@@ -60,7 +66,8 @@ public final class MirrorFeeds implements PendingWrites.Listener {
 
   public void handlePoll(Request.PollMirror poll, Consumer<Response> reply) {
     MirrorFeed feed = feedsByMirrorId.get(poll.mirrorId());
-    if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < MAX_FEED_COUNT) {
+    int maxFeedCount = ticksSinceWrite < MIN_TICKS_WITHOUT_WRITES ? MAX_FEED_COUNT : MAX_FEED_COUNT_WITHOUT_WRITES;
+if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < maxFeedCount) {
       feed = new MirrorFeed(node, store, loads, source, this::sendBatch);
       feedsByMirrorId.put(poll.mirrorId(), feed);
     }
@@ -86,6 +93,7 @@ public final class MirrorFeeds implements PendingWrites.Listener {
 
   @Override
   public void onWriteAdded(long index, MirrorBatch.PendingWrite write) {
+ticksSinceWrite = 0;
     for (MirrorFeed feed : feedsByMirrorId.values()) {
       feed.addWrite(index, write);
     }
@@ -152,6 +160,7 @@ public final class MirrorFeeds implements PendingWrites.Listener {
   }
 
   public void runTick() {
+ticksSinceWrite++;
     for (Iterator<MirrorFeed> feeds = feedsByMirrorId.values().iterator(); feeds.hasNext(); ) {
       MirrorFeed feed = feeds.next();
       if (feed.isAbandoned()) {
