@@ -227,7 +227,11 @@ public final class RelayingTransport implements Transport {
         return;
       }
     }
-    sendThrough(relay == null ? relays.get(environment.random().nextInt(relays.size())) : relay, peer, TrafficClass.CONTROL, new Probe(false));
+    sendThrough(
+        relay == null ? relays.get(environment.random().nextInt(relays.size())) : relay,
+        peer,
+        TrafficClass.CONTROL,
+        new Probe(false));
   }
 
   private boolean isExpired(Route route) {

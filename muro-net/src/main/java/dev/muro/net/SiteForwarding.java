@@ -49,7 +49,7 @@ final class SiteForwarding {
 
   private final PeerGrid grid;
   private final Clock clock;
-private final long startedAtNanos;
+  private final long startedAtNanos;
   private final Predicate<NodeId> isReachable;
   private final BiConsumer<NodeId, TrafficClass> connectionOpener;
   private final Map<FlowKey, Flow> flows = new ConcurrentHashMap<>();
@@ -62,7 +62,7 @@ private final long startedAtNanos;
       BiConsumer<NodeId, TrafficClass> connectionOpener) {
     this.grid = grid;
     this.clock = clock;
-this.startedAtNanos = clock.getMonotonicNanos();
+    this.startedAtNanos = clock.getMonotonicNanos();
     this.isReachable = isReachable;
     this.connectionOpener = connectionOpener;
   }
@@ -92,7 +92,10 @@ this.startedAtNanos = clock.getMonotonicNanos();
         : forwarder;
   }
 
-  /** Returns whether messages wait for an unreachable forwarder, so that a start dials only neighbors. */
+  /**
+   * Returns whether messages wait for an unreachable forwarder, so that a start dials only
+   * neighbors.
+   */
   boolean isStarting() {
     return clock.getMonotonicNanos() - startedAtNanos < START_NANOS;
   }

@@ -103,17 +103,26 @@ public final class KvCluster {
    */
   public static KvCluster createWithMirrors(long seed, StagingLimits stagingLimits) {
     return new KvCluster(
-        seed, WorkloadObserver.NONE, SITE_COUNT, 2, stagingLimits, new CachePolicy(0, 0, 1)); }
+        seed, WorkloadObserver.NONE, SITE_COUNT, 2, stagingLimits, new CachePolicy(0, 0, 1));
+  }
 
   /** Starts three sites of {@code nodesPerSite} nodes, which {@link #getNode} does not number. */
   static KvCluster createWithMirrors(long seed, int nodesPerSite) {
-    return new KvCluster(seed, WorkloadObserver.NONE, 3, nodesPerSite, StagingLimits.DEFAULT, new CachePolicy(0, 0, 1));
+    return new KvCluster(
+        seed,
+        WorkloadObserver.NONE,
+        3,
+        nodesPerSite,
+        StagingLimits.DEFAULT,
+        new CachePolicy(0, 0, 1));
   }
 
   private KvCluster(
       long seed,
       WorkloadObserver observer,
-      int siteCount, int nodesPerSite, StagingLimits stagingLimits,
+      int siteCount,
+      int nodesPerSite,
+      StagingLimits stagingLimits,
       CachePolicy cachePolicy) {
     this.cachePolicy = cachePolicy;
     this.stagingLimits = stagingLimits;

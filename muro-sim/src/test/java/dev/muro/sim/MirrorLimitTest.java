@@ -1,10 +1,10 @@
 package dev.muro.sim;
 
-import dev.muro.sim.bank.BankKeys;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
+import dev.muro.sim.bank.BankKeys;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
@@ -32,11 +32,15 @@ class MirrorLimitTest {
       readers.forEach(reader -> cluster.await(readKey(reader)));
       cluster.runFor(Duration.ofMillis(300));
     }
+    readers.forEach(reader -> cluster.await(readKey(reader)));
+    cluster.runFor(Duration.ofMillis(200));
     assertThat(readers).filteredOn(reader -> readKey(reader).isDone()).hasSize(expectedMirrorCount);
   }
 
   private CompletableFuture<?> readKey(NodeId gateway) {
     KvSnapshot snapshot = cluster.getClient(gateway).beginAdaptiveSnapshot(1);
-    return snapshot.read(List.of(new ReadRequest.Get(KEY))).whenComplete((_, _) -> snapshot.close());
+    return snapshot
+        .read(List.of(new ReadRequest.Get(KEY)))
+        .whenComplete((_, _) -> snapshot.close());
   }
 }

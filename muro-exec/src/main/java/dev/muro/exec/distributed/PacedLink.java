@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 /** The pages that wait to be sent to one other site. Confined to the control thread. */
 final class PacedLink {
   /** A page and the action that sends it, which returns null if its query has ended. */
-  private record Transmission(int byteCount, int senderCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {}
+  private record Transmission(
+      int byteCount, int senderCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {}
 
   private record Acknowledgement(long sendNanos, long receiveNanos, boolean wasDelayed) {}
 
@@ -34,7 +35,8 @@ final class PacedLink {
   }
 
   /** Runs {@code action}, which sends {@code byteCount} bytes, when the link's rate allows. */
-  void submitPage(int byteCount, int senderCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {
+  void submitPage(
+      int byteCount, int senderCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {
     queue.add(new Transmission(byteCount, senderCount, action));
     if (queue.size() == 1) {
       sendDuePages(false);

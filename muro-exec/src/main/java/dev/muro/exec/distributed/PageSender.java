@@ -29,7 +29,7 @@ final class PageSender {
   private final Map<Integer, List<NodeId>> relaysByChannel = new ConcurrentHashMap<>();
 
   private final Map<Integer, Integer> siteSenderCountsByChannel = new ConcurrentHashMap<>();
-private final AtomicLong unsentBytes = new AtomicLong();
+  private final AtomicLong unsentBytes = new AtomicLong();
 
   /** Guarded by this object. */
   private final Map<StreamId, Long> outstandingBytes = new HashMap<>();
@@ -65,7 +65,9 @@ private final AtomicLong unsentBytes = new AtomicLong();
         unsentBytes.addAndGet(page.getSizeBytes());
         service.submitPage(
             topology.getSiteOf(node),
-            page.getSizeBytes(), countSiteSenders(channel), () -> {
+            page.getSizeBytes(),
+            countSiteSenders(channel),
+            () -> {
               unsentBytes.addAndGet(-page.getSizeBytes());
               return query.hasEnded() ? null : query.sendRequest(node, data);
             });
@@ -76,7 +78,9 @@ private final AtomicLong unsentBytes = new AtomicLong();
   }
 
   private int countSiteSenders(Channel channel) {
-    return siteSenderCountsByChannel.computeIfAbsent(channel.id(), _ -> (int) channel.senders().stream().filter(node -> !isInOtherSite(node)).count());
+    return siteSenderCountsByChannel.computeIfAbsent(
+        channel.id(),
+        _ -> (int) channel.senders().stream().filter(node -> !isInOtherSite(node)).count());
   }
 
   /** Sends all {@code pages} of a channel with one sender, and its end. */

@@ -217,10 +217,14 @@ public final class TaskService implements AutoCloseable {
   }
 
   /**
-   * Runs {@code action}, which sends {@code byteCount} bytes to {@code site}, at this node's share of the link's rate. Its exchange has {@code senderCount} senders in this site.
+   * Runs {@code action}, which sends {@code byteCount} bytes to {@code site}, at this node's share
+   * of the link's rate. Its exchange has {@code senderCount} senders in this site.
    */
   void submitPage(
-      SiteId site, int byteCount, int senderCount, Supplier<@Nullable CompletableFuture<TaskResponse>> action) {
+      SiteId site,
+      int byteCount,
+      int senderCount,
+      Supplier<@Nullable CompletableFuture<TaskResponse>> action) {
     ClusterTopology topology = node.topology();
     int siteNodeCount = topology.getNodesOf(topology.getSiteOf(node.nodeId())).size();
     control.execute(

@@ -39,7 +39,7 @@ public final class LinkPacer {
   private static final double DECREASE_FACTOR = 0.8;
 
   private final int assumedSenderCount;
-private final double minBytesPerSecond;
+  private final double minBytesPerSecond;
   private double bytesPerSecond;
   private double congestedBytesPerSecond;
   private long nextSendNanos;
@@ -60,7 +60,7 @@ private final double minBytesPerSecond;
   /** Creates the pacer of a node that shares its links with {@code siteNodeCount - 1} others. */
   public LinkPacer(int siteNodeCount, long nowNanos) {
     assumedSenderCount = Math.min(siteNodeCount, MAX_ASSUMED_SENDERS);
-bytesPerSecond = INITIAL_SITE_BYTES_PER_SECOND / assumedSenderCount;
+    bytesPerSecond = INITIAL_SITE_BYTES_PER_SECOND / assumedSenderCount;
     minBytesPerSecond = bytesPerSecond / 2;
     nextSendNanos = nowNanos;
     holdUntilNanos = nowNanos;
@@ -73,7 +73,10 @@ bytesPerSecond = INITIAL_SITE_BYTES_PER_SECOND / assumedSenderCount;
     return Math.max(0, nextSendNanos - nowNanos);
   }
 
-  /** Records that {@code byteCount} bytes were sent for an exchange with {@code senderCount} senders in this site. More than the assumed number share the same total rate. */
+  /**
+   * Records that {@code byteCount} bytes were sent for an exchange with {@code senderCount} senders
+   * in this site. More than the assumed number share the same total rate.
+   */
   public void recordSend(long nowNanos, long byteCount, int senderCount) {
     double share = Math.min(1, (double) assumedSenderCount / senderCount);
     nextSendNanos =

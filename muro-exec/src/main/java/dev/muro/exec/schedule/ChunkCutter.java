@@ -1,21 +1,18 @@
 package dev.muro.exec.schedule;
 
-import java.util.LinkedHashMap;
-import java.util.SequencedMap;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
-import dev.muro.exec.plan.StagePlacement;
 import dev.muro.replica.Layout;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
+import java.util.SequencedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 
 /** Cuts tables into chunks, at their groups' boundaries and at sampled keys. Thread-safe. */
@@ -41,29 +38,32 @@ public final class ChunkCutter {
   private static final double RESAMPLE_FACTOR = 1.5;
 
   /** Six tables of 5,000 groups. */
- private static final int MAX_CACHED_SAMPLES = 32_768;
+  private static final int MAX_CACHED_SAMPLES = 32_768;
 
   private record CachedSample(
       CompletableFuture<SpanSampler.Sample> sample, double tableBytes, long createdAtNanos) {}
 
   private final SpanSampler sampler;
-  
-/** Oldest first. Guarded by this object. */
- private final SequencedMap<Span, CachedSample> samples = new LinkedHashMap<>();
+
+  /** Oldest first. Guarded by this object. */
+  private final SequencedMap<Span, CachedSample> samples = new LinkedHashMap<>();
 
   public ChunkCutter(SpanSampler sampler) {
     this.sampler = sampler;
   }
 
-  /** Returns the chunks of a table of about {@code tableBytes}, cut within the first {@code cutDepth} values of its keys. Blocks. */
+  /**
+   * Returns the chunks of a table of about {@code tableBytes}, cut within the first {@code
+   * cutDepth} values of its keys. Blocks.
+   */
   public List<SizedChunk> cutTable(int keySpaceId, int cutDepth, Layout layout, double tableBytes) {
     List<Layout.Segment> segments =
-        layout.partitionSpan(
-            StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES));
+        layout.partitionSpan(StorageKeys.createSpan(keySpaceId, StorageKeys.ALL_SUFFIXES));
     SpanSampler.Sample uncut =
         new SpanSampler.Sample((long) tableBytes / segments.size(), List.of());
-    int keyCount = Math.clamp(MAX_CHUNKS_PER_TABLE / segments.size(), 1, MAX_CHUNKS_PER_SEGMENT) - 1;
-List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();
+    int keyCount =
+        Math.clamp(MAX_CHUNKS_PER_TABLE / segments.size(), 1, MAX_CHUNKS_PER_SEGMENT) - 1;
+    List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();
     for (Layout.Segment segment : segments) {
       segmentSamples.add(
           tableBytes < 2 * MIN_CHUNK_BYTES || keyCount == 0
@@ -77,9 +77,7 @@ List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();
     for (int index = 0; index < segments.size(); index++) {
       for (Piece piece :
           listPieces(segments.get(index).span(), Futures.await(segmentSamples.get(index)))) {
-        Bytes start =
-            StorageKeys.truncateSuffix(
-                StorageKeys.getSuffix(piece.firstKey()), cutDepth);
+        Bytes start = StorageKeys.truncateSuffix(StorageKeys.getSuffix(piece.firstKey()), cutDepth);
         pieces.merge(start, piece, Piece::merge);
       }
     }
@@ -116,17 +114,21 @@ List<CompletableFuture<SpanSampler.Sample>> segmentSamples = new ArrayList<>();
     return pieces;
   }
 
-  private synchronized CompletableFuture<SpanSampler.Sample> getSample(Span span, int keyCount, double tableBytes) { long nowNanos = System.nanoTime();
- while (!samples.isEmpty() && (samples.size() > MAX_CACHED_SAMPLES || nowNanos - samples.firstEntry().getValue().createdAtNanos() > SAMPLE_LIFETIME_NANOS)) { samples.pollFirstEntry(); }
+  private synchronized CompletableFuture<SpanSampler.Sample> getSample(
+      Span span, int keyCount, double tableBytes) {
+    long nowNanos = System.nanoTime();
+    while (!samples.isEmpty()
+        && (samples.size() > MAX_CACHED_SAMPLES
+            || nowNanos - samples.firstEntry().getValue().createdAtNanos()
+                > SAMPLE_LIFETIME_NANOS)) {
+      samples.pollFirstEntry();
+    }
     CachedSample cached = samples.get(span);
     if (cached == null
         || cached.sample().isCompletedExceptionally()
-        
         || Math.abs(Math.log(tableBytes / cached.tableBytes())) > Math.log(RESAMPLE_FACTOR)) {
-      
-      cached =
-          new CachedSample(
-              sampler.sampleSpan(span, keyCount), tableBytes, nowNanos);
+
+      cached = new CachedSample(sampler.sampleSpan(span, keyCount), tableBytes, nowNanos);
       samples.putLast(span, cached);
     }
     return cached.sample();

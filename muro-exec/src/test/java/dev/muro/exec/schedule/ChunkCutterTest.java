@@ -58,6 +58,8 @@ class ChunkCutterTest {
   private static GroupRoute createRoute(int groupId, Span span) {
     NodeId leader = new NodeId(1);
     return new GroupRoute(
-        new GroupDescriptor(new GroupId(groupId), 0, List.of(span), List.of(leader), List.of()), leader, 1);
+        new GroupDescriptor(new GroupId(groupId), 0, List.of(span), List.of(leader), List.of()),
+        leader,
+        1);
   }
 }

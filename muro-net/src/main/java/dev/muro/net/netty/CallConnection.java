@@ -36,6 +36,11 @@ final class CallConnection {
   private static final Logger LOG = LoggerFactory.getLogger(CallConnection.class);
   private static final int CONNECT_TIMEOUT_TICKS = 8;
   private static final int RESPONSE_TIMEOUT_TICKS = 2;
+
+  /** An earlier close would cost an overloaded peer a handshake with each node of its site. */
+  private static final int CLOSE_AFTER_UNANSWERED_TICKS = 20;
+
+  private static final Consumer<Bytes> DISCARD_RESPONSE = _ -> {};
   private static final int KEEP_ALIVE_INTERVAL_TICKS = 8;
   private static final int WRITE_BYTES = 16 << 10;
 
@@ -51,6 +56,9 @@ final class CallConnection {
   private volatile @Nullable Established established;
   private volatile boolean isClosed;
   private volatile boolean hasDialed;
+
+  /** Whether responses are overdue. New calls are declined until they have all arrived. */
+  private volatile boolean isOverdue;
 
   // Guarded by the monitor.
   private final SendQueue frames = new SendQueue(Long.MAX_VALUE, new SendBudget(Long.MAX_VALUE));
@@ -90,7 +98,7 @@ final class CallConnection {
 
   /** The flush follows the poller's ready sessions, so their calls share one system call. */
   void sendCall(Bytes request, Consumer<Bytes> callback) {
-    if (established == null) {
+    if (established == null || isOverdue) {
       callback.accept(Bytes.EMPTY);
       return;
     }
@@ -106,7 +114,7 @@ final class CallConnection {
     if (established != null) {
       poller.submitTask(this::checkResponses);
       if (count % KEEP_ALIVE_INTERVAL_TICKS == 0) {
-        sendCall(Bytes.EMPTY, _ -> {});
+        sendCall(Bytes.EMPTY, DISCARD_RESPONSE);
       }
     } else if (count > CONNECT_TIMEOUT_TICKS) {
       close();
@@ -184,6 +192,9 @@ final class CallConnection {
         unansweredTickCount = 0;
         callbacks.remove().accept(frame.payload());
       }
+      if (callbacks.isEmpty()) {
+        isOverdue = false;
+      }
       if (current.key().interestOps() != SelectionKey.OP_READ) {
         flushCalls();
       }
@@ -194,8 +205,14 @@ final class CallConnection {
 
   private synchronized void checkResponses() {
     unansweredTickCount = callbacks.isEmpty() ? 0 : unansweredTickCount + 1;
-    if (unansweredTickCount >= RESPONSE_TIMEOUT_TICKS) {
+    if (unansweredTickCount >= CLOSE_AFTER_UNANSWERED_TICKS) {
       failConnection(new SocketTimeoutException("the peer does not answer"));
+    } else if (unansweredTickCount >= RESPONSE_TIMEOUT_TICKS) {
+      isOverdue = true;
+      for (int remainingCount = callbacks.size(); remainingCount > 0; remainingCount--) {
+        callbacks.add(DISCARD_RESPONSE);
+        callbacks.remove().accept(Bytes.EMPTY);
+      }
     }
   }
 

@@ -326,6 +326,27 @@ class NettyTransportTest {
     }
   }
 
+  @Test
+  void lateResponseOfADeclinedCallDoesNotAnswerTheNext() throws Exception {
+    TestNode listener = startListener(0, getFiles(LISTENER));
+    listener.transport.getDirectCalls().serveCalls(request -> request);
+    TestNode dialer = startDialer(listener.getPort(), getFiles(DIALER));
+    try (TestPoller poller = new TestPoller()) {
+      BooleanSupplier isAnswered =
+          () -> {
+            Bytes response = callListener(dialer, poller, Bytes.of(1)).join();
+            assertThat(response).isIn(Bytes.EMPTY, Bytes.of(1));
+            return response.length() > 0;
+          };
+      waitUntil(isAnswered);
+      CompletableFuture<Void> resumption = new CompletableFuture<>();
+      listener.loop.execute(resumption::join);
+      waitUntil(() -> callListener(dialer, poller, Bytes.of(2)).join().length() == 0);
+      resumption.complete(null);
+      waitUntil(isAnswered);
+    }
+  }
+
   private static CompletableFuture<Bytes> callListener(
       TestNode caller, SocketPoller poller, Bytes request) {
     CompletableFuture<Bytes> response = new CompletableFuture<>();

@@ -137,8 +137,13 @@ final class StatisticsCollector {
 
   private TableStatistics collectTable(Catalog catalog, TableDescriptor table, long storedBytes) {
     Span span = table.getClusteredIndex().getSpan();
-    int quantileCount = Math.clamp((long) QUANTILES_PER_GROUP * layouts.get().partitionSpan(span).size(), MIN_QUANTILE_COUNT, MAX_QUANTILE_COUNT);
-List<Bytes> quantiles = awaitAdmin(admin.sampleKeys(span, quantileCount)).stream()
+    int quantileCount =
+        Math.clamp(
+            (long) QUANTILES_PER_GROUP * layouts.get().partitionSpan(span).size(),
+            MIN_QUANTILE_COUNT,
+            MAX_QUANTILE_COUNT);
+    List<Bytes> quantiles =
+        awaitAdmin(admin.sampleKeys(span, quantileCount)).stream()
             .map(StorageKeys::getSuffix)
             .toList();
     boolean readsAllRows = storedBytes <= MAX_FULLY_READ_BYTES;
@@ -186,8 +191,9 @@ List<Bytes> quantiles = awaitAdmin(admin.sampleKeys(span, quantileCount)).stream
       TableDescriptor table, List<Bytes> quantiles) {
     Layout layout = layouts.get();
     NavigableSet<Bytes> starts = new TreeSet<>(List.of(StorageKeys.ALL_SUFFIXES.start()));
-    int stride = Math.max(MIN_QUANTILES_PER_BLOCK, Math.ceilDiv(quantiles.size() + 1, MAX_BLOCK_COUNT));
-for (int index = stride - 1; index < quantiles.size(); index += stride) {
+    int stride =
+        Math.max(MIN_QUANTILES_PER_BLOCK, Math.ceilDiv(quantiles.size() + 1, MAX_BLOCK_COUNT));
+    for (int index = stride - 1; index < quantiles.size(); index += stride) {
       starts.add(quantiles.get(index));
     }
     if (quantiles.isEmpty()) {

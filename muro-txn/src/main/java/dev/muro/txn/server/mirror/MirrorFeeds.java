@@ -36,7 +36,8 @@ public final class MirrorFeeds implements PendingWrites.Listener {
   /** Otherwise one node would serve a large site's reads of a reference table. */
   private static final int MAX_FEED_COUNT_WITHOUT_WRITES = 64;
 
-  private static final long MIN_TICKS_WITHOUT_WRITES = 2000 * Timeouts.MILLISECOND / Timeouts.TICK_NANOS;
+  private static final long MIN_TICKS_WITHOUT_WRITES =
+      2000 * Timeouts.MILLISECOND / Timeouts.TICK_NANOS;
 
   /** No lease is granted this soon after a revocation, so that its cause can proceed. */
   private static final long QUIET_PERIOD_NANOS = 100 * Timeouts.MILLISECOND;
@@ -48,7 +49,7 @@ public final class MirrorFeeds implements PendingWrites.Listener {
   private final Runnable wakeListener;
   private final Map<Long, MirrorFeed> feedsByMirrorId = new LinkedHashMap<>();
   private long quietUntilNanos = Long.MIN_VALUE;
-private long ticksSinceWrite = MIN_TICKS_WITHOUT_WRITES;
+  private long ticksSinceWrite = MIN_TICKS_WITHOUT_WRITES;
 
   /** {@code wakeListener} is called when a revocation may have completed. */
   public MirrorFeeds(
@@ -66,8 +67,9 @@ private long ticksSinceWrite = MIN_TICKS_WITHOUT_WRITES;
 
   public void handlePoll(Request.PollMirror poll, Consumer<Response> reply) {
     MirrorFeed feed = feedsByMirrorId.get(poll.mirrorId());
-    int maxFeedCount = ticksSinceWrite < MIN_TICKS_WITHOUT_WRITES ? MAX_FEED_COUNT : MAX_FEED_COUNT_WITHOUT_WRITES;
-if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < maxFeedCount) {
+    int maxFeedCount =
+        ticksSinceWrite < MIN_TICKS_WITHOUT_WRITES ? MAX_FEED_COUNT : MAX_FEED_COUNT_WITHOUT_WRITES;
+    if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < maxFeedCount) {
       feed = new MirrorFeed(node, store, loads, source, this::sendBatch);
       feedsByMirrorId.put(poll.mirrorId(), feed);
     }
@@ -93,7 +95,7 @@ if (feed == null && poll.receivedCount() == 0 && feedsByMirrorId.size() < maxFee
 
   @Override
   public void onWriteAdded(long index, MirrorBatch.PendingWrite write) {
-ticksSinceWrite = 0;
+    ticksSinceWrite = 0;
     for (MirrorFeed feed : feedsByMirrorId.values()) {
       feed.addWrite(index, write);
     }
@@ -160,7 +162,7 @@ ticksSinceWrite = 0;
   }
 
   public void runTick() {
-ticksSinceWrite++;
+    ticksSinceWrite++;
     for (Iterator<MirrorFeed> feeds = feedsByMirrorId.values().iterator(); feeds.hasNext(); ) {
       MirrorFeed feed = feeds.next();
       if (feed.isAbandoned()) {

@@ -24,6 +24,9 @@ public final class Mirrors {
 
   private static final long RETRY_INTERVAL_NANOS = 1000 * Timeouts.MILLISECOND;
 
+  /** A group with read leases is seldom written, so its mirror costs only 16 polls a second. */
+  private static final double REFERENCE_GROUP_RATE_FACTOR = 0.16;
+
   private final NodeServices node;
   private final CachePolicy policy;
   private final Store store;
@@ -79,11 +82,11 @@ public final class Mirrors {
     subscriptions
         .values()
         .removeIf(ended -> ended.mirror.isClosed() && nowNanos >= ended.retryNanos);
-    double minCallCount = policy.minReadsPerSecond() * (Timeouts.TICK_NANOS / 1e9);
+
     callCounts.forEach(
         (groupId, count) -> {
           NodeId source = findSource(groupId);
-          if (count.sum() >= minCallCount
+          if (count.sum() >= computeMinCallCount(groupId)
               && !subscriptions.containsKey(groupId)
               && source != null) {
             Mirror mirror = new Mirror(node, groupId, source, ++lastMirrorId, store, permits);
@@ -92,6 +95,15 @@ public final class Mirrors {
           }
         });
     callCounts.clear();
+  }
+
+  /** Returns the number of calls within one tick that start a mirror of {@code groupId}. */
+  private double computeMinCallCount(GroupId groupId) {
+    GroupRoute route = node.getLayout().findGroup(groupId);
+    boolean hasReadLeases = route != null && !route.descriptor().readLeaseHolders().isEmpty();
+    return policy.minReadsPerSecond()
+        * (hasReadLeases ? REFERENCE_GROUP_RATE_FACTOR : 1)
+        * (Timeouts.TICK_NANOS / 1e9);
   }
 
   private @Nullable NodeId findSource(GroupId groupId) {
