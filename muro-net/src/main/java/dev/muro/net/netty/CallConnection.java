@@ -40,7 +40,6 @@ final class CallConnection {
   /** An earlier close would cost an overloaded peer a handshake with each node of its site. */
   private static final int CLOSE_AFTER_UNANSWERED_TICKS = 20;
 
-  private static final Consumer<Bytes> DISCARD_RESPONSE = _ -> {};
   private static final int KEEP_ALIVE_INTERVAL_TICKS = 8;
   private static final int WRITE_BYTES = 16 << 10;
 
@@ -114,7 +113,7 @@ final class CallConnection {
     if (established != null) {
       poller.submitTask(this::checkResponses);
       if (count % KEEP_ALIVE_INTERVAL_TICKS == 0) {
-        sendCall(Bytes.EMPTY, DISCARD_RESPONSE);
+        sendCall(Bytes.EMPTY, _ -> {});
       }
     } else if (count > CONNECT_TIMEOUT_TICKS) {
       close();
@@ -210,7 +209,8 @@ final class CallConnection {
     } else if (unansweredTickCount >= RESPONSE_TIMEOUT_TICKS) {
       isOverdue = true;
       for (int remainingCount = callbacks.size(); remainingCount > 0; remainingCount--) {
-        callbacks.add(DISCARD_RESPONSE);
+        // The placeholder discards the late response.
+        callbacks.add(_ -> {});
         callbacks.remove().accept(Bytes.EMPTY);
       }
     }
