@@ -37,3 +37,12 @@ The profile is flat: no method of Muro has more than 3.4% with its library calls
 Three alternating runs on a busy machine; each time is the best of ten rounds with warm caches. The gain on a cluster is not measured; the profile suggests about 4% of the leader's node.
 
 Not tried: key templates, encoding the commit at the session, a local commit without RPC, and batched wake-ups. By the profile, each would gain under 4%.
+
+## Forms of a transfer
+
+One run of 10 s each, with the profile `demo` at 2,000 operations/s. Three sites shared four cores with other work, so the figures only rank the forms. `stamped` was not timed.
+
+| Median above the baseline, ms | `plain` | `statement` | `returning` | `locking` | `procedure` | Global keys | `hot-keys` |
+|---|---|---|---|---|---|---|---|
+| Home transfer | 11 | 17 | 27 | 38 | 86 | 36 | 91 |
+| Cross-region transfer | 15 | 23 | 103 | 183 | 37 | 41 | 106 |
