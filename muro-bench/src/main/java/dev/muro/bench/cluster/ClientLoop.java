@@ -39,6 +39,10 @@ public final class ClientLoop implements AutoCloseable {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private final ThreadFactory clientThreads = createThreadFactory(this::submitTask);
   private volatile LongSupplier timer = () -> IDLE_NANOS;
+
+  /** Confined to the loop. */
+  private boolean isPinned;
+
   private volatile boolean sleeping;
   private volatile boolean running = true;
 
@@ -79,6 +83,17 @@ public final class ClientLoop implements AutoCloseable {
     return thread;
   }
 
+  /**
+   * Gives a polling loop {@code core} to itself. It then sleeps only after a second without work.
+   */
+  public void pinToCore(int core) {
+    submitTask(
+        () -> {
+          LoopCores.pinCurrentThread(core);
+          isPinned = true;
+        });
+  }
+
   /** The loop calls {@code newTimer} between tasks. It returns the nanoseconds until it is due. */
   public void setTimer(LongSupplier newTimer) {
     timer = newTimer;
@@ -116,12 +131,16 @@ public final class ClientLoop implements AutoCloseable {
           lastTaskNanos = System.nanoTime();
         }
         long delayNanos = timer.getAsLong();
+        if (isPinned && delayNanos == 0) {
+          lastTaskNanos = System.nanoTime();
+        }
         if (!tasks.isEmpty()) {
           continue;
         }
         if (!busyPolls) {
           pollSockets(Math.ceilDiv(delayNanos, MILLISECOND_NANOS));
-        } else if (System.nanoTime() - lastTaskNanos < MILLISECOND_NANOS) {
+        } else if (System.nanoTime() - lastTaskNanos
+            < (isPinned ? IDLE_NANOS : MILLISECOND_NANOS)) {
           pollSockets(0);
         } else {
           pollSockets((delayNanos - WAKE_UP_NANOS) / MILLISECOND_NANOS);

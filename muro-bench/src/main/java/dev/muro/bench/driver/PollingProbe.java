@@ -57,6 +57,7 @@ public final class PollingProbe implements AutoCloseable {
 
   /** Starts the arrivals. Each connection opens at its first read. */
   public void start() {
+    plan.listLoopCores().stream().findFirst().ifPresent(loop::pinToCore);
     int nodeCount = context.cluster().sites().get(siteIndex).nodes().size();
     int capacity = (int) (readsPerSecond * Arrivals.OPERATION_TIMEOUT.toSeconds());
     for (int nodeIndex = 0; nodeIndex < nodeCount; nodeIndex++) {

@@ -61,6 +61,10 @@ public final class TellerDriver implements AutoCloseable {
   private volatile boolean recording = true;
   private final List<Thread> tellerThreads = new ArrayList<>();
   private final List<ClientLoop> loops = new ArrayList<>();
+
+  /** 1 if there is a core for a loop that only dispatches the arrivals. */
+  private int firstClientLoopIndex;
+
   private final Arrivals arrivals;
   private final RequestHandover handover;
 
@@ -101,7 +105,9 @@ public final class TellerDriver implements AutoCloseable {
             (long) Math.ceil(peakRate / OPERATIONS_PER_SECOND_PER_LOOP),
             1,
             Math.max(1, coreCount / 2));
-    for (int index = 0; index < loopCount; index++) {
+    List<Integer> cores = plan.listLoopCores();
+    firstClientLoopIndex = cores.isEmpty() ? 0 : 1;
+    for (int index = 0; index < firstClientLoopIndex + loopCount; index++) {
       loops.add(
           ClientLoop.start(
               plan.generatorSite() != null || coreCount >= MIN_CORES_FOR_BUSY_POLLING));
@@ -109,6 +115,10 @@ public final class TellerDriver implements AutoCloseable {
     sizes.forEach((key, size) -> queues.put(key, startPool(key.site(), size)));
     recorderThread.start();
     connectedTellers.acquire(tellerThreads.size());
+    // Only now, since the threads that a loop starts inherit its core. The first is the probe's.
+    for (int index = 0; index < Math.min(loops.size(), cores.size() - 1); index++) {
+      loops.get(index).pinToCore(cores.get(index + 1));
+    }
     return tellerThreads.size();
   }
 
@@ -186,7 +196,9 @@ public final class TellerDriver implements AutoCloseable {
       if (plan.hasClientFaults()) {
         connection.setStatementTimeout(ClientFaults.STATEMENT_TIMEOUT);
       }
-      ClientLoop loop = loops.get(tellerThreads.size() % loops.size());
+      ClientLoop loop =
+          loops.get(
+              firstClientLoopIndex + tellerThreads.size() % (loops.size() - firstClientLoopIndex));
       tellerThreads.add(loop.startClient(() -> runTeller(site, connection, queue)));
     }
     return pool;

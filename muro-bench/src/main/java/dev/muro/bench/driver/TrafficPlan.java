@@ -1,6 +1,7 @@
 package dev.muro.bench.driver;
 
 import dev.muro.bench.cluster.ClusterFile;
+import dev.muro.bench.cluster.LoopCores;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -61,5 +62,10 @@ public record TrafficPlan(
         .sorted(
             Comparator.comparingInt(site -> site == 0 ? 1 : -cluster.getRttMillis(region, site)))
         .toList();
+  }
+
+  /** Returns no cores for a site's generator, which may share them with those of other sites. */
+  List<Integer> listLoopCores() {
+    return generatorSite == null ? LoopCores.listCores() : List.of();
   }
 }

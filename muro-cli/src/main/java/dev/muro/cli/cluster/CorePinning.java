@@ -1,6 +1,7 @@
 package dev.muro.cli.cluster;
 
 import dev.muro.bench.cluster.CoreList;
+import dev.muro.bench.cluster.LoopCores;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -10,6 +11,11 @@ import java.util.stream.Collectors;
 
 /** Gives each node cores of its own. The emulator and the benchmark share the other cores. */
 public final class CorePinning {
+  /** With this many cores, the emulator and each of the benchmark's loops get their own. */
+  private static final int MIN_DIVIDED_CORE_COUNT = 10;
+
+  private static final int EMULATOR_CORE_COUNT = 2;
+
   private CorePinning() {}
 
   /**
@@ -48,22 +54,29 @@ public final class CorePinning {
   }
 
   private static void writeCores(ManagedProcess process, List<Integer> cores) throws IOException {
-    Files.writeString(
-        process.getCoresFile(),
-        cores.stream().map(String::valueOf).collect(Collectors.joining(",")));
+    Files.writeString(process.getCoresFile(), formatCores(cores));
+  }
+
+  private static String formatCores(List<Integer> cores) {
+    return cores.stream().map(String::valueOf).collect(Collectors.joining(","));
   }
 
   /** Keeps all threads of this process off the cores of pinned nodes. */
   static void avoidNodeCores(ClusterDirectory directory) throws IOException, InterruptedException {
     Path coresFile = directory.getEmulatorProcess().getCoresFile();
     if (Files.exists(coresFile)) {
+      List<Integer> cores = CoreList.parseCores(Files.readString(coresFile).strip());
+      if (cores.size() >= MIN_DIVIDED_CORE_COUNT) {
+        cores = cores.subList(EMULATOR_CORE_COUNT, cores.size());
+        System.setProperty(LoopCores.PROPERTY, formatCores(cores));
+      }
       Programs.runProgram(
           List.of(
               "taskset",
               "-a",
               "-c",
               "-p",
-              Files.readString(coresFile),
+              formatCores(cores),
               Long.toString(ProcessHandle.current().pid())),
           Map.of());
     }
