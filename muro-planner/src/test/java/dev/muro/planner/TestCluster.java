@@ -57,7 +57,7 @@ import java.util.stream.IntStream;
 final class TestCluster implements AutoCloseable {
   private static final int CHUNKS_PER_SEGMENT = 12;
 
-  final ClusterTopology topology = ClusterTopology.createUniform(3, 2);
+  final ClusterTopology topology;
   final MemoryKvClient store = new MemoryKvClient();
   final Map<String, TableStatistics> statistics = new ConcurrentHashMap<>();
   final List<QueryEngine> engines = new ArrayList<>();
@@ -88,7 +88,7 @@ final class TestCluster implements AutoCloseable {
   /** The settings of plans and executions. */
   volatile EvaluationContext evaluation = EvaluationContext.EMPTY;
 
-  volatile CostModel costModel = CostModel.of(NetworkModel.builder(topology.getSites()).build());
+  volatile CostModel costModel;
 
   private Catalog catalog = Catalog.EMPTY;
   private volatile Layout layout;
@@ -101,6 +101,12 @@ final class TestCluster implements AutoCloseable {
    * Creates a cluster whose nodes share column blocks in {@code blockDirectory}, unless it is null.
    */
   TestCluster(long memoryBytes, Path blockDirectory) {
+    this(memoryBytes, blockDirectory, 2);
+  }
+
+  TestCluster(long memoryBytes, Path blockDirectory, int nodesPerSite) {
+    topology = ClusterTopology.createUniform(3, nodesPerSite);
+    costModel = CostModel.of(NetworkModel.builder(topology.getSites()).build());
     LocalStorage storage =
         blockDirectory == null
             ? LocalStorage.TEMPORARY

@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.common.SiteId;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -35,6 +36,12 @@ final class QueryCoordinator {
 
   /** Reading over the network is so slow that a new attempt pays beyond this share of a scan. */
   private static final double MAX_STRANDED_SHARE = 0.1;
+
+  /** Another site with this many nodes gets one copy of the specification, which is not paced. */
+  private static final int MIN_RELAYED_NODE_COUNT = 4;
+
+  /** A probe that overtook a relayed start would find no query, so the first waits this long. */
+  private static final long RELAYED_START_NANOS = 2_000_000_000;
 
   private final LocalQuery query;
   private final QueryGraph graph;
@@ -84,13 +91,37 @@ final class QueryCoordinator {
                             chunksByNode
                                 .computeIfAbsent(node, _ -> new TreeMap<>())
                                 .put(stageId, chunks)));
+    Map<SiteId, Map<NodeId, Map<Integer, List<Chunk>>>> chunksBySite = new TreeMap<>();
     for (NodeId node : graph.listAllNodes()) {
       if (!node.equals(query.getSelf())) {
-        Map<Integer, List<Chunk>> chunks = chunksByNode.getOrDefault(node, Map.of());
-        sendWatched(node, new TaskRequest.Start(query.getId(), specification, chunks));
+        chunksBySite
+            .computeIfAbsent(context.topology().getSiteOf(node), _ -> new TreeMap<>())
+            .put(node, chunksByNode.getOrDefault(node, Map.of()));
       }
     }
+    chunksBySite.forEach((site, chunks) -> startSite(site, new TaskRequest.StartSite(query.getId(), specification, chunks)));
     query.startStages(chunksByNode.getOrDefault(query.getSelf(), Map.of()));
+  }
+
+  private void startSite(SiteId site, TaskRequest.StartSite request) {
+    List<NodeId> nodes = List.copyOf(request.chunksByNode().keySet());
+    if (nodes.size() < MIN_RELAYED_NODE_COUNT || site.equals(context.topology().getSiteOf(query.getSelf()))) {
+      nodes.forEach(node -> sendWatched(node, request.createStart(node)));
+      return;
+    }
+    NodeId relay = nodes.get(query.getSelf().value() % nodes.size());
+    sendRequest(
+        relay,
+        request,
+        response -> {
+          boolean isAccepted = response instanceof TaskResponse.Accepted;
+          // After the loss of the relay, the probes tell which nodes it has started.
+          long probeBaseNanos = System.nanoTime() + (isAccepted ? RELAYED_START_NANOS : 0);
+          nodes.stream().filter(node -> !lostNodes.contains(node)).forEach(node -> heardAtNanosByNode.put(node, probeBaseNanos));
+          if (!isAccepted) {
+            handleLostNode(relay);
+          }
+        });
   }
 
   Map<Integer, StageActuals> getActuals() {
@@ -225,6 +256,11 @@ final class QueryCoordinator {
 
   /** Passes the response to {@code handler}, unless the node or the query is lost by then. */
   private void send(NodeId node, TaskRequest request, Consumer<TaskResponse> handler) {
+    sendRequest(node, request, response -> handleResponse(node, response, handler));
+  }
+
+  /** Passes any response to {@code handler}, unless the query has ended by then. */
+  private void sendRequest(NodeId node, TaskRequest request, Consumer<TaskResponse> handler) {
     TaskService service = query.getService();
     Futures.logFailure(
         service
@@ -232,7 +268,7 @@ final class QueryCoordinator {
             .thenAccept(
                 response ->
                     service.executeOnControl(
-                        query, () -> handleResponse(node, response, handler))));
+                        query, () -> handler.accept(response))));
   }
 
   private void handleResponse(NodeId node, TaskResponse response, Consumer<TaskResponse> handler) {

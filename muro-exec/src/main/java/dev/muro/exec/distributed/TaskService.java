@@ -1,5 +1,6 @@
 package dev.muro.exec.distributed;
 
+import dev.muro.common.Futures;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
@@ -307,6 +308,10 @@ public final class TaskService implements AutoCloseable {
     if (request instanceof TaskRequest.Finish) {
       return finishQuery(request.queryId());
     }
+    if (request instanceof TaskRequest.StartSite start) {
+      start.chunksByNode().keySet().forEach(receiver -> relayStart(receiver, start.createStart(receiver)));
+      return ACCEPTED;
+    }
     LocalQuery query = queries.get(request.queryId());
     if (query == null) {
       return handleUnknownQuery(request);
@@ -328,6 +333,18 @@ public final class TaskService implements AutoCloseable {
       query.fail(e);
       return ACCEPTED;
     }
+  }
+
+  /** Sends {@code start}, and tells the gateway if {@code receiver} does not answer. */
+  private void relayStart(NodeId receiver, TaskRequest.Start start) {
+    Futures.logFailure(
+        sendRequest(receiver, start)
+            .thenAccept(
+                response -> {
+                  if (response instanceof TaskResponse.NodeLost) {
+                    var _ = sendRequest(start.queryId().gateway(), new TaskRequest.Failure(start.queryId(), node.nodeId(), response));
+                  }
+                }));
   }
 
   private TaskResponse handleUnknownQuery(TaskRequest request) {
