@@ -90,3 +90,25 @@ difference to be the 144 reads of the catalog's version per second, nearly all o
 
 A site's first node now shares each read with its age, and the others' leases start that much earlier. A lease from the time of the request instead fails
 `SharedCatalogLeaseTest` in 7 of 8 seeds. A process makes its first read itself: its predecessor may have acknowledged a version that the site's first node lacks.
+The test passed 2,000 further seeds. At 6 × 24 nodes the busiest idle node then took 12.6% and the median 5.1%.
+
+The first start of 144 nodes still left about 130 connections per node beyond those to its neighbors. From the code, all peers begin as unreachable, so messages found no forwarder
+and relays dialed for their probes. For its first 30 s a node now waits for its forwarders. I did not count the connections again.
+
+## Queries
+
+| Cost at 41 × 24 nodes and 5,000 groups, computed | Change |
+|---|---|
+| 640,000 chunks, and a cache of samples that was cleared during each query | 15,000 chunks; samples expire one by one |
+| 255 quantiles, so most groups had no measured share of a table | Three per group |
+| 24 senders started at 60 MB/s together, on a link of 12.5 | They share 10 MB/s |
+| The unpaced specification crossed each link 24 times | Once |
+
+A coordinator per site was not built. Chunks move between copies in different sites, so their ownership would stay at the gateway, and its reports are already
+limited to 4,000 a second. It still handles several messages per node and query. No run has shown what that costs at 1,000 nodes.
+
+## Restarts with absent nodes
+
+The aim was a restart with 2% of the nodes absent and no operator. On 3 × 16 nodes, after a clean stop, the groups of one absent voter stayed unavailable.
+That is the documented rule: two restarted voters cannot exclude that one of them committed with the third and was then rolled back. With 15 replicas per node,
+20 absent machines would block about 300 groups until they return or are removed. I left the rule, since the promise about old disks depends on it.

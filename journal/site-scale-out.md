@@ -9,7 +9,49 @@ reads of a large site hop to another node, whose cost on loopback says little ab
 
 The smallest setup has one site of 6, 12 or 24 one-core machines, and two sites of four two-core machines for its followers. Each site has 732,000 accounts.
 
+## First result
+
+[The manual](../docs/performance.md#sites-of-many-small-machines) has the figures. All three sizes collapsed at 20,400/s; their best 5 s were 4,500, 8,500 and 12,900/s.
+Warm, 12 and 24 machines then served 400/s each without a miss. So throughput doubled with the machines, at a quarter of the aim. 61,200/s was not tried.
+
+| Cause | Evidence |
+|---|---|
+| The network's cost per packet | At 400/s a machine handled 4,700 packets a second and was about 70% busy, of which its node took 28 points. The rest is about 90 µs per packet. |
+| One node decides | Each client connection soon waits for the slowest leader. With 24 machines, the first had no idle time while most were a third to a half idle. |
+| The first node of a site has the most work | It had 13 replicas, and 14 others had one: it keeps the copies of unsplit regions and global indexes. It also got about 850 packets a second more than the others, which equals the reads of `products`, whose read lease it holds. |
+| Compilation | Seven minutes after the start, the optimizing compiler took 29% of a saturated node's CPU time, as much as its node loop. |
+
+The roofline on this network is 12 packets per operation at 90 µs, so about 950 operations/s per core if the node itself took no time. The aim of 1,700 needs fewer packets or a cheaper network.
+
+## The hop
+
+Four of a read's six packet transfers belong to its hop.
+
+| Option | Verdict |
+|---|---|
+| Batch the calls | Not built. They already share a flush, but at the peak a gateway of 24 calls each leader only 30 times a second. |
+| Mirror every group on every node | Not built. Each write would cost 23 polls, and there are only 7.5 reads per write. |
+| **Mirror groups without writes on every node** | Chosen. `products` was read 35 to 75 times a second per node, below the threshold of 100, and only four nodes could mirror it. |
+| **Keep the call connection of a slow peer** | Chosen, and not timed. It was closed after 0.5 s, so an overloaded node got a TLS handshake from each node of its site. |
+
+With seven local nodes at 2,400/s, a read statement now makes 0.95 hops and 0.10 mirror hits. An earlier run with eight nodes had 1.07 and none; the number of nodes
+explains 0.02 of that. **So the hop is neither rare nor cheaper.** Only clients that connect to the node with their rows would avoid it.
+
 ## Second question
 
-After the fixes below: does a site of six machines carry a quiet site's 830 operations/s, and which size carries 20,400/s on this network? Both must hold before 41 sites are tried.
+After those two changes: does a site of six machines carry a quiet site's 830 operations/s, and which size carries 20,400/s on this network? Both must hold before 41 sites are tried.
 The candidates are 24 machines of one core, as before, and 24 of two cores.
+
+Neither held, so 41 sites were not tried. These machines lost up to 74% of their time to the hypervisor, and a TCP connection within the site of two-core machines took 33 ms to open. The
+run therefore says nothing about the two changes: the collapsed sites read too slowly to start a mirror.
+
+It did show that a cold site of six one-core machines misses at 830/s. Right after the load, the compilers took 14 to 50% of each core. I compared their options on 3 × 3 pinned
+local nodes, one per option and site, in one run: a load, then three minutes at 140/s per node.
+
+| Options | Compilers' CPU time, s |
+|---|---|
+| `CompileThresholdScaling=0.05`, the default | 31, 46, 56 |
+| The JVM's own thresholds | 15, 23, 29 |
+| The quick compiler only | 5, 5, 5 |
+
+The nodes had between 0 and 14 replicas, so their costs per operation are not comparable, and the default is unchanged.

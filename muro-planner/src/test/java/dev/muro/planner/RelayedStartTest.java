@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
 import dev.muro.exec.distributed.TaskRequest;
-import dev.muro.types.QuerySettings;
 import dev.muro.types.KeyCodec;
+import dev.muro.types.QuerySettings;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.LongStream;
@@ -59,7 +59,10 @@ class RelayedStartTest {
         message -> {
           if ((message.request() instanceof TaskRequest.Start
                   || message.request() instanceof TaskRequest.StartSite)
-              && !cluster.topology.getSiteOf(message.source()).equals(cluster.topology.getSiteOf(message.destination()))) {
+              && !cluster
+                  .topology
+                  .getSiteOf(message.source())
+                  .equals(cluster.topology.getSiteOf(message.destination()))) {
             receivers.add(message.destination());
           }
           return TaskNetwork.deliverNow(message);

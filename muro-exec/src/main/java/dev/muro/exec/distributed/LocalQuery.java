@@ -168,7 +168,10 @@ final class LocalQuery {
       case TaskRequest.CopyBuildRows copy ->
           getWorker(copy.stageId()).getSplitter().copyBuildRows(copy);
       case TaskRequest.Probe _ -> renewedAtNanos = System.nanoTime();
-      case TaskRequest.Start _, TaskRequest.StartSite _, TaskRequest.Finish _, TaskRequest.ToCoordinator _ ->
+      case TaskRequest.Start _,
+          TaskRequest.StartSite _,
+          TaskRequest.Finish _,
+          TaskRequest.ToCoordinator _ ->
           throw new IllegalArgumentException("request is not for a running query: " + request);
     }
     return new TaskResponse.Accepted();

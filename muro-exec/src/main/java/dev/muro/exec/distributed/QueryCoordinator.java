@@ -1,12 +1,12 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.common.SiteId;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.exec.schedule.Chunk;
 import dev.muro.exec.schedule.ChunkAssignment;
 import dev.muro.exec.schedule.ChunkBalancer;
@@ -99,13 +99,16 @@ final class QueryCoordinator {
             .put(node, chunksByNode.getOrDefault(node, Map.of()));
       }
     }
-    chunksBySite.forEach((site, chunks) -> startSite(site, new TaskRequest.StartSite(query.getId(), specification, chunks)));
+    chunksBySite.forEach(
+        (site, chunks) ->
+            startSite(site, new TaskRequest.StartSite(query.getId(), specification, chunks)));
     query.startStages(chunksByNode.getOrDefault(query.getSelf(), Map.of()));
   }
 
   private void startSite(SiteId site, TaskRequest.StartSite request) {
     List<NodeId> nodes = List.copyOf(request.chunksByNode().keySet());
-    if (nodes.size() < MIN_RELAYED_NODE_COUNT || site.equals(context.topology().getSiteOf(query.getSelf()))) {
+    if (nodes.size() < MIN_RELAYED_NODE_COUNT
+        || site.equals(context.topology().getSiteOf(query.getSelf()))) {
       nodes.forEach(node -> sendWatched(node, request.createStart(node)));
       return;
     }
@@ -117,7 +120,9 @@ final class QueryCoordinator {
           boolean isAccepted = response instanceof TaskResponse.Accepted;
           // After the loss of the relay, the probes tell which nodes it has started.
           long probeBaseNanos = System.nanoTime() + (isAccepted ? RELAYED_START_NANOS : 0);
-          nodes.stream().filter(node -> !lostNodes.contains(node)).forEach(node -> heardAtNanosByNode.put(node, probeBaseNanos));
+          nodes.stream()
+              .filter(node -> !lostNodes.contains(node))
+              .forEach(node -> heardAtNanosByNode.put(node, probeBaseNanos));
           if (!isAccepted) {
             handleLostNode(relay);
           }
@@ -266,9 +271,7 @@ final class QueryCoordinator {
         service
             .sendRequest(node, request)
             .thenAccept(
-                response ->
-                    service.executeOnControl(
-                        query, () -> handler.accept(response))));
+                response -> service.executeOnControl(query, () -> handler.accept(response))));
   }
 
   private void handleResponse(NodeId node, TaskResponse response, Consumer<TaskResponse> handler) {

@@ -1,6 +1,7 @@
 package dev.muro.exec.distributed;
 
 import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
 import dev.muro.exec.exchange.Page;
@@ -24,7 +25,7 @@ public sealed interface TaskRequest {
   }
 
   /**
-   * Starts the node's tasks. 
+   * Starts the node's tasks.
    *
    * @param specification a {@link QuerySpecification}, encoded once for all nodes
    * @param chunksByStage the chunks that the receiver reads first
@@ -32,8 +33,12 @@ public sealed interface TaskRequest {
   record Start(QueryId queryId, Bytes specification, Map<Integer, List<Chunk>> chunksByStage)
       implements TaskRequest {}
 
-  /** Has the receiver send a {@link Start} to each of {@code chunksByNode}, which are in its site. */
-  record StartSite(QueryId queryId, Bytes specification, Map<NodeId, Map<Integer, List<Chunk>>> chunksByNode) implements TaskRequest {
+  /**
+   * Has the receiver send a {@link Start} to each of {@code chunksByNode}, which are in its site.
+   */
+  record StartSite(
+      QueryId queryId, Bytes specification, Map<NodeId, Map<Integer, List<Chunk>>> chunksByNode)
+      implements TaskRequest {
     Start createStart(NodeId node) {
       return new Start(queryId, specification, requireNonNull(chunksByNode.get(node)));
     }

@@ -1,9 +1,9 @@
 package dev.muro.exec.distributed;
 
-import dev.muro.common.Futures;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SharedCarrier;
@@ -309,7 +309,10 @@ public final class TaskService implements AutoCloseable {
       return finishQuery(request.queryId());
     }
     if (request instanceof TaskRequest.StartSite start) {
-      start.chunksByNode().keySet().forEach(receiver -> relayStart(receiver, start.createStart(receiver)));
+      start
+          .chunksByNode()
+          .keySet()
+          .forEach(receiver -> relayStart(receiver, start.createStart(receiver)));
       return ACCEPTED;
     }
     LocalQuery query = queries.get(request.queryId());
@@ -342,7 +345,10 @@ public final class TaskService implements AutoCloseable {
             .thenAccept(
                 response -> {
                   if (response instanceof TaskResponse.NodeLost) {
-                    var _ = sendRequest(start.queryId().gateway(), new TaskRequest.Failure(start.queryId(), node.nodeId(), response));
+                    var _ =
+                        sendRequest(
+                            start.queryId().gateway(),
+                            new TaskRequest.Failure(start.queryId(), node.nodeId(), response));
                   }
                 }));
   }
