@@ -11,3 +11,10 @@
 | Restoring | Installing the catalog first: clients and rewrites would see partial tables. | Ordinary commits, with the catalog last. A fence between stages rejects the delayed writes of an earlier stage or owner. |
 
 A restore does not use the file transfer of moves: its files are compressed, encrypted and independent of the store's format, and must fit a cluster of another shape.
+
+## Two losses that a review found
+
+| Bug | Why the tests passed | Fix |
+|---|---|---|
+| A round took its changed keys before its view opened. The view waits until the follower has applied the round's last commits, so those keys were in no round. | `BackupRestoreTest` rewrites the same few rows and deletes what it inserts, so later rounds repaired each gap. | The keys that were written meanwhile count too (`ChangeTrackerTest`). |
+| A batch's chunks were stored under its first job's identifier. A restored cluster counts jobs from the start, so a new batch overwrote or applied the chunks of an unfinished one. | No test combined the two features. | The prefix is a hash of the batch's name. |

@@ -10,6 +10,7 @@ import java.util.Queue;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -132,9 +133,17 @@ public final class ChangeTracker implements StoreListener {
    */
   @Nullable List<Bytes> findChangedKeys(Span span) {
     applyReplacements();
-    return isListening && SpanSets.subtract(List.of(span), coveredSpans).isEmpty()
-        ? List.copyOf(newestTimestamps.subMap(span.start(), span.end()).keySet())
-        : null;
+    if (!isListening || !SpanSets.subtract(List.of(span), coveredSpans).isEmpty()) {
+      return null;
+    }
+    // The view may have waited for writes since beginSpan. They stay in the queue, because it may
+    // also lack some of them.
+    return Stream.concat(
+            newestTimestamps.subMap(span.start(), span.end()).keySet().stream(),
+            writtenKeys.stream().filter(span::contains))
+        .sorted()
+        .distinct()
+        .toList();
   }
 
   /** Records what the view shows for {@code key}. A later write is still in the queue. */
