@@ -177,6 +177,32 @@ class BackupRestoreTest extends ClusterTestBase {
                 .toList());
   }
 
+  /** The jobs of the target cluster reuse the identifiers of the source's jobs. */
+  @Test
+  void unfinishedBatchKeepsItsChunksBesideNewBatches() throws Exception {
+    Path location = directory.resolve("batches");
+    String call = "CALL muro.run_batch('%1$d', 'SELECT %1$d', 'INSERT INTO postings SELECT n / %2$d FROM unnest($1) n')";
+    try (TestCluster source = new TestCluster(directory.resolve("source"), 1);
+        Connection session = source.connect(0)) {
+      TestCluster.executeSql(session, "CREATE TABLE postings (id int)", call.formatted(1, 1));
+      assertThatThrownBy(() -> TestCluster.executeSql(session, call.formatted(2, 0)))
+          .hasMessageContaining("division by zero");
+      TestCluster.executeSql(session, "CALL muro.backup('" + location + "')");
+    }
+
+    try (TestCluster target = new TestCluster(directory.resolve("target"), 1);
+        Connection restored = target.connect(0)) {
+      assertThat(
+              TestCluster.executeSql(
+                  restored,
+                  "CALL muro.restore('" + location + "')",
+                  call.formatted(3, 1),
+                  call.formatted(2, 1),
+                  "SELECT id FROM postings ORDER BY id"))
+          .containsExactly("1", "2", "3");
+    }
+  }
+
   @Test
   void refusedRestoreLeavesTheClusterEmptyForAnother() throws Exception {
     Path location = directory.resolve("snapshots");

@@ -11,12 +11,13 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The durable state of a batch name in the system group. It outlasts the jobs that work on it.
  *
- * @param batchId the identifier of its first job
+ * @param batchId see {@link #computeBatchId}
  * @param generation counts the attempts to store the chunks. Those of earlier attempts are never
  *     applied
  * @param chunks null until all chunks of {@code generation} are stored
@@ -36,6 +37,11 @@ record BatchRecord(
    * @param anchors contains the anchor of each chunk
    */
   record Chunks(List<SqlType> parameterTypes, Span anchors, long count) {}
+
+  /** Hashes {@code name}. A job's identifier would not do, since a restored cluster reuses those. */
+  static long computeBatchId(String name) {
+    return UUID.nameUUIDFromBytes(Bytes.ofUtf8(name).unwrap()).getLeastSignificantBits();
+  }
 
   /** Reads the record of {@code name}. Blocks. */
   static Optional<BatchRecord> findRecord(KvClient client, String name) {

@@ -141,7 +141,7 @@ public final class BatchService implements JobType {
             services, request.statement(), ChunkWriter.listParameterTypes(query), settings);
     BatchRecord batch =
         new BatchRecord(
-            abandoned == null ? context.getJob().id() : abandoned.batchId(),
+            BatchRecord.computeBatchId(request.name()),
             abandoned == null ? 0 : abandoned.generation() + 1,
             request.query(),
             request.statement(),
