@@ -181,7 +181,8 @@ class BackupRestoreTest extends ClusterTestBase {
   @Test
   void unfinishedBatchKeepsItsChunksBesideNewBatches() throws Exception {
     Path location = directory.resolve("batches");
-    String call = "CALL muro.run_batch('%1$d', 'SELECT %1$d', 'INSERT INTO postings SELECT n / %2$d FROM unnest($1) n')";
+    String call =
+        "CALL muro.run_batch('%1$d', 'SELECT %1$d', 'INSERT INTO postings SELECT n / %2$d FROM unnest($1) n')";
     try (TestCluster source = new TestCluster(directory.resolve("source"), 1);
         Connection session = source.connect(0)) {
       TestCluster.executeSql(session, "CREATE TABLE postings (id int)", call.formatted(1, 1));

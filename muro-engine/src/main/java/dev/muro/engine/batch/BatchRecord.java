@@ -38,7 +38,9 @@ record BatchRecord(
    */
   record Chunks(List<SqlType> parameterTypes, Span anchors, long count) {}
 
-  /** Hashes {@code name}. A job's identifier would not do, since a restored cluster reuses those. */
+  /**
+   * Hashes {@code name}. A job's identifier would not do, since a restored cluster reuses those.
+   */
   static long computeBatchId(String name) {
     return UUID.nameUUIDFromBytes(Bytes.ofUtf8(name).unwrap()).getLeastSignificantBits();
   }
