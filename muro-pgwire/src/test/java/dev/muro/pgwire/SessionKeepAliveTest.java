@@ -31,7 +31,7 @@ class SessionKeepAliveTest {
       String sslMode, String endStatement, @TempDir Path directory) throws Exception {
     ClusterCertificates.generate(directory, List.of(new NodeId(0)));
     Supplier<SSLEngine> engineFactory =
-        TlsFiles.resolve(directory, new NodeId(0)).createSqlPortEngineFactory();
+        TlsFiles.resolve(directory, new NodeId(0)).readCertifiedKey().createSqlPortEngineFactory();
     try (PgServer server =
             ServerFixture.startServer(
                 new InMemoryEngine(), _ -> sslMode.equals("require") ? engineFactory.get() : null);

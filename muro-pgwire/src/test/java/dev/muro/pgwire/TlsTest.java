@@ -42,7 +42,7 @@ class TlsTest {
   void startServer(@TempDir Path directory) throws IOException {
     ClusterCertificates.generate(directory, List.of(new NodeId(0)));
     files = TlsFiles.resolve(directory, new NodeId(0));
-    engineFactory = files.createSqlPortEngineFactory();
+    engineFactory = files.readCertifiedKey().createSqlPortEngineFactory();
     server = ServerFixture.startServer(new InMemoryEngine(), _ -> engineFactory.get());
   }
 

@@ -26,6 +26,7 @@ import dev.muro.net.netty.NettyTransport;
 import dev.muro.net.netty.PeerAddress;
 import dev.muro.net.netty.PeerListener;
 import dev.muro.net.netty.SystemClock;
+import dev.muro.net.netty.TlsFiles;
 import dev.muro.net.operator.OperatorService;
 import dev.muro.pgwire.PgServer;
 import dev.muro.planner.QueryEngine;
@@ -43,6 +44,8 @@ import dev.muro.server.membership.RedundancyCheck;
 import dev.muro.server.membership.RunningNode;
 import dev.muro.server.recovery.RecoveryService;
 import dev.muro.server.scrub.ScrubJob;
+import dev.muro.server.tls.CertificateMonitor;
+import dev.muro.server.tls.ServerCredentials;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
@@ -52,6 +55,7 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -76,6 +80,8 @@ public final class MuroNode implements AutoCloseable {
 
   private final NodeMemory memory = NodeMemory.createForProcess();
   private final NodeConfig config;
+  private final ServerCredentials credentials = new ServerCredentials();
+  private final Map<String, CertificateMonitor> certificates = new HashMap<>();
 
   private final DataDirectory directory;
   private final FatalErrorHandler fatalErrors;
@@ -139,7 +145,7 @@ public final class MuroNode implements AutoCloseable {
    */
   public void start() throws IOException {
     BaseServices base = Objects.requireNonNull(baseServices);
-    try (StartGate gate = new StartGate(config, base.identity(), background)) {
+    try (StartGate gate = new StartGate(config, credentials, base.identity(), background)) {
       gate.waitUntilReady(() -> closed);
       synchronized (this) {
         if (closed) {
@@ -226,6 +232,12 @@ public final class MuroNode implements AutoCloseable {
                 config.tls().toFiles(),
                 operators));
     resources.push(background::shutdownNow);
+    TlsFiles peerFiles = config.tls().toFiles();
+    certificates.put(
+        "peer", new CertificateMonitor(peerFiles, _ -> listener.renewCertificate(peerFiles)));
+    certificates.put("server", new CertificateMonitor(config.tls().toServerFiles(), credentials));
+    certificates.forEach(
+        (use, monitor) -> scheduleRefresh(use + " certificate", monitor::checkFiles));
     membership.startDiscovery();
     return new BaseServices(store, logDisk, loop, listener, identity, membership, recovery);
   }
@@ -258,6 +270,7 @@ public final class MuroNode implements AutoCloseable {
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
     metrics.registerCacheGauges(store.getRowCache());
+    certificates.forEach(metrics::registerCertificate);
     Environment environment =
         new Environment(
             nodeId, new SystemClock(), loop, base.logDisk(), new SplittableRandom(), controls);
@@ -330,11 +343,16 @@ public final class MuroNode implements AutoCloseable {
 
     engine.loadStatementClasses();
     PgServer server =
-        register(PgServer.start(config.createSqlPortConfig(), engine, environment.controls()));
-    InetSocketAddress httpAddress = new InetSocketAddress(config.host(), config.httpPort());
+        register(
+            PgServer.start(
+                config.createSqlPortConfig(credentials), engine, environment.controls()));
     register(
         new HttpEndpoints(
-            httpAddress, background, data.status(), server::getSessionCount, metrics));
+            config.createHttpPort(credentials),
+            background,
+            data.status(),
+            server::getSessionCount,
+            metrics));
   }
 
   private SqlEngine createEngine(

@@ -3,10 +3,12 @@ package dev.muro.server;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
@@ -14,6 +16,8 @@ import dev.muro.common.SiteId;
 import dev.muro.net.netty.TlsFiles;
 import dev.muro.pgwire.ClientTls;
 import dev.muro.pgwire.PgServerConfig;
+import dev.muro.server.http.HttpPort;
+import dev.muro.server.tls.ServerCredentials;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.nio.file.Path;
@@ -55,8 +59,36 @@ public record NodeConfig(
   /** A node of the cluster, and the address at which this node dials its peer port. */
   public record Member(String name, String site, String host, int port) {}
 
-  /** The paths of the PEM files for mutual TLS between nodes. */
-  public record Tls(String authorityCertificate, String certificate, String privateKey) {
+  /**
+   * The paths of the PEM files for mutual TLS between nodes, and for clients.
+   *
+   * @param serverCertificate optional, like {@code serverPrivateKey}; empty if it is absent
+   */
+  @JsonInclude(JsonInclude.Include.NON_EMPTY)
+  public record Tls(
+      String authorityCertificate,
+      String certificate,
+      String privateKey,
+      String serverCertificate,
+      String serverPrivateKey) {
+    public Tls {
+      if (serverCertificate.isEmpty() != serverPrivateKey.isEmpty()) {
+        throw new IllegalArgumentException(
+            "tls needs both server_certificate and server_private_key, or neither");
+      }
+    }
+
+    public Tls(String authorityCertificate, String certificate, String privateKey) {
+      this(authorityCertificate, certificate, privateKey, "", "");
+    }
+
+    /** Returns the files whose certificate clients see. */
+    TlsFiles toServerFiles() {
+      return serverCertificate.isEmpty()
+          ? toFiles()
+          : new Tls(authorityCertificate, serverCertificate, serverPrivateKey).toFiles();
+    }
+
     public TlsFiles toFiles() {
       return new TlsFiles(Path.of(authorityCertificate), Path.of(certificate), Path.of(privateKey));
     }
@@ -76,7 +108,12 @@ public record NodeConfig(
   /** Reads and validates {@code file}. */
   public static NodeConfig read(Path file) throws IOException {
     try {
-      return MAPPER.readValue(file.toFile(), NodeConfig.class);
+      ObjectNode tree = MAPPER.readValue(file.toFile(), ObjectNode.class);
+      if (tree.path("tls") instanceof ObjectNode tls) {
+        tls.putIfAbsent("server_certificate", tls.textNode(""));
+        tls.putIfAbsent("server_private_key", tls.textNode(""));
+      }
+      return MAPPER.treeToValue(tree, NodeConfig.class);
     } catch (JsonProcessingException e) {
       throw new IOException("invalid configuration " + file + ": " + e.getOriginalMessage(), e);
     }
@@ -128,13 +165,19 @@ public record NodeConfig(
         .toList();
   }
 
-  PgServerConfig createSqlPortConfig() throws IOException {
+  HttpPort createHttpPort(ServerCredentials credentials) throws IOException {
+    return new HttpPort(
+        new InetSocketAddress(host, httpPort),
+        tls.serverCertificate().isEmpty() ? null : credentials.createHttpContext());
+  }
+
+  PgServerConfig createSqlPortConfig(ServerCredentials credentials) {
     return PgServerConfig.of(
         new InetSocketAddress(host, sqlPort),
         database,
         user,
         password,
-        ClientTls.requireOffLoopback(tls.toFiles().createSqlPortEngineFactory()));
+        ClientTls.requireOffLoopback(credentials::createSqlPortEngine));
   }
 
   /** Omits the password. */

@@ -13,13 +13,13 @@ import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.server.http.HttpEndpoints;
 import dev.muro.server.membership.NodeIdentity;
+import dev.muro.server.tls.ServerCredentials;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InterruptedIOException;
-import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,12 +41,15 @@ final class StartGate implements Closeable {
   private static final Duration REPORT_DELAY = Duration.ofSeconds(3);
 
   private final NodeConfig config;
+  private final ServerCredentials credentials;
   private final NodeIdentity identity;
   private final Executor executor;
   private final List<Closeable> ports = new ArrayList<>();
 
-  StartGate(NodeConfig config, NodeIdentity identity, Executor executor) {
+  StartGate(
+      NodeConfig config, ServerCredentials credentials, NodeIdentity identity, Executor executor) {
     this.config = config;
+    this.credentials = credentials;
     this.identity = identity;
     this.executor = executor;
   }
@@ -74,11 +77,11 @@ final class StartGate implements Closeable {
   private void openPorts() throws IOException {
     ports.add(
         HttpEndpoints.serveWaitingNode(
-            new InetSocketAddress(config.host(), config.httpPort()), executor, this::describeWait));
+            config.createHttpPort(credentials), executor, this::describeWait));
 
     ports.add(
         PgServer.start(
-                config.createSqlPortConfig(),
+                config.createSqlPortConfig(credentials),
                 new RefusingEngine(),
                 ResourceControls.create(
                     Metrics.NONE, MemoryLedger.createForHeap(), System::nanoTime))

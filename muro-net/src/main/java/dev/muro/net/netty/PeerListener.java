@@ -46,8 +46,8 @@ public final class PeerListener implements AutoCloseable {
   private final OperatorService operators;
   private final PeerTrust trust;
   private final PublicKey publicKey;
-  private final SslContext serverTls;
-  private final SslContext clientTls;
+  private volatile SslContext serverTls;
+  private volatile SslContext clientTls;
   private final Channel serverChannel;
 
   /** Keeps the signatures of handshakes off the loop. */
@@ -70,8 +70,7 @@ public final class PeerListener implements AutoCloseable {
     this.operators = operators;
     trust = new PeerTrust(tlsFiles.createAuthorityTrust());
     publicKey = tlsFiles.readPublicKey();
-    serverTls = tlsFiles.createContext(true, SslContext.defaultServerProvider(), trust);
-    clientTls = tlsFiles.createContext(false, SslContext.defaultClientProvider(), trust);
+    createContexts(tlsFiles);
     ChannelFuture bind =
         new ServerBootstrap()
             .group(loop.getNettyLoop())
@@ -93,6 +92,23 @@ public final class PeerListener implements AutoCloseable {
           bind.cause());
     }
     serverChannel = bind.channel();
+  }
+
+  /**
+   * Presents the certificate in {@code tlsFiles} on new connections. Peers know the key, so it
+   * cannot change.
+   */
+  public void renewCertificate(TlsFiles tlsFiles) throws IOException {
+    if (!tlsFiles.readPublicKey().equals(publicKey)) {
+      throw new IOException(
+          tlsFiles.certificate() + " certifies another key, which needs a restart");
+    }
+    createContexts(tlsFiles);
+  }
+
+  private void createContexts(TlsFiles tlsFiles) throws IOException {
+    serverTls = tlsFiles.createContext(true, SslContext.defaultServerProvider(), trust);
+    clientTls = tlsFiles.createContext(false, SslContext.defaultClientProvider(), trust);
   }
 
   /** Returns the bound address, with the actual port if port 0 was requested. */

@@ -1,7 +1,6 @@
 package dev.muro.net.netty;
 
 import dev.muro.common.NodeId;
-import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.ClientAuth;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
@@ -20,8 +19,6 @@ import java.security.cert.X509Certificate;
 import java.security.spec.PKCS8EncodedKeySpec;
 import java.util.Base64;
 import java.util.List;
-import java.util.function.Supplier;
-import javax.net.ssl.SSLEngine;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -65,6 +62,21 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
     }
   }
 
+  /** Reads the certificate chain and the key, and checks that they belong together. */
+  public CertifiedKey readCertifiedKey() throws IOException {
+    try {
+      X509Certificate[] chain = readCertificates(certificate);
+      CertifiedKey key =
+          new CertifiedKey(readPrivateKey(chain[0].getPublicKey().getAlgorithm()), List.of(chain));
+      key.checkKeyPair();
+      return key;
+    } catch (IllegalArgumentException e) {
+      throw new IOException(privateKey + " is not an unencrypted PKCS #8 key in PEM format", e);
+    } catch (GeneralSecurityException e) {
+      throw createInvalidCredentialsException(e);
+    }
+  }
+
   /** Returns a trust manager that accepts the certificates which the authority has signed. */
   X509TrustManager createAuthorityTrust() throws IOException {
     try {
@@ -84,51 +96,21 @@ public record TlsFiles(Path caCertificate, Path certificate, Path privateKey) {
 
   SslContext createContext(boolean forServer, SslProvider provider, X509TrustManager trust)
       throws IOException {
-    return buildContext(
-        (key, chain) -> {
-          // A peer's dial address can be a proxy's, so PeerTrust checks the member, not the
-          // host name.
-          SslContextBuilder builder =
-              forServer
-                  ? SslContextBuilder.forServer(key, chain).clientAuth(ClientAuth.OPTIONAL)
-                  : SslContextBuilder.forClient()
-                      .keyManager(key, chain)
-                      .endpointIdentificationAlgorithm(null);
-          return builder
-              .sslProvider(provider)
-              .trustManager(trust)
-              .protocols("TLSv1.3")
-              .ciphers(List.of("TLS_AES_128_GCM_SHA256"));
-        });
-  }
-
-  /**
-   * Returns a factory of the engines with which the SQL port presents this node's certificate. They
-   * are native where Netty has BoringSSL, because a lost site's clients all connect before the
-   * JDK's handshake is compiled.
-   */
-  public Supplier<SSLEngine> createSqlPortEngineFactory() throws IOException {
-    SslContext context =
-        buildContext(
-            (key, chain) ->
-                SslContextBuilder.forServer(key, chain).protocols("TLSv1.3", "TLSv1.2"));
-    return () -> context.newEngine(ByteBufAllocator.DEFAULT);
-  }
-
-  private interface BuilderFactory {
-    SslContextBuilder createBuilder(PrivateKey key, X509Certificate[] chain)
-        throws IOException, GeneralSecurityException;
-  }
-
-  private SslContext buildContext(BuilderFactory factory) throws IOException {
-    try {
-      X509Certificate[] chain = readCertificates(certificate);
-      return factory
-          .createBuilder(readPrivateKey(chain[0].getPublicKey().getAlgorithm()), chain)
-          .build();
-    } catch (GeneralSecurityException | IllegalArgumentException e) {
-      throw createInvalidCredentialsException(e);
-    }
+    CertifiedKey key = readCertifiedKey();
+    // A peer's dial address can be a proxy's, so PeerTrust checks the member, not the host name.
+    SslContextBuilder builder =
+        forServer
+            ? SslContextBuilder.forServer(key.privateKey(), key.chain())
+                .clientAuth(ClientAuth.OPTIONAL)
+            : SslContextBuilder.forClient()
+                .keyManager(key.privateKey(), key.chain())
+                .endpointIdentificationAlgorithm(null);
+    return builder
+        .sslProvider(provider)
+        .trustManager(trust)
+        .protocols("TLSv1.3")
+        .ciphers(List.of("TLS_AES_128_GCM_SHA256"))
+        .build();
   }
 
   private static X509Certificate[] readCertificates(Path path)

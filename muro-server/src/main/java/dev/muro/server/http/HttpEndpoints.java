@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsServer;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Futures;
 import dev.muro.common.resource.DescriptorShare;
@@ -19,7 +21,6 @@ import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
 import java.io.Closeable;
 import java.io.IOException;
 import java.net.HttpURLConnection;
-import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -46,9 +47,9 @@ public final class HttpEndpoints implements AutoCloseable {
 
   private final IntSupplier sessionCount;
 
-  /** Starts to listen on {@code address}, and handles requests on threads of {@code executor}. */
+  /** Starts to listen on {@code port}, and handles requests on threads of {@code executor}. */
   public HttpEndpoints(
-      InetSocketAddress address,
+      HttpPort port,
       Executor executor,
       StatusService statusService,
       IntSupplier sessionCount,
@@ -57,7 +58,7 @@ public final class HttpEndpoints implements AutoCloseable {
     this.statusService = statusService;
 
     this.sessionCount = sessionCount;
-    server = createServer(address, executor);
+    server = createServer(port, executor);
     server.createContext(
         "/health",
         exchange ->
@@ -75,17 +76,20 @@ public final class HttpEndpoints implements AutoCloseable {
     server.start();
   }
 
-  private static HttpServer createServer(InetSocketAddress address, Executor executor)
-      throws IOException {
-    HttpServer server = HttpServer.create(address, MAX_CONNECTION_COUNT);
+  private static HttpServer createServer(HttpPort port, Executor executor) throws IOException {
+    HttpServer server = port.tls() == null ? HttpServer.create() : HttpsServer.create();
+    if (server instanceof HttpsServer secureServer) {
+      secureServer.setHttpsConfigurator(new HttpsConfigurator(port.tls()));
+    }
+    server.bind(port.address(), MAX_CONNECTION_COUNT);
     server.setExecutor(executor);
     return server;
   }
 
   /** Serves the checks of a node that is healthy, but not ready because of {@code reason}. */
   public static Closeable serveWaitingNode(
-      InetSocketAddress address, Executor executor, Supplier<String> reason) throws IOException {
-    HttpServer server = createServer(address, executor);
+      HttpPort port, Executor executor, Supplier<String> reason) throws IOException {
+    HttpServer server = createServer(port, executor);
     server.createContext(
         "/health", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, "ok\n"));
     server.createContext(

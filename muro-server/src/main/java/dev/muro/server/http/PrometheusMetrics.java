@@ -11,6 +11,7 @@ import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
 import dev.muro.storage.cache.RowCache;
+import dev.muro.server.tls.CertificateMonitor;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
@@ -104,6 +105,14 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     Gauge.builder("muro.resident.span.bytes", cache.getResidentSpans()::getResidentBytes)
         .register(registry);
     Gauge.builder("muro.resident.span.limit.bytes", cache.getResidentSpans()::getResidentLimitBytes)
+        .register(registry);
+  }
+
+  /** Reports when the certificate of {@code monitor} expires. */
+  public void registerCertificate(String use, CertificateMonitor monitor) {
+    Gauge.builder(
+            "muro.certificate.expiry.timestamp.seconds", () -> monitor.getExpiry().getEpochSecond())
+        .tag("use", use)
         .register(registry);
   }
 

@@ -1,0 +1,5 @@
+/** Loading and renewal of certificates. */
+@NullMarked
+package dev.muro.server.tls;
+
+import org.jspecify.annotations.NullMarked;
