@@ -276,7 +276,7 @@ public final class CompiledStatement implements PreparedStatement {
     if (!tables.contains(BaseTable.TYPES) || usesRelationsOrRoutines()) {
       return false;
     }
-    return tables.size() == 1
+    return Set.of(BaseTable.TYPES, BaseTable.OWNERS).containsAll(tables)
         ? TypeLookup.hasConstantResult(source.syntax(), schema.catalog(), evaluation)
         : TypeLookup.describesBuiltInTypes(source.text().sql(), evaluation);
   }

@@ -36,6 +36,7 @@ public final class TypeLookup {
   private final Catalog catalog;
   private final EvaluationContext evaluation;
   private int typeTableCount;
+  private boolean readsNamespaces;
 
   /** The name that qualifies the columns of {@code pg_type}. */
   private String typeTableAlias = "";
@@ -86,8 +87,9 @@ public final class TypeLookup {
         && block.items().stream()
             .allMatch(
                 item ->
-                    !(item instanceof SelectItem.Value value)
-                        || dependsOnlyOnRow(value.expression()))
+                    item instanceof SelectItem.Value value
+                        ? dependsOnlyOnRow(value.expression())
+                        : !readsNamespaces)
         && query.orderBy().stream()
             .map(Query.OrderItem::expression)
             .allMatch(this::dependsOnlyOnRow)
@@ -96,10 +98,7 @@ public final class TypeLookup {
         && rejectsEnumRows(block.where());
   }
 
-  /**
-   * Returns false if {@code item} reads anything but {@code pg_type} and the constant {@code
-   * pg_namespace}.
-   */
+  /** Returns false if {@code item} reads anything but {@code pg_type} and {@code pg_namespace}. */
   private boolean addFromItem(FromItem item) {
     if (item instanceof FromItem.Join join) {
       return join.kind() == FromItem.JoinKind.INNER
@@ -112,6 +111,7 @@ public final class TypeLookup {
       return false;
     }
     if (!name.name().equals("pg_type")) {
+      readsNamespaces = true;
       return name.name().equals("pg_namespace");
     }
     typeTableCount++;
@@ -122,7 +122,8 @@ public final class TypeLookup {
   private boolean dependsOnlyOnRow(@Nullable Expr expression) {
     return switch (expression) {
       case null -> true;
-      case Expr.Column _, Expr.StringLiteral _, Expr.NumberLiteral _, Expr.Parameter _ -> true;
+      case Expr.Column column -> !Set.of("nspowner", "nspacl").contains(column.name());
+      case Expr.StringLiteral _, Expr.NumberLiteral _, Expr.Parameter _ -> true;
       case Expr.And(var operands) -> operands.stream().allMatch(this::dependsOnlyOnRow);
       case Expr.Or(var operands) -> operands.stream().allMatch(this::dependsOnlyOnRow);
       case Expr.Operator(_, var operands) -> operands.stream().allMatch(this::dependsOnlyOnRow);
