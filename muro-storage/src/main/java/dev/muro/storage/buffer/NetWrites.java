@@ -33,7 +33,7 @@ public interface NetWrites {
   int getEntryCount();
 
   /** Returns an upper bound of the size of their keys and values. */
-  int getSizeBytes();
+  int getUnwrittenBytes();
 
   /**
    * Visits the writes in key order, in which a skip list inserts fastest, and returns their count.

@@ -87,6 +87,7 @@ final class Segment implements NetWrites {
 
   private final boolean isOversized;
   private int loadedBytes;
+  private int writtenBytes;
   private volatile int entryCount;
 
   /** The order of {@link #visitWrites}, which follows the last append. */
@@ -140,7 +141,11 @@ final class Segment implements NetWrites {
   }
 
   @Override
-  public int getSizeBytes() {
+  public int getUnwrittenBytes() {
+    return getSizeBytes() - writtenBytes;
+  }
+
+  private int getSizeBytes() {
     return keyOffsets[entryCount];
   }
 
@@ -382,6 +387,7 @@ final class Segment implements NetWrites {
     @Override
     public void markWritten() {
       writtenPositions.set(startPosition, endPosition);
+      writtenBytes += Math.toIntExact(sizeBytes);
     }
   }
 

@@ -7,8 +7,8 @@ import org.rocksdb.RocksDBException;
 
 /** Tells whether writes have outrun compaction, which costs disk space and slows reads down. */
 final class CompactionBacklog {
-  /** Three times the count that starts a compaction. */
-  static final int MAX_LEVEL_0_FILE_COUNT = 24;
+  /** Each compaction of level 0 rewrites the next level, so a lower limit adds work to a load. */
+  static final int MAX_LEVEL_0_FILE_COUNT = 128;
 
   /** RocksDB counts each excess byte about eleven times, for the bytes that it is merged with. */
   private static final long MAX_PENDING_BYTES = 8L << 30;
