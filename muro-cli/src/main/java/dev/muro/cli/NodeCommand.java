@@ -1,16 +1,20 @@
 package dev.muro.cli;
 
+import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.JvmOptions;
+import dev.muro.cli.warmup.CodeWarmUp;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
 import dev.muro.server.AsyncLogStream;
+import dev.muro.server.DataDirectory;
 import dev.muro.server.MuroNode;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.ProcessRestarter;
 import dev.muro.server.membership.ClusterJoin;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -21,6 +25,9 @@ import picocli.CommandLine.Option;
 
 @Command(name = "node", description = "Run one node in the foreground, until SIGTERM or Ctrl-C.")
 final class NodeCommand implements Callable<Integer> {
+
+  /** Clients that send more end the warm-up: it would delay them, and they warm the code too. */
+  private static final long MAX_WARM_UP_STATEMENT_COUNT = 200;
 
   @Mixin HelpOption help = new HelpOption();
 
@@ -51,6 +58,11 @@ final class NodeCommand implements Callable<Integer> {
       }
     }
     MuroNode node = MuroNode.open(config, ProcessRestarter.prepareRestart());
+    Duration warmUpLimit =
+        Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY)
+            ? Duration.ZERO
+            : Duration.ofSeconds(Long.getLong(CodeWarmUp.SECONDS_PROPERTY, 0));
+    node.setWarmingUp(warmUpLimit.isPositive());
     node.start();
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
       LoggerFactory.getLogger(NodeCommand.class)
@@ -67,6 +79,14 @@ final class NodeCommand implements Callable<Integer> {
                 },
                 "node-shutdown"));
 
+    Path warmUpDirectory = new DataDirectory(Path.of(config.dataDirectory())).getWarmUpDirectory();
+    ClusterDirectory.deleteRecursively(warmUpDirectory);
+    if (warmUpLimit.isPositive()) {
+      new CodeWarmUp(warmUpLimit, () -> node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)
+          .runWorkload(warmUpDirectory);
+      ClusterDirectory.deleteRecursively(warmUpDirectory);
+      node.setWarmingUp(false);
+    }
     Thread.currentThread().join();
     return ExitCode.OK;
   }

@@ -53,6 +53,11 @@ public record DataDirectory(Path root) {
     return root.resolve("hints");
   }
 
+  /** Returns the directory that exists only while the node warms up its code. */
+  public Path getWarmUpDirectory() {
+    return root.resolve("warm-up");
+  }
+
   Path getSpillDirectory() {
     return root.resolve("spill");
   }

@@ -10,6 +10,7 @@ import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.common.resource.Timing;
 import dev.muro.engine.SqlEngine;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.block.BlockLimits;
@@ -65,6 +66,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -77,6 +79,8 @@ public final class MuroNode implements AutoCloseable {
 
   /** A stale transaction at a cut-off site reads the rows as of the last refresh. */
   private static final Duration CATALOG_REFRESH_INTERVAL = Duration.ofMillis(500);
+
+  private static final long SCRATCH_CACHE_BYTES = 16 << 20;
 
   private final NodeMemory memory = NodeMemory.createForProcess();
   private final NodeConfig config;
@@ -112,7 +116,17 @@ public final class MuroNode implements AutoCloseable {
   private boolean stopsCleanly = true;
   private volatile boolean closed;
 
-  private MuroNode(NodeConfig config, Runnable restartProcess) {
+  /** Null unless this is a {@linkplain #openScratch scratch node}. */
+  private final @Nullable Consumer<Throwable> scratchErrorListener;
+
+  private @Nullable PrometheusMetrics nodeMetrics;
+  private volatile boolean isWarmingUp;
+
+  private MuroNode(
+      NodeConfig config,
+      Runnable restartProcess,
+      @Nullable Consumer<Throwable> scratchErrorListener) {
+    this.scratchErrorListener = scratchErrorListener;
     this.config = config;
 
     this.operators = new OperatorService(config.password(), this::executeUnlessClosed);
@@ -129,7 +143,23 @@ public final class MuroNode implements AutoCloseable {
    * @param restartProcess runs on any thread if the node must restart, as after corruption
    */
   public static MuroNode open(NodeConfig config, Runnable restartProcess) throws IOException {
-    MuroNode node = new MuroNode(config, restartProcess);
+    return open(new MuroNode(config, restartProcess, null));
+  }
+
+  /**
+   * Opens a node with small caches whose data is disposable. It never ends or restarts the process,
+   * but reports the cause to {@code errorListener}, and must then be closed.
+   */
+  public static MuroNode openScratch(NodeConfig config, Consumer<Throwable> errorListener)
+      throws IOException {
+    Runnable restartProcess =
+        () -> errorListener.accept(new IOException("node " + config.name() + " needs a restart"));
+    MuroNode node = new MuroNode(config, restartProcess, errorListener);
+    node.stopsCleanly = false;
+    return open(node);
+  }
+
+  private static MuroNode open(MuroNode node) throws IOException {
     try {
       node.baseServices = node.openBaseServices();
     } catch (IOException | RuntimeException e) {
@@ -158,6 +188,17 @@ public final class MuroNode implements AutoCloseable {
       throw e;
     }
     LOG.info("node {} accepts clients on {}:{}", config.name(), config.host(), config.sqlPort());
+  }
+
+  /** While {@code isWarmingUp}, the node serves but does not report ready. */
+  public void setWarmingUp(boolean isWarmingUp) {
+    this.isWarmingUp = isWarmingUp;
+  }
+
+  /** Returns the number of statements that the started node has executed. */
+  public long countStatements() {
+    PrometheusMetrics metrics = Objects.requireNonNull(nodeMetrics);
+    return metrics.getCount(Timing.READ_STATEMENT) + metrics.getCount(Timing.WRITE_STATEMENT);
   }
 
   private void handleStartFailure(Exception failure) throws IOException {
@@ -203,8 +244,8 @@ public final class MuroNode implements AutoCloseable {
         register(
             RocksStore.open(
                 directory.getStoreDirectory(),
-                memory.getBlockCacheBytes(),
-                memory.getRowCacheBytes(),
+                limitCache(memory.getBlockCacheBytes()),
+                limitCache(memory.getRowCacheBytes()),
                 this::reportDamage));
     FileDisk logDisk = new FileDisk(directory.getLogDirectory());
     NodeIdentity identity = NodeIdentity.open(config, store, logDisk, directory.getAnchorFile());
@@ -219,7 +260,10 @@ public final class MuroNode implements AutoCloseable {
             fatalErrors::restartNode);
     recovery.startService(operators);
     NettyEventLoop loop =
-        register(new NettyEventLoop(config.name(), fatalErrors::handleFatalError));
+        register(
+            new NettyEventLoop(
+                config.name(),
+                Objects.requireNonNullElse(scratchErrorListener, fatalErrors::handleFatalError)));
     MembershipService membership =
         register(
             new MembershipService(
@@ -240,6 +284,10 @@ public final class MuroNode implements AutoCloseable {
         (use, monitor) -> scheduleRefresh(use + " certificate", monitor::checkFiles));
     membership.startDiscovery();
     return new BaseServices(store, logDisk, loop, listener, identity, membership, recovery);
+  }
+
+  private long limitCache(long sizeBytes) {
+    return scratchErrorListener == null ? sizeBytes : SCRATCH_CACHE_BYTES;
   }
 
   private void startServices(BaseServices base, StartGate gate) throws IOException {
@@ -270,7 +318,8 @@ public final class MuroNode implements AutoCloseable {
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
     metrics.registerCacheGauges(store.getRowCache());
-    certificates.forEach(metrics::registerCertificate);
+certificates.forEach(metrics::registerCertificate);
+ nodeMetrics = metrics;
     Environment environment =
         new Environment(
             nodeId, new SystemClock(), loop, base.logDisk(), new SplittableRandom(), controls);
@@ -348,10 +397,7 @@ public final class MuroNode implements AutoCloseable {
                 config.createSqlPortConfig(credentials), engine, environment.controls()));
     register(
         new HttpEndpoints(
-            config.createHttpPort(credentials),
-            background,
-            data.status(),
-            server::getSessionCount,
+config.createHttpPort(credentials), background, data.status(), server::getSessionCount, () -> isWarmingUp,
             metrics));
   }
 

@@ -2,6 +2,7 @@ package dev.muro.cli.cluster;
 
 import com.sun.management.OperatingSystemMXBean;
 import dev.muro.bench.cluster.CoreList;
+import dev.muro.cli.warmup.CodeWarmUp;
 import dev.muro.common.MemoryPages;
 import dev.muro.wan.WanEmulator;
 import java.io.IOException;
@@ -31,6 +32,7 @@ public final class JvmOptions {
   private static final long MIN_CONCURRENT_MIB = 1536;
 
   private static final long SMALL_NODE_MIB = 1000;
+  private static final int MAX_WARM_UP_SECONDS = 45;
 
   private static final List<String> COMMON =
       List.of(
@@ -159,6 +161,7 @@ public final class JvmOptions {
     }
     if (memoryMib >= MIN_CONCURRENT_MIB) {
       options.addAll(EAGER_COMPILATION);
+      options.add("-D" + CodeWarmUp.SECONDS_PROPERTY + "=" + MAX_WARM_UP_SECONDS);
     }
     options.addAll(overrides);
     return options;

@@ -122,6 +122,13 @@ public final class LocalCluster {
         throw createTimeout(node, "does not answer SQL: " + failure);
       }
     }
+    for (Node node : processes.keySet()) {
+      Path warmUpDirectory = new DataDirectory(Path.of(node.dataDirectory())).getWarmUpDirectory();
+      // A client's first statements would end the warm-up. One that is late is no failure.
+      var _ =
+          problem.isEmpty()
+              && waitForNode(node, processes, deadline, () -> !Files.exists(warmUpDirectory));
+    }
     return problem;
   }
 

@@ -26,6 +26,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -46,6 +47,7 @@ public final class HttpEndpoints implements AutoCloseable {
   private final StatusService statusService;
 
   private final IntSupplier sessionCount;
+  private final BooleanSupplier isWarmingUp;
 
   /** Starts to listen on {@code port}, and handles requests on threads of {@code executor}. */
   public HttpEndpoints(
@@ -53,12 +55,14 @@ public final class HttpEndpoints implements AutoCloseable {
       Executor executor,
       StatusService statusService,
       IntSupplier sessionCount,
+      BooleanSupplier isWarmingUp,
       PrometheusMetrics metrics)
       throws IOException {
     this.statusService = statusService;
 
     this.sessionCount = sessionCount;
-    server = createServer(port, executor);
+this.isWarmingUp = isWarmingUp;
+ server = createServer(port, executor);
     server.createContext(
         "/health",
         exchange ->
@@ -130,6 +134,8 @@ public final class HttpEndpoints implements AutoCloseable {
       sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, describeHealth(status.get().health()));
     } else if (statusService.isDraining()) {
       sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "this node is being decommissioned\n");
+    } else if (isWarmingUp.getAsBoolean()) {
+      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "this node is warming up its code\n");
     } else {
       sendResponse(exchange, status.map(_ -> "ready\n"));
     }

@@ -87,6 +87,11 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
     requireNonNull(counters.get(event)).increment();
   }
 
+  /** Returns the number of durations that were recorded for {@code timing}. */
+  public long getCount(Timing timing) {
+    return requireNonNull(timers.get(timing)).count();
+  }
+
   /** Publishes the state of {@code controls}. */
   public void registerGauges(ResourceControls controls) {
     for (MemoryUse use : MemoryUse.values()) {
