@@ -11,7 +11,7 @@ The options ran alternately, twice each, with 2 to 6% steal.
 
 | | Start, s | First burst: answered per second | Its read p99, s | Its µs per operation | Second burst's read p99, ms |
 |---|---|---|---|---|---|
-| Nothing (three runs) | 11 to 16 | 3,500 to 3,600 | 7.5 to 7.8 | 540 to 556 | 295 to 1,421 |
+| Nothing (five runs) | 11 to 16 | 3,000 to 3,600 | 7.5 to 10.6 | 540 to 663 | 295 to 1,421 |
 | JDK 25's AOT cache, trained on this very load | 10, 11 | 3,600, 4,000 | 7.5, 6.7 | 550, 490 | 1,490, 1,346 |
 | A scratch cluster in the process (chosen) | 57, 59 | 10,000, 9,200 | 0.5, 1.0 | 189, 213 | 7, 22 |
 

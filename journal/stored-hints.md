@@ -27,3 +27,8 @@ hash collisions of a site's own keys.
 
 - An index that always gets over 500 entries a second at one leader counts as being loaded, and gets no new segments. Its sites still derive their own hints.
 - A site of one or two nodes still holds all segments in memory.
+
+## Measured
+
+At the hot site of `region` (3.7 million accounts), the log shows one load of each index, where the files take 52 MB. With 2.2 million accounts, two restarts
+loaded nothing again. Deriving hints took 0.2 and 0.6% of the CPU in two peaks. Nothing was measured with 30 million accounts or in a large site.

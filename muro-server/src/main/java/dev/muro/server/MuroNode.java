@@ -318,8 +318,8 @@ public final class MuroNode implements AutoCloseable {
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
     metrics.registerCacheGauges(store.getRowCache());
-certificates.forEach(metrics::registerCertificate);
- nodeMetrics = metrics;
+    certificates.forEach(metrics::registerCertificate);
+    nodeMetrics = metrics;
     Environment environment =
         new Environment(
             nodeId, new SystemClock(), loop, base.logDisk(), new SplittableRandom(), controls);
@@ -397,7 +397,11 @@ certificates.forEach(metrics::registerCertificate);
                 config.createSqlPortConfig(credentials), engine, environment.controls()));
     register(
         new HttpEndpoints(
-config.createHttpPort(credentials), background, data.status(), server::getSessionCount, () -> isWarmingUp,
+            config.createHttpPort(credentials),
+            background,
+            data.status(),
+            server::getSessionCount,
+            () -> isWarmingUp,
             metrics));
   }
 

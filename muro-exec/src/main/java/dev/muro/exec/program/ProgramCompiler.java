@@ -92,11 +92,7 @@ record ProgramCompiler(Catalog catalog) {
     return seek == null
         ? null
         : new CompiledLookup(
-            new TableLookup(
-                new CompiledAccess(access),
-                seek,
-                compiled,
-                !read.filter().equals(Expression.Constant.TRUE)),
+            new TableLookup(new CompiledAccess(access), seek, compiled),
             read.outputColumns().stream()
                 .map(column -> seek.isDeferred(column) ? column : DECODED)
                 .toList());

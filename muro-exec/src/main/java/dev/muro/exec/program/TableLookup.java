@@ -15,15 +15,12 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** The seek of an index, with the filter and the output columns of its plan node. Thread-safe. */
-record TableLookup(CompiledAccess access, CompiledSeek seek, CompiledRead read, boolean hasFilter) {
+record TableLookup(CompiledAccess access, CompiledSeek seek, CompiledRead read) {
   /** Implements {@link ProgramStep} for an index seek. */
   @Nullable List<@Nullable Object[]> seekRows(
       SeekExecution execution, EvaluationContext evaluation, long rowLimit) {
     List<TableCursor.Match> matches =
-        readMatches(
-            access.evaluateRanges(Rows.EMPTY, evaluation),
-            hasFilter ? Long.MAX_VALUE : rowLimit,
-            execution);
+        readMatches(access.evaluateRanges(Rows.EMPTY, evaluation), rowLimit, execution);
     if (matches == null) {
       return null;
     }
@@ -33,6 +30,11 @@ record TableLookup(CompiledAccess access, CompiledSeek seek, CompiledRead read, 
       if (row != null) {
         rows.add(row);
       }
+    }
+    if (rows.size() < rowLimit && matches.size() >= rowLimit) {
+      // The filter has rejected rows, and the range may have any number of further ones.
+      execution.markOversized();
+      return null;
     }
     return rows;
   }

@@ -61,8 +61,8 @@ public final class HttpEndpoints implements AutoCloseable {
     this.statusService = statusService;
 
     this.sessionCount = sessionCount;
-this.isWarmingUp = isWarmingUp;
- server = createServer(port, executor);
+    this.isWarmingUp = isWarmingUp;
+    server = createServer(port, executor);
     server.createContext(
         "/health",
         exchange ->
