@@ -12,7 +12,12 @@ statements, and a teller's read may cost no round trip.
 under the catalog lease, and remembers the roles that passed until the grants change. Routines check each statement as it runs, and sequences each call.
 The price is that a role's fresh statements depend on the system group. The bootstrap user does not, so an operator can act during its outage.
 
-An old snapshot can still read a dropped table. If only the newest grants decided, whoever created a table of that name could read the old one. So when the owner
-differs, the grants of the statement's own catalog must permit it too.
+An old snapshot can still read a dropped table. If only the newest grants decided, whoever created a table of that name could read the old one. Comparing owners
+was not enough: after an owner had renamed a table and put a masking view in its place, an open transaction read the unmasked rows by the view's grant. `ObjectHistory` now follows a table
+by its OID. For a dropped or redefined object, the grants of the statement's own catalog must permit it too.
+
+A login and `SET ROLE` outlast the grants that admitted them. At a cut-off site, both accepted what had already been revoked, and the session could write after the partition had ended.
+Refusing such logins would end stale reads. Checking them once before a batch of messages would miss the statement that waits for the lease. So the session carries a digest of its
+credentials, which each privilege check compares. `SET ROLE` is refused.
 
 The first test of error details showed a whole row to a role with only `UPDATE` on one column: writers returned constraint errors before the code that hides values.

@@ -3,6 +3,7 @@ package dev.muro.engine;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.Futures;
+import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -20,6 +21,19 @@ public record PrivilegeSource(EngineServices services) {
    *     system group is unavailable
    */
   public Catalog awaitCatalog(boolean acceptsOldGrants) {
+    var _ = awaitUsableCache(acceptsOldGrants);
+    return services.catalogStore().getCache().getCatalog();
+  }
+
+  /** As {@link #awaitCatalog} with {@code acceptsOldGrants}. */
+  CachedRoles awaitRoles() {
+    boolean isCurrent = awaitUsableCache(true);
+    return new CachedRoles(
+        AccessControl.of(services.catalogStore().getCache().getCatalog()), isCurrent);
+  }
+
+  /** Returns whether the cache has every change that has returned. */
+  private boolean awaitUsableCache(boolean acceptsOldGrants) {
     CatalogLease lease = services.leases().catalog();
     CatalogCache cache = services.catalogStore().getCache();
     CompletableFuture<Long> version = lease.findRequiredVersion();
@@ -31,16 +45,18 @@ public record PrivilegeSource(EngineServices services) {
                       Duration.ofMillis(
                           AccessControl.of(cache.getCatalog()).maxPrivilegeAgeMillis()))
                   .isPresent();
+      if (isUsable && lease.isSystemGroupUnavailable()) {
+        return false;
+      }
       try {
-        if (!isUsable || !lease.isSystemGroupUnavailable()) {
-          Futures.await(services.client().applyDeadline(version));
-        }
+        Futures.await(services.client().applyDeadline(version));
       } catch (GroupUnavailableException e) {
         if (!isUsable) {
           throw e;
         }
+        return false;
       }
     }
-    return cache.getCatalog();
+    return true;
   }
 }

@@ -2,7 +2,6 @@ package dev.muro.engine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
-import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.MemoryLedger;
@@ -13,6 +12,7 @@ import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.engine.transaction.ReadOnlyTransaction;
 import dev.muro.engine.transaction.ReadWriteTransaction;
 import dev.muro.pgwire.engine.AuditLog;
+import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
@@ -114,8 +114,8 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
-  public AccessControl awaitAccessControl() {
-    return AccessControl.of(new PrivilegeSource(services).awaitCatalog(true));
+  public CachedRoles awaitRoles() {
+    return new PrivilegeSource(services).awaitRoles();
   }
 
   @Override

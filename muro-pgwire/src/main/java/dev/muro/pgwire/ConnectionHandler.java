@@ -212,7 +212,7 @@ final class ConnectionHandler {
     for (Map.Entry<String, String> setting : parameters.settings().entrySet()) {
       settings =
           setting.getKey().equals(SessionValues.ROLE)
-              ? settings.withRole(setting.getValue(), services.engine()::awaitAccessControl)
+              ? settings.withRole(setting.getValue(), services.engine()::awaitRoles)
               : settings.withValue(setting.getKey(), setting.getValue());
     }
     return settings;

@@ -363,13 +363,18 @@ public final class SchemaTransaction {
    * them.
    */
   private void rewriteTables(RewriteTarget target, StatementContext context) {
+    Catalog before = current.catalog();
     setCatalog(
         Rewrites.begin(
             current.catalog(),
             target,
             PostgresCatalog.attachCatalog(context.getEvaluationContext(), current.catalog())));
     long rewriteId = current.catalog().version();
-    setCatalog(Rewrites.setMode(current.catalog(), rewriteId, Shadow.Mode.FILLED));
+    // The copy calls nextval on a new column's sequence, which must have its owner by then.
+    Catalog owned =
+        Ownership.assignNewObjects(
+            before, current.catalog(), CurrentRole.getId(context.getEvaluationContext()), true);
+    setCatalog(Rewrites.setMode(owned, rewriteId, Shadow.Mode.FILLED));
     runPass(rewriteId, TableBackfill.Pass.COPY, context);
     setCatalog(RowRewrite.recordBackfill(current.catalog(), rewriteId, RowRewrite.UNCOMMITTED));
     for (TableDescriptor table : Rewrites.listTables(current.catalog(), rewriteId)) {

@@ -15,6 +15,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -110,6 +111,64 @@ class RoleTest extends ClusterTestBase {
           "DROP TABLE second; DROP ROLE follower; CREATE USER follower; GRANT SELECT ON first TO follower, PUBLIC");
 
       assertDenied(session, "TABLE first");
+    }
+  }
+
+  /** Each %1$s is the name of the case's table and user. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          recreated | SELECT | DROP TABLE %1$s; CREATE TABLE %1$s (id int); GRANT SELECT ON %1$s TO %1$s | TABLE %1$s
+          masked | GRANT SELECT ON %1$s TO %1$s | ALTER TABLE %1$s RENAME TO raw; REVOKE ALL ON raw FROM %1$s; CREATE VIEW %1$s AS SELECT id FROM raw; GRANT SELECT ON %1$s TO %1$s | TABLE %1$s
+          replaced | CREATE VIEW v AS TABLE %1$s | CREATE OR REPLACE VIEW v AS SELECT id, 0 AS secret FROM %1$s; GRANT SELECT ON v TO %1$s | TABLE v
+          redefined | CREATE FUNCTION f() RETURNS int STABLE SECURITY DEFINER LANGUAGE sql AS 'SELECT secret FROM %1$s'; REVOKE ALL ON FUNCTION f FROM PUBLIC | DROP FUNCTION f; CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 0' | SELECT f()
+          """)
+  void openSnapshotGetsNoRightFromANewObjectOfTheSameName(
+      String name, String setup, String change, String query) throws SQLException {
+    try (Connection session = openSnapshot(name, setup)) {
+      executeSql(change.formatted(name));
+      assertDenied(session, query.formatted(name));
+    }
+  }
+
+  @Test
+  void openSnapshotKeepsItsRightToARenamedTable() throws SQLException {
+    try (Connection session = openSnapshot("moved", "GRANT SELECT ON moved TO moved")) {
+      executeSql("ALTER TABLE moved RENAME TO destination; TRUNCATE destination");
+      assertThat(TestCluster.executeSql(session, "TABLE moved")).containsExactly("1|2");
+    }
+  }
+
+  private Connection openSnapshot(String name, String setup) throws SQLException {
+    executeSql(
+        ("CREATE USER %1$s PASSWORD 'x'; CREATE TABLE %1$s (id int PRIMARY KEY, secret int); INSERT INTO %1$s VALUES (1, 2);"
+                + setup)
+            .formatted(name));
+    Connection session = logIn(name, "x");
+    TestCluster.executeSql(session, "BEGIN", "SELECT count(*) FROM pg_tables");
+    return session;
+  }
+
+  @Test
+  void ownerFillsItsOwnSerialColumnButClustersOnlyUnderAGrantedTable() throws SQLException {
+    executeSql(
+        "CREATE USER designer PASSWORD 'x'; GRANT CREATE ON SCHEMA public TO designer; CREATE TABLE parents (id serial PRIMARY KEY)");
+    try (Connection session = logIn("designer", "x")) {
+      assertThat(
+              TestCluster.executeSql(
+                  session,
+                  "CREATE TABLE children (id int PRIMARY KEY); INSERT INTO children VALUES (7)",
+                  "ALTER TABLE children ADD number serial",
+                  "TABLE children"))
+          .containsExactly("7|1");
+      assertDenied(session, "ALTER TABLE children ADD other int DEFAULT nextval('parents_id_seq')");
+      String recluster = "ALTER TABLE children SET (clustering_path = 'id REFERENCES parents')";
+      assertDenied(session, recluster);
+      executeSql("GRANT REFERENCES (id) ON parents TO designer");
+      TestCluster.executeSql(session, "BEGIN", recluster, "COMMIT");
     }
   }
 

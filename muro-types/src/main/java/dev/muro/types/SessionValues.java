@@ -16,6 +16,9 @@ public final class SessionValues {
   /** The identifier of the role whose privileges apply. */
   public static final String ROLE_ID = "muro.role_id";
 
+  /** The digest of the credentials of a login at a cut-off site, and otherwise empty. */
+  public static final String PROVISIONAL_LOGIN = "muro.provisional_login";
+
   /** The name of the user in the node's configuration. */
   public static final String BOOTSTRAP_USER = "muro.bootstrap_user";
 

@@ -14,20 +14,21 @@ import org.jspecify.annotations.Nullable;
 public final class Requirements {
   public static final Requirements NONE = new Requirements(Catalog.EMPTY, List.of());
 
-  private record Approval(AccessControl access, Set<Integer> roleIds) {}
+  private record Approval(Catalog catalog, Set<Integer> roleIds) {}
 
-  private final AccessControl boundAccess;
+  private final Catalog boundCatalog;
   private final List<Requirement> entries;
   private final boolean hasOnlyBootstrapViews;
 
   /**
-   * The roles that have passed under the last grants, so that a repeated execution costs one
+   * The roles that have passed under the last catalog, so that a repeated execution costs one
    * lookup.
    */
   private volatile @Nullable Approval approval;
 
   public Requirements(Catalog boundCatalog, Collection<Requirement> entries) {
-    this.boundAccess = AccessControl.of(boundCatalog);
+    this.boundCatalog = boundCatalog;
+    AccessControl boundAccess = AccessControl.of(boundCatalog);
     this.entries = List.copyOf(entries);
     this.hasOnlyBootstrapViews =
         entries.stream()
@@ -60,34 +61,23 @@ public final class Requirements {
       return;
     }
     Catalog catalog = authorizer.awaitPrivilegeCatalog();
-    AccessControl access = AccessControl.of(catalog);
     Approval last = approval;
-    if (last == null || last.access() != access) {
-      last = new Approval(access, ConcurrentHashMap.newKeySet());
+    if (last == null || last.catalog() != catalog) {
+      last = new Approval(catalog, ConcurrentHashMap.newKeySet());
       approval = last;
     }
     if (!last.roleIds().contains(roleId)) {
+      AccessControl access = AccessControl.of(catalog);
+      ObjectHistory history =
+          catalog == boundCatalog ? null : new ObjectHistory(boundCatalog, catalog);
       for (Requirement entry : entries) {
-        if (!isMet(entry, roleId, access)) {
+        if (!(history == null
+            ? entry.isMet(roleId, access, access)
+            : history.isMet(entry, roleId))) {
           throw AccessControl.createDenial(entry.object());
         }
       }
       last.roleIds().add(roleId);
     }
-  }
-
-  /**
-   * The newest grants decide. An old snapshot can read a dropped table, so a new object of that
-   * name gives its owner no right to it.
-   */
-  private boolean isMet(Requirement entry, int roleId, AccessControl newest) {
-    return entry.isMet(roleId, newest, newest)
-        && (entry.isMet(roleId, newest, boundAccess)
-            || Stream.concat(
-                    Stream.of(entry.object()),
-                    Stream.ofNullable(entry.viewName()).map(SecuredObject::ofTable))
-                .allMatch(
-                    object ->
-                        newest.getAcl(object).ownerId() == boundAccess.getAcl(object).ownerId()));
   }
 }

@@ -5,6 +5,7 @@ import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.ProvisionalLogin;
 import dev.muro.catalog.access.Requirement;
 import dev.muro.catalog.access.Requirements;
 import dev.muro.catalog.access.SecuredObject;
@@ -373,6 +374,7 @@ public final class CompiledStatement implements PreparedStatement {
       return false;
     }
     try {
+      ProvisionalLogin.checkSession(evaluation.getSettings(), schema::catalog);
       getRequirements().checkRole(CurrentRole.getId(evaluation), schema::catalog);
     } catch (MuroException _) {
       // A transaction repeats the denial, and writes it to the audit log.

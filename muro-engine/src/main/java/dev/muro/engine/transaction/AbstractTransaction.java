@@ -6,6 +6,7 @@ import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Authorizer;
+import dev.muro.catalog.access.ProvisionalLogin;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.engine.EngineServices;
@@ -71,9 +72,12 @@ public abstract sealed class AbstractTransaction
   @Override
   public final Catalog awaitPrivilegeCatalog() {
     SchemaTransaction changes = catalog.findChanges();
-    return changes != null
-        ? changes.getSchema().catalog()
-        : new PrivilegeSource(services).awaitCatalog(options.maxStaleness().isPositive());
+    Catalog newest =
+        changes != null
+            ? changes.getSchema().catalog()
+            : new PrivilegeSource(services).awaitCatalog(options.maxStaleness().isPositive());
+    ProvisionalLogin.checkSession(audit.getSettings(), () -> newest);
+    return newest;
   }
 
   @Override

@@ -35,6 +35,11 @@ final class TransactionAudit {
     }
   }
 
+  /** Returns the settings of the last statement. */
+  Map<String, String> getSettings() {
+    return settings;
+  }
+
   /** Returns the role of the last statement. */
   int getRoleId() {
     return CurrentRole.parseId(settings, SessionValues.ROLE_ID);

@@ -1,13 +1,14 @@
 package dev.muro.pgwire.auth;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.ProvisionalLogin;
 import dev.muro.catalog.access.Role;
 import dev.muro.catalog.access.ScramCredential;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
@@ -40,8 +41,9 @@ public record LoginHandler(
 
   private Map<String, String> identifyUser(
       String user, MessageReader reader, MessageWriter writer) {
-    AccessControl access =
-        user.equals(bootstrapUser) ? AccessControl.of(Catalog.EMPTY) : engine.awaitAccessControl();
+    CachedRoles roles =
+        user.equals(bootstrapUser) ? CachedRoles.BOOTSTRAP_ONLY : engine.awaitRoles();
+    AccessControl access = roles.access();
     Optional<Role> role =
         access.findRole(user, Map.of(SessionValues.BOOTSTRAP_USER, bootstrapUser));
     long nowMicros = DateTimes.toEpochMicros(clock.instant());
@@ -70,6 +72,8 @@ public record LoginHandler(
         Integer.toString(roleId),
         SessionValues.ROLE_ID,
         Integer.toString(roleId),
+        SessionValues.PROVISIONAL_LOGIN,
+        roles.isCurrent() ? "" : ProvisionalLogin.computeDigest(access, roleId),
         SessionValues.IS_SUPERUSER,
         access.isSuperuser(roleId) ? "on" : "off");
   }

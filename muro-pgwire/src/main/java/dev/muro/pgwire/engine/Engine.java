@@ -1,7 +1,5 @@
 package dev.muro.pgwire.engine;
 
-import dev.muro.catalog.Catalog;
-import dev.muro.catalog.access.AccessControl;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.Identifiers;
@@ -64,8 +62,8 @@ public interface Engine {
   }
 
   /** Returns the roles for a login or SET ROLE, or fails with 57P03 if they are too old. */
-  default AccessControl awaitAccessControl() {
-    return AccessControl.of(Catalog.EMPTY);
+  default CachedRoles awaitRoles() {
+    return CachedRoles.BOOTSTRAP_ONLY;
   }
 
   /** Begins a transaction. The session calls it just before the first statement executes. */

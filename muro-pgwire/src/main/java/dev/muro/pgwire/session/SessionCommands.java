@@ -3,6 +3,7 @@ package dev.muro.pgwire.session;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
@@ -172,7 +173,7 @@ final class SessionCommands {
             .withSettings(
                 settings ->
                     name.equals(SessionValues.ROLE)
-                        ? settings.withRole(newValue, this::awaitAccessControl)
+                        ? settings.withRole(newValue, this::awaitRoles)
                         : settings.withValue(name, newValue),
                 local);
     if (name.equals(Settings.TRANSACTION_READ_ONLY)) {
@@ -182,11 +183,12 @@ final class SessionCommands {
     }
   }
 
-  private AccessControl awaitAccessControl() {
+  private CachedRoles awaitRoles() {
     return (transactions.hasEngineTransaction()
             ? transactions.getEngineTransaction().findOwnAccessControl()
             : Optional.<AccessControl>empty())
-        .orElseGet(engine::awaitAccessControl);
+        .map(access -> new CachedRoles(access, true))
+        .orElseGet(engine::awaitRoles);
   }
 
   private void resetVariables(@Nullable String name) {

@@ -60,6 +60,7 @@ final class SettingDefinitions {
           define("xmloption", "content", permitOnly("content", "document")),
           define(SessionValues.DATABASE, "", null),
           define(SessionValues.BOOTSTRAP_USER, "", null),
+          define(SessionValues.PROVISIONAL_LOGIN, "", null),
           // Only Settings.withRole changes these.
           define(SessionValues.ROLE, SessionValues.NO_ROLE, null),
           define(SessionValues.ROLE_ID, Integer.toString(CurrentRole.BOOTSTRAP_ID), null),

@@ -1,9 +1,9 @@
 package dev.muro.pgwire.settings;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionValues;
@@ -104,16 +104,23 @@ public final class Settings {
   }
 
   /**
-   * Returns a copy after SET ROLE {@code name}, or fails with 22023 or 42501. The bootstrap user's
-   * return to its own role does not call {@code accessSource}.
+   * Returns a copy after SET ROLE {@code name}, or fails with 22023, 42501 or 57P03. The bootstrap
+   * user's return to its own role does not call {@code accessSource}.
    */
-  public Settings withRole(String name, Supplier<AccessControl> accessSource) {
+  public Settings withRole(String name, Supplier<CachedRoles> accessSource) {
     int userId = CurrentRole.parseId(values, SessionValues.USER_ID);
     boolean isReset = name.equals(SessionValues.NO_ROLE);
-    AccessControl access =
+    CachedRoles roles =
         isReset && userId == CurrentRole.BOOTSTRAP_ID
-            ? AccessControl.of(Catalog.EMPTY)
+            ? CachedRoles.BOOTSTRAP_ONLY
             : accessSource.get();
+    // The session would keep a revoked role after the outage.
+    if (!roles.isCurrent() && !isReset && userId != CurrentRole.BOOTSTRAP_ID) {
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW,
+          "cannot reach a majority for the catalog, which is needed to set role \"" + name + "\"");
+    }
+    AccessControl access = roles.access();
     int newRoleId =
         isReset
             ? userId

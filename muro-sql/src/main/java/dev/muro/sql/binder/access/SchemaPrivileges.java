@@ -1,11 +1,13 @@
 package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.ProvisionalLogin;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.sql.ast.AccessChange.TargetKind;
 import dev.muro.sql.ast.QualifiedName;
@@ -26,6 +28,7 @@ public record SchemaPrivileges(AccessContext context) {
    */
   public void checkStatement(
       Statement.SchemaStatement statement, BoundStatement.SchemaChange change) {
+    ProvisionalLogin.checkSession(context.session().getSettings(), context::getCatalog);
     if (context.getAccess().isSuperuser(context.getRoleId())) {
       return;
     }
@@ -61,7 +64,10 @@ public record SchemaPrivileges(AccessContext context) {
         alter.actions().forEach(this::checkAction);
       }
       case Statement.IfTableExists alter -> checkStatement(alter.alteration(), change);
-      case Statement.SetTableParameters alter -> checkRelationOwner(alter.table());
+      case Statement.SetTableParameters alter -> {
+        checkRelationOwner(alter.table());
+        checkInferredParent(change);
+      }
       case Statement.AddEnumLabel add ->
           checkOwner(Statement.ObjectKind.TYPE, new Statement.ObjectName(add.name(), null));
       case Statement.Comment comment -> checkOwner(comment.kind(), comment.name());
@@ -153,6 +159,21 @@ public record SchemaPrivileges(AccessContext context) {
             .findTable(key.referencedTable().name())
             .ifPresent(table -> checkReferencedColumns(table, key.referencedColumns()));
       }
+    }
+  }
+
+  /**
+   * An inferred path shows the order of the parent's rows, and makes their writers wait for the
+   * child's locks.
+   */
+  private void checkInferredParent(BoundStatement.SchemaChange change) {
+    if (change instanceof BoundStatement.SetLayout layout
+        && layout.change() instanceof LayoutChange.Recluster recluster
+        && recluster.parentTableName() != null) {
+      context
+          .getCatalog()
+          .findTable(recluster.parentTableName())
+          .ifPresent(table -> checkReferencedColumns(table, List.of()));
     }
   }
 

@@ -1,0 +1,73 @@
+package dev.muro.catalog.access;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.ViewDescriptor;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Finds the objects of a statement's catalog in the newest one, where their names can belong to
+ * other objects.
+ */
+final class ObjectHistory {
+  private final Catalog bound;
+  private final Catalog newest;
+  private final ObjectIdentifiers boundOids;
+  private final Map<Long, String> newestNamesByOid = new HashMap<>();
+
+  ObjectHistory(Catalog bound, Catalog newest) {
+    this.bound = bound;
+    this.newest = newest;
+    boundOids = new ObjectIdentifiers(bound);
+    new ObjectIdentifiers(newest)
+        .getRelationOids()
+        .forEach((name, oid) -> newestNamesByOid.put(oid, name));
+  }
+
+  /**
+   * Returns whether {@code roleId} meets {@code entry} by the newest grants on the same objects. If
+   * one was dropped or redefined, the grants on its name must permit it in both catalogs.
+   */
+  boolean isMet(Requirement entry, int roleId) {
+    AccessControl access = AccessControl.of(newest);
+    return findRequirement(entry)
+        .map(current -> current.isMet(roleId, access, access))
+        .orElseGet(
+            () ->
+                entry.isMet(roleId, access, access)
+                    && entry.isMet(roleId, access, AccessControl.of(bound)));
+  }
+
+  private Optional<Requirement> findRequirement(Requirement entry) {
+    String viewName =
+        entry.viewName() == null ? null : findRelationName(entry.viewName()).orElse(null);
+    return viewName == null && entry.viewName() != null
+        ? Optional.empty()
+        : findObject(entry.object())
+            .map(
+                object ->
+                    new Requirement(viewName, object, entry.privilege(), entry.columnIndex()));
+  }
+
+  private Optional<SecuredObject> findObject(SecuredObject object) {
+    return switch (object.kind()) {
+      case TABLE -> findRelationName(object.name()).map(SecuredObject::ofTable);
+      case FUNCTION ->
+          Optional.of(object)
+              .filter(
+                  _ -> bound.findRoutine(object.name()).equals(newest.findRoutine(object.name())));
+      case SEQUENCE, TYPE, SCHEMA, DATABASE, SYSTEM -> Optional.of(object);
+    };
+  }
+
+  private Optional<String> findRelationName(String boundName) {
+    return Optional.ofNullable(newestNamesByOid.get(boundOids.getRelationOid(boundName)))
+        .filter(name -> findViewText(bound, boundName).equals(findViewText(newest, name)));
+  }
+
+  private static Optional<String> findViewText(Catalog catalog, String name) {
+    return Optional.ofNullable(catalog.views().get(name)).map(ViewDescriptor::sql);
+  }
+}
