@@ -46,3 +46,17 @@ Builds remain, at about 4 µs per row, two thirds of it in RocksDB's iterator. W
 | The watchdog replaces a session carrier only if its task has used 8 ms of CPU, or has lasted 100 ms | A preempted carrier had been replaced by another that was preempted too. Not timed. |
 | Analytic planning and scheduling leave the session loop first | Planning had taken 170 ms of that loop per minute. |
 | `TCP_INFO` instead of the socket tables | 1 to 3% of a core per node |
+
+## Real-time priority
+
+The stalls of 250 ms were the real-time node loop, spinning in Netty's task queue behind a producer that it had preempted. The queue was replaced. The priority was removed too, since
+at a tenth of the accounts and without audits it had changed read p99 only from 2.7 and 3.6 ms to 2.6 and 3.0.
+
+At the real size it may matter more. These are two scheduler traces of 4 s from one run, with 14,000 operations/s at the hot site, summed over eight loops:
+
+| ms | Fair policy | Real-time, set from outside |
+|---|---|---|
+| Waits of over 1.5 ms while runnable | Over 730 | 39 |
+| Time in busy periods of over 5 ms | 1,435 | 393 |
+
+The fair scheduler lets even a thread at idle priority keep a core for about 3 ms. That run's latencies were useless, since a build shared its cores, so the gain at the clients is not known.

@@ -36,3 +36,8 @@ A profiler was attached at the start of the first two windows, which stalled the
 A polling node fills its cores, takes cycles from their sibling hardware threads, and costs money where CPU time is billed. So it polls only after it has seen steal while it had work,
 never under a CPU quota or on shared cores, and stops if the steal persists. The allocator, the query scheduler and the benchmark's CPU figures leave polling out.
 The link emulator has the same problem and no background work, so its loop polls by itself.
+
+## The generator
+
+In three runs on `region`, the generator's timer fell 4 to 5 s behind, or most operations were missed at nearly idle nodes. Tests shared its cores, but at a niceness of −15 its seven runnable threads still got only 15 to 22% of a core each.
+The likely cause is a kernel that packs unpinned threads onto few virtual CPUs. Beside a pinned cluster each loop is now pinned, and the dispatcher has a loop of its own.

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIllegalArgumentException;
 
 import dev.muro.bench.driver.LoadSchedule;
+import dev.muro.bench.driver.Scenario;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
@@ -30,6 +31,17 @@ class BenchOptionsTest {
         .containsExactly(false, true, false, false, false);
     assertThat(instantNanos.stream().map(schedule::isInBurst))
         .containsExactly(false, false, false, true, true);
+  }
+
+  @Test
+  void hotRateLeavesTheOtherSitesRatesUnchanged() {
+    LoadSchedule schedule =
+        LoadSchedule.create(Scenario.PAYDAY, 4, 1, Duration.ofSeconds(60)).withHotRate(2.25);
+    long peakNanos = schedule.peakStartNanos();
+
+    assertThat(schedule.getRateFactor(0)).isEqualTo(1);
+    assertThat(schedule.getRateFactor(peakNanos)).isEqualTo(2.25 + 0.75);
+    assertThat(schedule.getRateFactor(peakNanos) * schedule.getHotShare(peakNanos)).isEqualTo(2.25);
   }
 
   @Test

@@ -5,9 +5,6 @@ public enum BackgroundClass {
   /** The tasks of analytic queries, for which a client waits. */
   QUERIES(0.35),
 
-  /** Copies of replicas, which relieve a busy node. */
-  MOVES(0.2),
-
   /** Fills the caches, which makes transactions cheaper. */
   CACHE_LOADS(0.2),
   JOBS(0.05),

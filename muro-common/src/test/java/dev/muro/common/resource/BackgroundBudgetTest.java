@@ -39,7 +39,8 @@ class BackgroundBudgetTest {
   void workersOfOneClassShareItsMinimum() {
     runTicks(3, _ -> 5 * MILLISECOND);
 
-    double[] cores = measureCores(List.of(BackgroundClass.MOVES, BackgroundClass.MOVES));
+    double[] cores =
+        measureCores(List.of(BackgroundClass.CACHE_LOADS, BackgroundClass.CACHE_LOADS));
 
     assertThat(cores[0] + cores[1]).isBetween(0.19, 0.22);
   }

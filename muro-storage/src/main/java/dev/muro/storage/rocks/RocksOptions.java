@@ -17,8 +17,8 @@ final class RocksOptions implements AutoCloseable {
   private static final long MIB = 1 << 20;
 
   /**
-   * Selects the cache's wait-free table. The growing one spins on its locks, and a real-time thread
-   * that spins keeps the holder from running.
+   * Selects the cache's wait-free table. The growing one spins on its locks, and a loop that spins
+   * keeps the holder from running.
    */
   private static final long ESTIMATED_ENTRY_BYTES = 3072;
 
