@@ -82,3 +82,11 @@ after a lost site, and 1.06 leaves 19.9. At 25 MB/s per copy the same balancing 
 
 Half of a round with 5,000 groups went to read leases for groups whose 20 to 40 samples happened to contain no write. Such groups now ignore their few remote samples,
 and a group whose leader's site sends 75% of its requests tries no other leader: 1.5 s became 0.75 s.
+
+## What real runs corrected
+
+| Observation | Correction |
+|---|---|
+| On 24 machines, the site's first node had 13 copies and saturated, while the others were half idle. All groups inherit the first group's nodes. | A load spreads the small followers. Following, lease holding and relaying count toward a node's share, and a node that is saturated alone gives up its work. |
+| Crediting nodes that follow little with more leaders raised the busiest to 1.7 times the mean. | Only other work above the site's mean counts. The test then read 1.51 for a layout that other draws put at 1.46, and a threshold of 1.25 shares changed nothing. It now measures with four times the draws. |
+| During a load, a busy node beside an idle one counted as a bottleneck, and its region was halved later. A few polls also counted as a peak. | Utilization is evidence only at a site with hundreds of requests a second. |

@@ -26,6 +26,7 @@ final class UtilizationMeter {
                 measured.utilization() * demandFactor, loopDelayNanos / SATURATED_DELAY_NANOS));
 
     utilization += (sample - utilization) / SMOOTHING_REPORTS;
-    return new NodeResources(measured.coreCount(), measured.freeDiskBytes(), utilization);
+    return new NodeResources(
+        measured.coreCount(), measured.freeDiskBytes(), utilization, measured.isDegraded());
   }
 }

@@ -105,7 +105,7 @@ public record DataServices(
                 replicas.getAdmin(),
                 moves,
                 catalog::getCatalog,
-                resources,
+                () -> resources.get().withDegradation(replicas.getHealth().isDegraded()),
                 rewrites,
                 transactions.getClient()));
     return new DataServices(

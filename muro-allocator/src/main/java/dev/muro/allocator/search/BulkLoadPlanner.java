@@ -12,7 +12,6 @@ import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
-import dev.muro.cost.PlacementCosts;
 import dev.muro.replica.GroupDescriptor;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -36,6 +35,7 @@ final class BulkLoadPlanner {
   static final long MAX_MOVED_BYTES = 256L << 20;
 
   private static final int MIN_SAMPLES_PER_PART = 2;
+  private static final int MIN_NODE_COUNT_TO_SPARE_AGENT = 12;
 
   /** One node keeps up with a load whose recent samples have fewer bytes. */
   private static final long MIN_SCATTERED_BYTES = 4L << 20;
@@ -49,10 +49,17 @@ final class BulkLoadPlanner {
   /** Empty while the system group has not been reported. */
   private final Set<NodeId> systemLeaders = new HashSet<>();
 
+  private final Map<NodeId, Integer> copyCounts = new HashMap<>();
+
   BulkLoadPlanner(RoundContext round, Workload workload) {
     this.round = round;
     for (GroupState group : round.cluster.groups()) {
       NodeId leader = round.cluster.getPlannedAssignment(group).leader();
+      round
+          .cluster
+          .getPlannedAssignment(group)
+          .voters()
+          .forEach(node -> copyCounts.merge(node, 1, Integer::sum));
       if (group.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
         systemLeaders.add(leader);
       }
@@ -126,6 +133,55 @@ final class BulkLoadPlanner {
         separateLoadedFamilies(group);
       }
     }
+    if (!hasClients
+        && !loadedFamilySpans.isEmpty()
+        && round.isIdle(group)
+        && group.sizeBytes() <= MAX_MOVED_BYTES
+        && !group.id().equals(GroupDescriptor.SYSTEM_GROUP)
+        && !round.histories.getHistory(group).isSplitForLoad()
+        && round.alignment.findAnchor(group).isEmpty()) {
+      spreadFollowers(group);
+    }
+  }
+
+  /**
+   * Moves followers to the nodes of their large sites with the fewest copies. All groups begin on
+   * the nodes of the first.
+   */
+  private void spreadFollowers(GroupState group) {
+    Assignment current = group.assignment();
+    Assignment target = current;
+    for (NodeId voter : current.voters()) {
+      SiteId site = round.topology.getSiteOf(voter);
+      if (!voter.equals(current.leader()) && round.cluster.isLargeSite(site)) {
+        List<NodeId> nodes = listLoadedNodes(site);
+        NodeId emptiest =
+            nodes.reversed().stream()
+                .filter(
+                    node ->
+                        !current.voters().contains(node)
+                            && round.disks.getUnusedQuotaBytes(node) >= group.sizeBytes())
+                .min(Comparator.comparingInt(this::getCopyCount))
+                .orElse(voter);
+        if (!nodes.contains(voter) || getCopyCount(emptiest) + 1 < getCopyCount(voter)) {
+          target = target.replaceNode(voter, emptiest);
+        }
+      }
+    }
+    if (!target.equals(current)
+        && round.reassignGroup(
+            group,
+            target,
+            Decision.Kind.REBALANCE,
+            "spread the followers while they are small",
+            0)) {
+      current.voters().forEach(node -> copyCounts.merge(node, -1, Integer::sum));
+      target.voters().forEach(node -> copyCounts.merge(node, 1, Integer::sum));
+    }
+  }
+
+  private int getCopyCount(NodeId node) {
+    return copyCounts.getOrDefault(node, 0);
   }
 
   private void separateLoadedFamilies(GroupState group) {
@@ -228,13 +284,16 @@ final class BulkLoadPlanner {
   }
 
   /**
-   * Returns the nodes of {@code site} for loaded rows. A large site spares the system group's
-   * leader.
+   * Returns the nodes of {@code site} for loaded rows. A large site spares its agent and the system
+   * group's leader.
    */
   private List<NodeId> listLoadedNodes(SiteId site) {
     List<NodeId> nodes = round.cluster.listResponsiveNodes(site);
-    return nodes.size() > PlacementCosts.READING_NODE_COUNT
-        ? nodes.stream().filter(node -> !systemLeaders.contains(node)).toList()
+    return round.cluster.isLargeSite(site) && nodes.size() > 2
+        ? nodes.stream()
+            .skip(nodes.size() >= MIN_NODE_COUNT_TO_SPARE_AGENT ? 1 : 0)
+            .filter(node -> !systemLeaders.contains(node))
+            .toList()
         : nodes;
   }
 

@@ -80,9 +80,11 @@ public record ClusterState(
    * its site.
    */
   boolean isOneLeaderEnough(NodeId leader) {
-    return getResources(leader).coreCount() > 1
-        && topology.getNodesOf(topology.getSiteOf(leader)).size()
-            <= PlacementCosts.READING_NODE_COUNT;
+    return getResources(leader).coreCount() > 1 && !isLargeSite(topology.getSiteOf(leader));
+  }
+
+  boolean isLargeSite(SiteId site) {
+    return topology.getNodesOf(site).size() > PlacementCosts.READING_NODE_COUNT;
   }
 
   NodeResources getResources(NodeId node) {

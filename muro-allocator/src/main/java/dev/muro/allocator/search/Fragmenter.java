@@ -123,7 +123,7 @@ final class Fragmenter {
             candidate.observations().addAll(range.observations());
           }
         });
-    return List.copyOf(candidates.values());
+    return candidates.values().stream().filter(candidate -> !candidate.spans().isEmpty()).toList();
   }
 
   private List<Segmenter.Segment> findSegments(Family family, List<Observation> observations) {

@@ -22,6 +22,9 @@ final class NodeChooser {
   /** The smallest relief worth a copy, in shares or caps of a node. */
   private static final double MIN_RELIEF = 0.12;
 
+  /** The same for a follower on an overloaded node. */
+  private static final double MIN_URGENT_RELIEF = 0.02;
+
   /** A failover leaves no time to copy, so the load that it would bring outweighs any other. */
   private static final double STANDBY_WEIGHT = 4;
 
@@ -117,7 +120,7 @@ final class NodeChooser {
     ToDoubleFunction<NodeId> followerLoadOf =
         settling
             ? node -> loads.getStandbyLoad(node, topology.getSiteOf(current.leader()))
-            : loads::getPresentLoad;
+            : loads::getObservedLoad;
     ToDoubleFunction<NodeId> loadOf = leads ? loads::countLeaderShares : followerLoadOf;
     double loadBefore = loadOf.applyAsDouble(busyNode);
     if (loadBefore <= (leads ? LoadBalancer.MAX_NODE_SHARES : 1)) {
@@ -141,7 +144,10 @@ final class NodeChooser {
     double movedLoad = loadBefore - loadOf.applyAsDouble(busyNode);
     double relief = Math.min(movedLoad, loadBefore - loadOf.applyAsDouble(sibling.get()));
     loads.moveLoad(group, target, current);
-    return relief > Math.max(MIN_RELIEF_PER_MOVED_LOAD * movedLoad, MIN_RELIEF)
+    return relief
+            > Math.max(
+                MIN_RELIEF_PER_MOVED_LOAD * movedLoad,
+                leads || settling ? MIN_RELIEF : MIN_URGENT_RELIEF)
         ? Optional.of(new Rebalancing(busyNode, target))
         : Optional.empty();
   }

@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -44,8 +45,17 @@ final class NodeLoads {
   /** What the system group's leader, which also runs the search, spends on each node. */
   private static final double SYSTEM_CORES_PER_NODE = 1e-3;
 
+  /** What a site's first node spends on each of its nodes, as their agent and relay. */
+  private static final double AGENT_CORES_PER_NODE = 2e-3;
+
+  /** The further shares of a node that is saturated for a reason that the model lacks. */
+  private static final double UNEXPLAINED_SHARES = 2;
+
   /** Fewer requests do not saturate a node, so the cause is a load or a query. */
   private static final double MIN_PEAK_REQUESTS_PER_SECOND = 1_000;
+
+  /** Even a saturated node completes this many. */
+  private static final double MIN_CLIENT_REQUESTS_PER_SECOND = 200;
 
   /**
    * The cores that one group takes now, and the factor by which a surge at {@code home} raises
@@ -61,6 +71,10 @@ final class NodeLoads {
   private static final class NodeLoad {
     private double cores;
     private double plannedLeaderCores;
+
+    /** As a follower, lease holder and agent. */
+    private double otherCores;
+
     private final Map<SiteId, Double> surgeCores = new HashMap<>();
 
     /** By the leaders' site: the cores that the node would need if its copies became leaders. */
@@ -73,6 +87,7 @@ final class NodeLoads {
   private final Map<GroupId, GroupWorkload> workloads = new HashMap<>();
   private final Map<GroupId, GroupLoad> groupLoads = new HashMap<>();
   private final Map<SiteId, Double> plannedLeaderCoresByHome = new HashMap<>();
+  private final Map<GroupId, Map<SiteId, Double>> plannedLeaseCores = new HashMap<>();
   private final Map<NodeId, NodeLoad> nodeLoads = new HashMap<>();
 
   NodeLoads(ClusterState cluster, List<GroupWorkload> groups, SitePressure pressure) {
@@ -100,17 +115,40 @@ final class NodeLoads {
             estimateLoad(
                 group,
                 home.orElse(leaderSite),
-                home.map(requestsByOrigin::get)
-                    .map(requests -> Math.clamp(surgeRequests / requests, 1, MAX_SURGE_FACTOR))
-                    .orElse(1.0));
+                home.map(site -> computeSurgeFactor(site, surgeRequests)).orElse(1.0));
         home.ifPresent(
             site ->
                 plannedLeaderCoresByHome.merge(site, load.getPlannedLeaderCores(), Double::sum));
+      }
+      if (!assignment.readLeaseHolders().isEmpty()) {
+        plannedLeaseCores.put(
+            state.id(),
+            group.traffic().demands().stream()
+                .collect(
+                    Collectors.toMap(
+                        Demand::origin,
+                        demand ->
+                            new PlacementCosts(cluster.costModel()).estimateLeaseHolderCores(demand)
+                                * computeSurgeFactor(demand.origin(), surgeRequests))));
       }
       workloads.put(state.id(), group);
       groupLoads.put(state.id(), load);
       changeLoad(state, assignment, 1);
     }
+    for (SiteId site : cluster.topology().getSites()) {
+      List<NodeId> nodes = cluster.topology().getNodesOf(site);
+      if (cluster.isLargeSite(site)) {
+        getNodeLoad(nodes.getFirst()).cores += AGENT_CORES_PER_NODE * nodes.size();
+        getNodeLoad(nodes.getFirst()).otherCores += AGENT_CORES_PER_NODE * nodes.size();
+      }
+    }
+  }
+
+  private double computeSurgeFactor(SiteId site, double surgeRequests) {
+    return Math.clamp(
+        surgeRequests / Math.max(1e-9, requestsByOrigin.getOrDefault(site, 0.0)),
+        1,
+        MAX_SURGE_FACTOR);
   }
 
   /** Only the requests from {@code home} grow by {@code surgeFactor}. */
@@ -135,6 +173,17 @@ final class NodeLoads {
   /** Adds this round's measured and modelled loads to the sites' pressure. */
   void updatePressure(double elapsedSeconds) {
     pressure.recordUtilization(cluster, elapsedSeconds);
+    cluster
+        .topology()
+        .getNodeIds()
+        .forEach(
+            node ->
+                pressure.recordNode(
+                    cluster,
+                    node,
+                    hasClients(cluster.topology().getSiteOf(node))
+                        && countOwnLeaderShares(node) <= LoadBalancer.MAX_NODE_SHARES,
+                    elapsedSeconds));
     double meanRequests = sumRequests() / cluster.topology().getSites().size();
     requestsByOrigin.forEach(
         (site, requests) -> {
@@ -147,7 +196,7 @@ final class NodeLoads {
               .max(Comparator.comparingDouble(node -> getNodeLoad(node).plannedLeaderCores))
               .ifPresent(
                   leader -> {
-                    pressure.recordBusiestLeader(cluster, leader, elapsedSeconds);
+                    pressure.recordBusiestLeader(cluster, leader, hasClients(site), elapsedSeconds);
                     if (plannedLeaderCoresByHome.getOrDefault(site, 0.0) > getCapCores(leader)
                         && getPresentLoad(leader) > 1) {
                       pressure.requireSpreading(site);
@@ -198,11 +247,18 @@ final class NodeLoads {
     return getNodeLoad(node).cores / getCapCores(node);
   }
 
+  /** As {@link #getPresentLoad}, but above 1 for a node that is saturated beside idle ones. */
+  double getObservedLoad(NodeId node) {
+    return getPresentLoad(node)
+        + (pressure.isOutlier(node) && cluster.getResources(node).isSaturated() ? 1 : 0);
+  }
+
   /** Returns whether clients are waiting for {@code node}. */
   boolean isOverloaded(NodeId node) {
     return getPresentLoad(node) > 1
         || (cluster.getResources(node).isSaturated()
-            && pressure.hasBottleneck(cluster.topology().getSiteOf(node)));
+            && (pressure.isOutlier(node)
+                || pressure.hasBottleneck(cluster.topology().getSiteOf(node))));
   }
 
   /** As {@link #getPresentLoad}, under a surge at the site that would burden {@code node} most. */
@@ -227,8 +283,31 @@ final class NodeLoads {
     return load.getPlannedLeaderCores() / getShareCores(load.home());
   }
 
-  /** Returns how many shares the leaders on {@code node} need. */
+  /**
+   * Returns how many shares the leaders on {@code node} need. In a large site, whose shares are
+   * small, its other work above the site's mean counts too.
+   */
   double countLeaderShares(NodeId node) {
+    SiteId site = cluster.topology().getSiteOf(node);
+    return countOwnLeaderShares(node)
+        + (cluster.isLargeSite(site) && pressure.needsSpreading(site)
+            ? Math.max(
+                    0,
+                    getNodeLoad(node).otherCores / getShareCores(site)
+                        - computeMeanOtherShares(site))
+                + (pressure.isOutlier(node) ? UNEXPLAINED_SHARES : 0)
+            : 0);
+  }
+
+  private double computeMeanOtherShares(SiteId site) {
+    return cluster.topology().getNodesOf(site).stream()
+            .mapToDouble(node -> getNodeLoad(node).otherCores)
+            .average()
+            .orElse(0)
+        / getShareCores(site);
+  }
+
+  private double countOwnLeaderShares(NodeId node) {
     return getNodeLoad(node).plannedLeaderCores / getShareCores(cluster.topology().getSiteOf(node));
   }
 
@@ -258,12 +337,24 @@ final class NodeLoads {
       if (leads) {
         node.plannedLeaderCores += sign * load.getPlannedLeaderCores();
       } else {
+        double leaseCores =
+            assignment.readLeaseHolders().contains(voter)
+                ? plannedLeaseCores
+                    .getOrDefault(group.id(), Map.of())
+                    .getOrDefault(cluster.topology().getSiteOf(voter), 0.0)
+                : 0;
+        node.otherCores += sign * (cores + leaseCores);
         node.standbyCores.merge(
             cluster.topology().getSiteOf(assignment.leader()),
             sign * load.getPlannedLeaderCores(),
             Double::sum);
       }
     }
+  }
+
+  /** Without clients, a busy node is loading or scanning, which says nothing about its leaders. */
+  private boolean hasClients(SiteId site) {
+    return requestsByOrigin.getOrDefault(site, 0.0) >= MIN_CLIENT_REQUESTS_PER_SECOND;
   }
 
   private double sumRequests() {

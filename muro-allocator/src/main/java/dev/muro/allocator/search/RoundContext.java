@@ -162,10 +162,16 @@ final class RoundContext {
         new Decision(target.id(), Decision.Kind.MERGE, new Action.Merge(source.id()), reason, 0));
   }
 
-  /** Decides on {@code target}, unless it needs a copy and too many are running. */
+  /**
+   * Decides on {@code target}, unless its new leader is degraded or too many copies are running.
+   */
   boolean reassignGroup(
       GroupState group, Assignment target, Decision.Kind kind, String reason, double gain) {
-    if (!copyLimits.tryReserve(group, target)) {
+    boolean isRefused =
+        kind != Decision.Kind.REPAIR
+            && !target.leader().equals(group.assignment().leader())
+            && cluster.getResources(target.leader()).isDegraded();
+    if (isRefused || !copyLimits.tryReserve(group, target)) {
       return false;
     }
 

@@ -21,6 +21,9 @@ final class SitePressure {
    */
   private static final double MAX_IDLE_UTILIZATION = 0.4;
 
+  /** A saturated node is an outlier if its utilization exceeds its site's mean by this much. */
+  private static final double MIN_OUTLIER_EXCESS = 0.25;
+
   private static final double BOTTLENECK_CONFIRMATION_SECONDS = 10;
 
   /** The integral of the planned load above the cap that the noise of one window does not reach. */
@@ -40,6 +43,11 @@ final class SitePressure {
   }
 
   private final Map<SiteId, Site> sites = new HashMap<>();
+
+  /** For how long each node has been saturated beside idler ones. */
+  private final Map<NodeId, Double> saturatedSeconds = new HashMap<>();
+
+  private final Map<NodeId, Double> remainingOutlierSeconds = new HashMap<>();
 
   void recordUtilization(ClusterState cluster, double elapsedSeconds) {
     for (SiteId id : cluster.topology().getSites()) {
@@ -69,10 +77,12 @@ final class SitePressure {
    * Records whether {@code leader}, which leads most of its site's load, is saturated beside an
    * idle node.
    */
-  void recordBusiestLeader(ClusterState cluster, NodeId leader, double elapsedSeconds) {
+  void recordBusiestLeader(
+      ClusterState cluster, NodeId leader, boolean hasClients, double elapsedSeconds) {
     SiteId id = cluster.topology().getSiteOf(leader);
     boolean isBottleneck =
-        cluster.getResources(leader).isSaturated()
+        hasClients
+            && cluster.getResources(leader).isSaturated()
             && cluster.listResponsiveNodes(id).stream()
                 .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
     Site site = getSite(id);
@@ -107,6 +117,31 @@ final class SitePressure {
   /** Returns whether {@code id} has needed spreading within the period of a monthly peak. */
   boolean expectsSpreading(SiteId id) {
     return getSite(id).secondsSinceSpreading < PEAK_PERIOD_SECONDS;
+  }
+
+  /**
+   * Records the utilization of {@code node}, whose leaders explain none beyond the site's if it
+   * {@code hasFairShare}.
+   */
+  void recordNode(ClusterState cluster, NodeId node, boolean hasFairShare, double elapsedSeconds) {
+    SiteId site = cluster.topology().getSiteOf(node);
+    NodeResources resources = cluster.getResources(node);
+    remainingOutlierSeconds.computeIfPresent(
+        node, (_, seconds) -> seconds > elapsedSeconds ? seconds - elapsedSeconds : null);
+    if (!hasFairShare
+        || !cluster.isLargeSite(site)
+        || !resources.isSaturated()
+        || resources.utilization() < getSite(site).recentUtilization + MIN_OUTLIER_EXCESS) {
+      saturatedSeconds.remove(node);
+    } else if (saturatedSeconds.merge(node, elapsedSeconds, Double::sum)
+        >= BOTTLENECK_CONFIRMATION_SECONDS) {
+      remainingOutlierSeconds.put(node, SPREAD_MEMORY_SECONDS);
+    }
+  }
+
+  /** Returns whether {@code node} has recently been much busier than its leaders explain. */
+  boolean isOutlier(NodeId node) {
+    return remainingOutlierSeconds.containsKey(node);
   }
 
   boolean hasBottleneck(SiteId id) {

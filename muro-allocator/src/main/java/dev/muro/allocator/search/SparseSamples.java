@@ -1,6 +1,7 @@
 package dev.muro.allocator.search;
 
 import dev.muro.common.GroupId;
+import dev.muro.common.SpanSets;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -56,6 +57,14 @@ final class SparseSamples {
                 Collectors.groupingBy(
                     Observation::sampleIndex, LinkedHashMap::new, Collectors.toList()))
             .values());
+    // A split has given these keys to another group.
+    samples.removeIf(
+        sample ->
+            sample.stream()
+                .anyMatch(
+                    observation ->
+                        SpanSets.findContaining(group.state().spans(), observation.access().key())
+                            == null));
     while (samples.size() > MAX_SAMPLE_COUNT
         || (!samples.isEmpty() && getAgeSeconds(samples.getFirst(), times) > MAX_AGE_SECONDS)) {
       samples.removeFirst();

@@ -91,7 +91,7 @@ class FullSizePlacementTest extends SyntheticClusterTestBase {
       Bytes merchant = KeyCodec.encode((long) region, 0L);
       Map<NodeId, Integer> counts = new TreeMap<>();
       int totalCount = 0;
-      for (int draw = 0; draw < 24_000; draw++) {
+      for (int draw = 0; draw < 96_000; draw++) {
         for (KeyAccess access : bank.drawTellerOperation(region).accesses()) {
           Bytes suffix = StorageKeys.getSuffix(access.key());
           if (StorageKeys.getKeySpaceId(access.key()) < SyntheticBank.PRODUCTS
@@ -108,6 +108,7 @@ class FullSizePlacementTest extends SyntheticClusterTestBase {
           Math.max(
               maxShares, (double) Collections.max(counts.values()) * NODES_PER_SITE / totalCount);
     }
+    System.out.printf("the busiest leader has %.2f times the mean%n", maxShares);
     return maxShares;
   }
 }

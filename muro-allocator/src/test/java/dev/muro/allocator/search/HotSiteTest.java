@@ -8,6 +8,7 @@ import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.allocator.workload.OperationSample;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
@@ -25,6 +26,10 @@ class HotSiteTest extends SyntheticClusterTestBase {
   @Test
   void loadThroughTheSitesEndsInTheLayoutForPayday() {
     loadThroughTheSites();
+    NodeId scanningNode = listRegionLeaders(0).getFirst();
+    cluster.resources.put(scanningNode, new NodeResources(2, 1L << 40, 1));
+    cluster.run(20, List.of(new Source(0, 2, bank::drawProductRead)));
+    cluster.setCoreCount(2);
 
     List<Move> moves = new ArrayList<>(cluster.run(60, createEvenLoad(PEAK_RATE)));
     cluster.setUtilization(3, 0.95);

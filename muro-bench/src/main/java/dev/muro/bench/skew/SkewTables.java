@@ -42,11 +42,7 @@ final class SkewTables {
   private static final long KEY_MULTIPLIER = 2_147_483_647L;
 
   /** A query and its sorted rows. */
-  record Query(String sql, List<String> expectedRows, boolean allowsPartialAggregation) {
-    Query forbidPartialAggregation() {
-      return new Query(sql, expectedRows, false);
-    }
-  }
+  record Query(String sql, List<String> expectedRows, boolean allowsPartialAggregation) {}
 
   private record Payment(long uniformKey, long zipfKey, long amount) {}
 
@@ -93,7 +89,10 @@ final class SkewTables {
         (payment, party) -> Math.abs(payment.amount() - getCreditLimit(party)));
   }
 
-  /** Returns two joins, of which only the upper one can be skewed. */
+  /**
+   * Returns two joins, of which only the upper one can be skewed. Both variants exchange the same
+   * columns.
+   */
   Query createUpperJoin(boolean isSkewed) {
     return createQuery(
         """
@@ -101,12 +100,12 @@ final class SkewTables {
         FROM skew_payments p JOIN skew_parties a ON a.id = p.uniform_key + 1
         JOIN skew_parties b ON b.id = %s + least(a.id, 1) GROUP BY b.category\
         """
-            .formatted(isSkewed ? "p.zipf_key" : "(p.uniform_key + p.amount) % " + partyCount),
+            .formatted(isSkewed ? "p.zipf_key" : "(p.zipf_key + p.amount * 7919) % " + partyCount),
         payment ->
             1
                 + (isSkewed
                     ? payment.zipfKey()
-                    : (payment.uniformKey() + payment.amount()) % partyCount),
+                    : (payment.zipfKey() + payment.amount() * 7919) % partyCount),
         (payment, party) ->
             Math.abs(payment.amount() - getCreditLimit(party))
                 + getCategory(1 + payment.uniformKey()));
@@ -114,16 +113,23 @@ final class SkewTables {
 
   /** Returns an aggregation with a group for each party, which must exchange its rows. */
   Query createAggregation(boolean isSkewed) {
-    return createQuery(
-            """
-        SELECT party %% %d, sum(payment_count), sum(total) FROM (
-          SELECT %s + 1 AS party, count(*) AS payment_count, sum(amount) AS total FROM skew_payments GROUP BY 1
-        ) totals GROUP BY 1\
-        """
-                .formatted(CATEGORY_COUNT, isSkewed ? "zipf_key" : "uniform_key"),
-            payment -> 1 + (isSkewed ? payment.zipfKey() : payment.uniformKey()),
-            (payment, _) -> payment.amount())
-        .forbidPartialAggregation();
+    long[] counts = new long[partyCount];
+    long[] sums = new long[partyCount];
+    for (int id = 1; id <= paymentCount; id++) {
+      Payment payment = generatePayment(id);
+      int key = (int) (isSkewed ? payment.zipfKey() : payment.uniformKey());
+      counts[key]++;
+      sums[key] += payment.amount();
+    }
+    return new Query(
+        "SELECT %1$s + 1, count(*), sum(amount) FROM skew_payments GROUP BY 1 HAVING (%1$s + 1 - least(count(*), 1)) %% 1000 = 0"
+            .formatted(isSkewed ? "zipf_key" : "uniform_key"),
+        IntStream.range(0, partyCount)
+            .filter(key -> counts[key] > 0 && key % 1000 == 0)
+            .mapToObj(key -> Audit.formatRow(key + 1, counts[key], sums[key]))
+            .sorted()
+            .toList(),
+        false);
   }
 
   /** Returns an aggregation that exchanges almost nothing, with a computation for each row. */

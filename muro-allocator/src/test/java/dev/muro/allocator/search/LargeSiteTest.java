@@ -1,0 +1,60 @@
+package dev.muro.allocator.search;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Three sites of twelve one-core nodes. */
+class LargeSiteTest extends SyntheticClusterTestBase {
+  private static final int RATE = 34_000;
+
+  @Test
+  void loadLeavesNoCopiesOnTheSitesAgents() {
+    loadThroughTheSites();
+
+    NodeId agent = cluster.topology.getNodesOf(new SiteId(1)).getFirst();
+    assertThat(cluster.getGroups())
+        .filteredOn(
+            group ->
+                group.assignment().voters().contains(agent)
+                    && !group.assignment().leader().equals(agent))
+        .isEmpty();
+  }
+
+  @Test
+  void nodeThatIsSaturatedBesideIdleOnesGivesUpItsLeaders() {
+    loadThroughTheSites();
+    cluster.run(120, createEvenLoad(RATE));
+    NodeId node =
+        cluster
+            .getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 1L, 15_000L))
+            .assignment()
+            .leader();
+
+    cluster.resources.put(node, new NodeResources(1, 1L << 40, 1));
+    cluster.run(20, createEvenLoad(RATE));
+    assertThat(listRegionLeaders(1)).doesNotContain(node);
+
+    cluster.setCoreCount(1);
+    cluster.run(100, createEvenLoad(RATE));
+    assertThat(listRegionLeaders(1)).doesNotContain(node).hasSizeGreaterThanOrEqualTo(9);
+  }
+
+  private void loadThroughTheSites() {
+    cluster = new SyntheticCluster(3, 12, 5_000_000);
+    bank = new SyntheticBank(1, 3, true);
+    cluster.setCoreCount(1);
+    List<Source> loaders =
+        IntStream.range(0, 3)
+            .mapToObj(site -> new Source(site, 2, () -> bank.drawBulkWrite(site)))
+            .toList();
+    cluster.run(20, loaders);
+    cluster.setRegionBytes(100_000_000);
+    cluster.run(20, loaders);
+  }
+}
