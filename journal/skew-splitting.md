@@ -64,3 +64,6 @@ A test showed that upper joins were split already, since each repartitioned join
 | Helpers for the owner | The heavy rows still cross the network to it. |
 | Rows of states among the rows of arguments | The receiver's columns and spill files would mix two types. |
 | A heavy key's first row carries the others' states in further columns (chosen) | These are NULL in all other rows, so pages, counts and spilling are unchanged. |
+
+The skewed upper join took 1.88 times a baseline whose second exchange moved nothing, and 1.58 times one that exchanged a column less. The run with equal columns did not
+finish. In both earlier runs the planner chose partial states or gathered the aggregation's rows, so the combiner is tested but not timed.
