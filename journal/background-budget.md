@@ -60,3 +60,13 @@ At the real size it may matter more. These are two scheduler traces of 4 s from 
 | Time in busy periods of over 5 ms | 1,435 | 393 |
 
 The fair scheduler lets even a thread at idle priority keep a core for about 3 ms. That run's latencies were useless, since a build shared its cores, so the gain at the clients is not known.
+
+## Result on `region`
+
+Single runs on a machine that also ran tests. Each contains other changes too, so none isolates a gain.
+
+| Build | Missed | Audits answered in 72 s | Remark |
+|---|---|---|---|
+| Only the stall fixes | 2.9% | 3 | Loaded through head office; moves lasted for the whole warm-up |
+| With the budget, block patches, idle polling, resident rows, read programs and one group per region | 0.17% | 41 | Loaded through each site. The generator was 4 s behind. |
+| 962987e7 | 0 | 50 | Idle for five minutes after the load |

@@ -41,3 +41,5 @@ The link emulator has the same problem and no background work, so its loop polls
 
 In three runs on `region`, the generator's timer fell 4 to 5 s behind, or most operations were missed at nearly idle nodes. Tests shared its cores, but at a niceness of −15 its seven runnable threads still got only 15 to 22% of a core each.
 The likely cause is a kernel that packs unpinned threads onto few virtual CPUs. Beside a pinned cluster each loop is now pinned, and the dispatcher has a loop of its own.
+That cut the timer's p99 lag to 29 ms, but did not solve it: in the next run the generator still used only 3.0 cores, and its median read took 70 ms where the probe's took 0.3 ms.
+Steal on the generator's cores was not recorded, so it is also possible that the nodes' polling costs those cores their share of the host. The one run without any polling had a generator at 4.8 cores.
