@@ -56,6 +56,9 @@ The builds also differ in unrelated changes, and the gain of each change alone w
 
 For `pgbench`, hidden keys are now consecutive within a batch, and a backfill leaves unique keys to its commits, of which four overlap.
 
+Cutting files at key spaces has a price: 800 tables of one row and two indexes have 1,606 files, whose compaction took 5.1 s and 1.5 s of CPU.
+So the interval of full compactions also grows with the number of files.
+
 ## What is left
 
 A wide load's profile is flat: compilers 28%, parsing and encoding 22%, writing files 14%, the collector 13%, the node loop 12% and the log 4%.

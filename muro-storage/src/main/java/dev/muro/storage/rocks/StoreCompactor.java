@@ -35,6 +35,9 @@ final class StoreCompactor {
   /** The mean rate at which full compactions may rewrite the store. */
   private static final long FULL_BYTES_PER_SECOND = 512 << 10;
 
+  /** The same in files. Each key space has its own, whose rewrite takes about 3 ms. */
+  private static final long FULL_FILES_PER_SECOND = 4;
+
   /** A smaller deleted range waits for the next full compaction. */
   private static final long MIN_RANGE_BYTES = 4 << 20;
 
@@ -111,6 +114,7 @@ final class StoreCompactor {
     }
     long storeBytes = store.estimateSizeBytes(ALL_KEYS);
     if (elapsedSeconds >= storeBytes / FULL_BYTES_PER_SECOND
+        && elapsedSeconds >= database.getLiveFilesMetaData().size() / FULL_FILES_PER_SECOND
         && measureSpaceAfter(Math.min(storeBytes, MAX_OUTPUT_BYTES)) == DiskSpace.AVAILABLE) {
       fullCompactionNanos = nowNanos;
       compactRange(ALL_KEYS);
