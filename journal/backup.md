@@ -18,3 +18,13 @@ A restore does not use the file transfer of moves: its files are compressed, enc
 |---|---|---|
 | A round took its changed keys before its view opened. The view waits until the follower has applied the round's last commits, so those keys were in no round. | `BackupRestoreTest` rewrites the same few rows and deletes what it inserts, so later rounds repaired each gap. | The keys that were written meanwhile count too (`ChangeTrackerTest`). |
 | A batch's chunks were stored under its first job's identifier. A restored cluster counts jobs from the start, so a new batch overwrote or applied the chunks of an unfinished one. | No test combined the two features. | The prefix is a hash of the batch's name. |
+
+## What a ledger under faults found
+
+A client-side record of transfers, loads and batches was compared with restores, after kills, pauses, partitions, moves and rewrites on three nodes.
+
+| Finding | Cause |
+|---|---|
+| A restore lacked 2 acknowledged transfers of 461. | The first bug above |
+| Four of five minutes could not be restored, because the job twice began a new snapshot. | The owner's snapshot pinned its versions only from its first read, and it never read. So any round or snapshot that took over the 60 s of retention failed. `openSnapshotAt` now pins at once (`OpenSnapshotTest`). |
+| With that fix, the same faults left one gap, after a pause had changed the job's owner. | A node's newer pin replaced its older one at once, while the new owner needs 10 to 20 s to announce its own. Each pin now lasts its 40 s. |

@@ -107,6 +107,36 @@ class OpenSnapshotTest {
     assertReadsFirstValue(snapshot);
   }
 
+  /** A backup keeps its versions this way. */
+  @Test
+  void snapshotAtAGivenTimestampPinsItsVersionsBeforeItsFirstRead() {
+    KvSnapshot original = beginFreshSnapshot(getNode(1, 0));
+    KvSnapshot snapshot =
+        cluster.getClient(getNode(3, 1)).openSnapshotAt(1, original.getTimestamp());
+    original.close();
+    cluster.runFor(Duration.ofSeconds(150));
+
+    assertReadsFirstValue(snapshot);
+  }
+
+  /** A backup does this when its owner changes. */
+  @Test
+  void oldTimestampPassesToAnotherNodeBesideANewerSnapshot() {
+    KvSnapshot snapshot = beginFreshSnapshot(getNode(1, 0));
+    cluster.runFor(Duration.ofSeconds(70));
+    cluster.commitValue(HOME_LEADER, KEY, 2);
+    for (int site = 0; site < 2; site++) {
+      cluster.await(cluster.getClient(getNode(site, 0)).beginFixedSnapshot(1, ALL_ACCOUNTS));
+    }
+    for (int step = 0; step < 3; step++) {
+      cluster.runFor(Duration.ofSeconds(43));
+      snapshot.close();
+      snapshot = cluster.getClient(getNode(step % 2, 0)).openSnapshotAt(1, snapshot.getTimestamp());
+    }
+
+    assertReadsFirstValue(snapshot);
+  }
+
   @Test
   void snapshotOutlastsALongPartitionOfItsOwnSite() {
     KvSnapshot snapshot = beginFreshSnapshot(getNode(3, 1));

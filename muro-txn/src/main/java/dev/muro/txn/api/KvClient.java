@@ -95,7 +95,8 @@ public interface KvClient {
 
   /**
    * Opens a view at the timestamp of a fresh snapshot that is open on any node. Reads prefer a copy
-   * on this node, then one in this site.
+   * on this node, then one in this site. It pins its versions until it is closed, also without a
+   * read.
    */
   KvSnapshot openSnapshotAt(long schemaVersion, long timestamp);
 

@@ -176,7 +176,10 @@ public final class Gateway implements KvClient {
 
   @Override
   public KvSnapshot openSnapshotAt(long schemaVersion, long timestamp) {
-    return new FixedSnapshot(createContext(), schemaVersion, timestamp, 0, null, List.of());
+    FixedSnapshot snapshot =
+        new FixedSnapshot(createContext(), schemaVersion, timestamp, 0, null, List.of());
+    snapshot.register();
+    return snapshot;
   }
 
   @Override

@@ -20,9 +20,17 @@ final class RetentionTracker {
 
   private record TimedTimestamp(long monotonicNanos, long timestamp) {}
 
+  private record Pin(NodeId gateway, long timestamp) {}
+
   private final NodeServices node;
   private final ArrayDeque<TimedTimestamp> clockSamples = new ArrayDeque<>();
-  private final Map<NodeId, TimedTimestamp> pins = new LinkedHashMap<>();
+
+  /**
+   * The time of each pin's last announcement. A newer pin replaces none, so an old timestamp can
+   * pass to another snapshot, whose first announcement takes up to two intervals.
+   */
+  private final Map<Pin, Long> announcedNanosByPin = new LinkedHashMap<>();
+
   private final Environment environment;
 
   /** By unreachable node, the start of its outage and the oldest timestamp that it may read. */
@@ -55,7 +63,9 @@ final class RetentionTracker {
       expiredTimestamp = clockSamples.removeFirst().timestamp();
     }
     pinForUnreachableNodes(nowNanos);
-    pins.values().removeIf(pin -> nowNanos - pin.monotonicNanos() > PIN_LIFETIME_NANOS);
+    announcedNanosByPin
+        .values()
+        .removeIf(announcedNanos -> nowNanos - announcedNanos > PIN_LIFETIME_NANOS);
   }
 
   /** A node that is cut off can neither renew its pin nor announce a young snapshot. */
@@ -65,10 +75,9 @@ final class RetentionTracker {
       if (node.isReachable(peer)) {
         continue;
       }
-      TimedTimestamp pin = pins.get(peer);
-      long oldest = pin == null ? expiredTimestamp : Math.min(expiredTimestamp, pin.timestamp());
       TimedTimestamp outage =
-          outages.computeIfAbsent(peer, _ -> new TimedTimestamp(nowNanos, oldest));
+          outages.computeIfAbsent(
+              peer, _ -> new TimedTimestamp(nowNanos, findOldestTimestamp(peer)));
       if (nowNanos - outage.monotonicNanos() < MAX_OUTAGE_NANOS) {
         measureSpace();
         if (hasSpareSpace) {
@@ -76,6 +85,13 @@ final class RetentionTracker {
         }
       }
     }
+  }
+
+  private long findOldestTimestamp(NodeId peer) {
+    return announcedNanosByPin.keySet().stream()
+        .filter(pin -> pin.gateway().equals(peer))
+        .mapToLong(Pin::timestamp)
+        .reduce(expiredTimestamp, Math::min);
   }
 
   private void measureSpace() {
@@ -94,7 +110,7 @@ final class RetentionTracker {
 
   /** Records that the oldest snapshot of {@code gateway} reads at {@code timestamp}. */
   void pinVersions(NodeId gateway, long timestamp) {
-    pins.put(gateway, new TimedTimestamp(node.getMonotonicNanos(), timestamp));
+    announcedNanosByPin.put(new Pin(gateway, timestamp), node.getMonotonicNanos());
   }
 
   /** Returns what the clock showed at least the retention time ago, or 0. */
@@ -105,7 +121,7 @@ final class RetentionTracker {
   /** Returns the timestamp below which no snapshot is known to read. */
   long getCollectionThreshold() {
     long threshold = node.getMonotonicNanos() < pinsCompleteNanos ? 0 : expiredTimestamp;
-    for (TimedTimestamp pin : pins.values()) {
+    for (Pin pin : announcedNanosByPin.keySet()) {
       threshold = Math.min(threshold, pin.timestamp());
     }
     return threshold;
