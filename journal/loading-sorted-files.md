@@ -24,10 +24,10 @@ has not applied. That is harmless:
 
 - The entry is committed and durable in this node's log, since only such entries are applied. The replay writes the same versions without reading them.
 - RocksDB flushes before it ingests over a memtable's keys or range deletions. So no earlier entry that wrote those keys is replayed.
+- A delta of a cleared row deletes the absent key, so the previous rule covers it. At first it wrote nothing, and its replay over a later run failed an invariant.
 - The versions are above every timestamp that the replica serves until then.
 
-One gap remains. A snapshot that is sent between the restart and the replay has those rows. If every log with the entry is then lost, a forced
-recovery from that copy keeps part of the commit.
+[One gap remains](bug-snapshot-has-partial-load.md): a snapshot that is sent between the restart and the replay has those rows.
 
 ## What failed on the way
 

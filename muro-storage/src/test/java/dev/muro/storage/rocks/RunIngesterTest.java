@@ -11,6 +11,8 @@ import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.Direction;
+import dev.muro.storage.RangeExport;
+import dev.muro.storage.RangeImport;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreReader;
@@ -18,6 +20,7 @@ import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -41,6 +44,7 @@ final class RunIngesterTest {
   private enum Kind {
     LOAD,
     UPDATE,
+    DELTA,
     DELETE,
     CLEAR
   }
@@ -61,6 +65,61 @@ final class RunIngesterTest {
     try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
       assertThat(readRows(store, 2)).hasSize(300);
       assertThat(store.get(APPLIED_INDEX_KEY)).isNull();
+    }
+  }
+
+  @Test
+  void deltaOfAClearedRowIsNotReplayedOverALaterRun() throws Exception {
+    List<Command> log =
+        List.of(
+            new Command(Kind.CLEAR, listRows(0, 1)),
+            new Command(Kind.DELTA, listRows(0, 1)),
+            new Command(Kind.LOAD, listRows(0, 300)));
+    try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
+      applyCommand(store, 1, log.get(0));
+      store.flush();
+      applyCommand(store, 2, log.get(1));
+      applyCommand(store, 3, log.get(2));
+      store.drainBuffer();
+      store.getDatabase().disableFileDeletions();
+      copyDirectory(directory.resolve("0"), directory.resolve("1"));
+    }
+    try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
+      assertThat(readRows(store, 3)).as("ingested rows").isNotEmpty();
+      for (int index = readAppliedIndex(store); index < log.size(); index++) {
+        applyCommand(store, index + 1, log.get(index));
+      }
+
+      assertThat(readRows(store, 2)).isEmpty();
+      assertThat(readRows(store, 3)).hasSize(300);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "snapshot-has-partial-load", message = "rows of the unapplied commit")
+  void snapshotBeforeReplayHasAllRowsOfACommitOrNone() throws IOException {
+    try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
+      // A long run of 300 rows in one key space, and a short run of 10 in the next.
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(1700, 310)));
+      store.drainBuffer();
+      copyDirectory(directory.resolve("0"), directory.resolve("1"));
+    }
+    List<Span> ranges = Mvcc.getStoreRanges(Span.ALL);
+    try (RocksStore source = RocksStore.open(directory.resolve("1"));
+        RocksStore target = RocksStore.open(directory.resolve("2"));
+        RangeExport export = source.openExport(ranges);
+        RangeImport staged = target.openImport(1)) {
+      for (Bytes chunk = export.readChunk(1 << 20);
+          chunk != null;
+          chunk = export.readChunk(1 << 20)) {
+        staged.appendChunk(chunk);
+      }
+      staged.finishStaging();
+      staged.commit(ranges);
+
+      assertThat(readRows(target, Mvcc.MAX_TIMESTAMP).size())
+          .as("rows of the unapplied commit")
+          .isIn(0, 310);
     }
   }
 
@@ -124,8 +183,7 @@ final class RunIngesterTest {
     for (int round = 0; round < 5; round++) {
       Path path = directory.resolve(Integer.toString(round));
       try (RocksStore store = RocksStore.open(path)) {
-        Bytes applied = store.get(APPLIED_INDEX_KEY);
-        int index = applied == null ? 0 : new BytesReader(applied).readInt();
+        int index = readAppliedIndex(store);
         assertThat(readRows(store, index)).isEqualTo(readRows(expected, index));
         for (; index < log.size(); index++) {
           applyCommand(store, index + 1, log.get(index));
@@ -181,12 +239,18 @@ final class RunIngesterTest {
       switch (command.kind()) {
         case LOAD -> Mvcc.insertLoaded(batch, encodeKey(row), index, value);
         case UPDATE -> Mvcc.put(batch, encodeKey(row), index, value);
+        case DELTA -> Mvcc.updateIfPresent(batch, encodeKey(row), index, _ -> value, 0);
         case DELETE -> Mvcc.delete(batch, encodeKey(row), index);
         case CLEAR -> Mvcc.clearSpan(batch, Span.ofKey(encodeKey(row)));
       }
     }
     batch.put(APPLIED_INDEX_KEY, new BytesWriter().writeInt(index).toBytes());
     store.write(batch);
+  }
+
+  private static int readAppliedIndex(Store store) {
+    Bytes applied = store.get(APPLIED_INDEX_KEY);
+    return applied == null ? 0 : new BytesReader(applied).readInt();
   }
 
   private static List<Integer> listRows(int firstRow, int rowCount) {
