@@ -10,6 +10,10 @@
   </parent>
   <artifactId>muro-allocator</artifactId>
 
+  <properties>
+    <forkCount>2</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.muro</groupId>

@@ -10,6 +10,12 @@
   </parent>
   <artifactId>muro-server</artifactId>
 
+  <properties>
+    <!-- TestCluster gives each fork its own ports. -->
+    <forkCount>2</forkCount>
+    <test.jvmOptions>-Dmuro.test.forkNumber=${surefire.forkNumber}</test.jvmOptions>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.muro</groupId>

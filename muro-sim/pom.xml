@@ -13,6 +13,7 @@
   <properties>
     <!-- LockStepExecutor schedules virtual threads itself, and abandons those of a crashed node. -->
     <test.jvmOptions>--add-opens=java.base/java.lang=ALL-UNNAMED -Djdk.trackAllThreads=false</test.jvmOptions>
+    <forkCount>3</forkCount>
   </properties>
 
   <dependencies>

@@ -216,8 +216,9 @@ final class TestCluster implements AutoCloseable {
     String basePort = System.getenv("MURO_TEST_BASE_PORT");
     int firstPort =
         basePort == null
-            ? 12_000 + (int) (ProcessHandle.current().pid() % 30) * 100
+            ? 12_000 + (int) (ProcessHandle.current().pid() % 15) * 200
             : Integer.parseInt(basePort);
+    firstPort += 100 * (Integer.parseInt(System.getProperty("muro.test.forkNumber", "1")) % 2);
     return IntStream.range(firstPort, 32_000).filter(TestCluster::isFree).limit(count).toArray();
   }
 
