@@ -44,7 +44,7 @@ A transaction row is about 270 bytes in the log, so a 400 Mbit/s link carries 18
 70,000 rows/s on this busy machine. It spends 6.2 s in RocksDB's write and the row cache, and 7.1 s in foreign-key reads.
 The gateway needs 10 µs per row to parse and encode, and as much again for garbage collection.
 
-Files are [ingested now](loading-sorted-files.md). Not tried: spreading a load over groups, foreign-key checks off the loop, and an idle machine.
+Ingesting files was [tried later](loading-sorted-files.md). Not tried: spreading a load over groups, foreign-key checks off the loop, and an idle machine.
 
 ## On two pinned cores
 

@@ -6,6 +6,19 @@ A wide row was written 3.7 to 9.8 times: to the log, a memtable's flush and two 
 spill and as a chunk. The targets were a write amplification (WA) under 2.5, 60 MB/s per core, and `region` in 60 s. **Only the first was met, and
 only for commits of up to 8 MiB.**
 
+## Decision
+
+The ingestion that this file describes was built, measured and removed. It made no load faster, and it could split a commit: after a crash, an export held 300 of a
+commit's 310 rows, because only long runs were durable before the applied index. A forced recovery from such a snapshot would have kept them.
+
+| Fix, not tried | Obstacle |
+|---|---|
+| Send no snapshot until the log's end at the restart is applied. | That end may be uncommitted, and its commit may need the follower that waits for the snapshot. |
+| Sync the commit index before each ingestion, and send no snapshot below it. | The store's writer thread would have to wait for the Raft log. |
+| A recovery deletes the versions above the copy's last commit timestamp. | Prepares resolve out of timestamp order, so an unapplied run can lie below it. |
+
+The figures below include the ingestion.
+
 ## Options
 
 Only the last was built. The others were rejected by argument.
@@ -27,7 +40,7 @@ has not applied. That is harmless:
 - A delta of a cleared row deletes the absent key, so the previous rule covers it. At first it wrote nothing, and its replay over a later run failed an invariant.
 - The versions are above every timestamp that the replica serves until then.
 
-[One gap remains](bug-snapshot-has-partial-load.md): a snapshot that is sent between the restart and the replay has those rows.
+One gap remained: a snapshot that is sent between the restart and the replay has those rows.
 
 ## What failed on the way
 

@@ -11,29 +11,13 @@ public interface NetWrites {
     void visitWrite(byte[] data, int keyOffset, int valueOffset, int endOffset, boolean isDeletion);
   }
 
-  /** Adjacent {@link dev.muro.storage.WriteBatch#putLoaded loaded} writes of one key space. */
-  interface LoadedRun {
-    Span getRange();
-
-    long getSizeBytes();
-
-    /** Visits the writes in key order. */
-    void visitWrites(Visitor visitor);
-
-    /** Leaves this run out of {@link NetWrites#visitWrites}. */
-    void markWritten();
-  }
-
   List<Span> getDeletedRanges();
-
-  /** Returns the runs of at least {@code minBytes} outside the deleted ranges, in key order. */
-  List<LoadedRun> findLoadedRuns(long minBytes);
 
   /** Returns an upper bound of the number of writes. */
   int getEntryCount();
 
   /** Returns an upper bound of the size of their keys and values. */
-  int getUnwrittenBytes();
+  int getSizeBytes();
 
   /**
    * Visits the writes in key order, in which a skip list inserts fastest, and returns their count.

@@ -33,7 +33,7 @@ final class Segment implements NetWrites {
   /** Below the size at which G1 allocates an array outside the young generation. */
   static final int MAX_BYTES = 384 << 10;
 
-  /** The limit for a segment that gathers a load's wide rows for one table file. */
+  /** The limit for a segment that gathers a load's wide rows for one write. */
   static final int MAX_LOAD_BYTES = 8 << 20;
 
   static final int NO_ENTRY = -1;
@@ -79,15 +79,8 @@ final class Segment implements NetWrites {
   /** The entries in key order, if the first batch alone exceeds {@link #MAX_ENTRY_COUNT}. */
   private final int @Nullable [] sortedIndexes;
 
-  /** The entries that a load has written, and whose key has no earlier entry. */
-  private final BitSet loadedEntries = new BitSet();
-
-  /** The positions in {@link #netIndexes} whose run the base has already. */
-  private final BitSet writtenPositions = new BitSet();
-
   private final boolean isOversized;
   private int loadedBytes;
-  private int writtenBytes;
   private volatile int entryCount;
 
   /** The order of {@link #visitWrites}, which follows the last append. */
@@ -141,11 +134,7 @@ final class Segment implements NetWrites {
   }
 
   @Override
-  public int getUnwrittenBytes() {
-    return getSizeBytes() - writtenBytes;
-  }
-
-  private int getSizeBytes() {
+  public int getSizeBytes() {
     return keyOffsets[entryCount];
   }
 
@@ -221,7 +210,6 @@ final class Segment implements NetWrites {
       if (previousIndex != NO_ENTRY) {
         nextIndexes[previousIndex] = (short) index;
       } else if (batch.isLoaded(writeIndex)) {
-        loadedEntries.set(index);
         loadedBytes += getStoredBytes(index);
       }
       index++;
@@ -302,12 +290,10 @@ final class Segment implements NetWrites {
   @Override
   public int visitWrites(Visitor visitor) {
     int[] indexes = getNetIndexes();
-    for (int position = writtenPositions.nextClearBit(0);
-        position < indexes.length;
-        position = writtenPositions.nextClearBit(position + 1)) {
-      visitEntry(indexes[position], visitor);
+    for (int index : indexes) {
+      visitEntry(index, visitor);
     }
-    return indexes.length - writtenPositions.cardinality();
+    return indexes.length;
   }
 
   private void visitEntry(int index, Visitor visitor) {
@@ -320,75 +306,6 @@ final class Segment implements NetWrites {
       netIndexes = sortedIndexes == null ? sortNetEntries() : sortedIndexes;
     }
     return netIndexes;
-  }
-
-  @Override
-  public List<LoadedRun> findLoadedRuns(long minBytes) {
-    if (loadedBytes < minBytes) {
-      return List.of();
-    }
-    int[] indexes = getNetIndexes();
-    List<LoadedRun> runs = new ArrayList<>();
-    for (int start = 0, end; start < indexes.length; start = Math.max(end, start + 1)) {
-      long runBytes = 0;
-      for (end = start;
-          end < indexes.length && continuesRun(indexes[Math.max(start, end - 1)], indexes[end]);
-          end++) {
-        runBytes += getStoredBytes(indexes[end]);
-      }
-      if (runBytes >= minBytes) {
-        runs.add(new Run(start, end, runBytes));
-      }
-    }
-    runs.removeIf(run -> deletedRanges.stream().anyMatch(run.getRange()::overlaps));
-    return runs;
-  }
-
-  /** An entry that was appended earlier belongs to another load, with a gap before it. */
-  private boolean continuesRun(int previousIndex, int index) {
-    int prefixShift = Byte.SIZE * (Long.BYTES - StoreKeys.PARTITION_PREFIX_LENGTH);
-    return loadedEntries.get(index)
-        && nextIndexes[index] == 0
-        && index >= previousIndex
-        && (keyPrefixes[2 * index] ^ keyPrefixes[2 * previousIndex]) >>> prefixShift == 0;
-  }
-
-  /** The entries at a range of positions in {@link #netIndexes}. */
-  private final class Run implements LoadedRun {
-    private final int startPosition;
-    private final int endPosition;
-    private final long sizeBytes;
-
-    Run(int startPosition, int endPosition, long sizeBytes) {
-      this.sizeBytes = sizeBytes;
-      this.startPosition = startPosition;
-      this.endPosition = endPosition;
-    }
-
-    @Override
-    public long getSizeBytes() {
-      return sizeBytes;
-    }
-
-    @Override
-    public Span getRange() {
-      return new Span(
-          getKey(getNetIndexes()[startPosition]),
-          getKey(getNetIndexes()[endPosition - 1]).successor());
-    }
-
-    @Override
-    public void visitWrites(Visitor visitor) {
-      for (int position = startPosition; position < endPosition; position++) {
-        visitEntry(getNetIndexes()[position], visitor);
-      }
-    }
-
-    @Override
-    public void markWritten() {
-      writtenPositions.set(startPosition, endPosition);
-      writtenBytes += Math.toIntExact(sizeBytes);
-    }
   }
 
   private int[] sortNetEntries() {

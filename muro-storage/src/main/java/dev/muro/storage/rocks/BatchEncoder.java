@@ -35,7 +35,7 @@ final class BatchEncoder {
     BytesWriter writer =
         prepareWriter(
                 HEADER_BYTES
-                    + writes.getUnwrittenBytes()
+                    + writes.getSizeBytes()
                     + RECORD_OVERHEAD_BYTES * (writes.getEntryCount() + 2))
             .writeLong(0)
             .writeInt(0);

@@ -20,7 +20,6 @@ import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.Mvcc;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -37,7 +36,7 @@ import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
-final class RunIngesterTest {
+final class LoadRecoveryTest {
   private static final int ROW_BYTES = 3000;
   private static final Bytes APPLIED_INDEX_KEY = StoreKeys.encodeAppliedPositionKey(new GroupId(2));
 
@@ -53,20 +52,6 @@ final class RunIngesterTest {
   private record Command(Kind kind, List<Integer> rows) {}
 
   @TempDir Path directory;
-
-  @Test
-  void longRunIsDurableWithoutAFlushAndAShortOneIsNot() throws IOException {
-    try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
-      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, 300)));
-      applyCommand(store, 2, new Command(Kind.LOAD, listRows(1000, 10)));
-      store.drainBuffer();
-      copyDirectory(directory.resolve("0"), directory.resolve("1"));
-    }
-    try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
-      assertThat(readRows(store, 2)).hasSize(300);
-      assertThat(store.get(APPLIED_INDEX_KEY)).isNull();
-    }
-  }
 
   @Test
   void deltaOfAClearedRowIsNotReplayedOverALaterRun() throws Exception {
@@ -85,7 +70,6 @@ final class RunIngesterTest {
       copyDirectory(directory.resolve("0"), directory.resolve("1"));
     }
     try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
-      assertThat(readRows(store, 3)).as("ingested rows").isNotEmpty();
       for (int index = readAppliedIndex(store); index < log.size(); index++) {
         applyCommand(store, index + 1, log.get(index));
       }
@@ -96,7 +80,6 @@ final class RunIngesterTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "snapshot-has-partial-load", message = "rows of the unapplied commit")
   void snapshotBeforeReplayHasAllRowsOfACommitOrNone() throws IOException {
     try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
       // A long run of 300 rows in one key space, and a short run of 10 in the next.
@@ -136,17 +119,6 @@ final class RunIngesterTest {
   }
 
   @Test
-  void runGoesToTheMemtableIfItsFileCannotBeWritten() throws IOException {
-    try (RocksStore store = RocksStore.open(directory)) {
-      Files.createDirectories(directory.resolve("transfers/run-0/child"));
-      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, 300)));
-      store.flush();
-
-      assertThat(readRows(store, 1)).hasSize(300);
-    }
-  }
-
-  @Test
   void filesInLevel0SlowLoadsDownUntilTheyAreCompacted() throws Exception {
     try (RocksStore store = RocksStore.open(directory)) {
       RocksDB database = store.getDatabase();
@@ -170,7 +142,7 @@ final class RunIngesterTest {
     return IntStream.range(0, Integer.getInteger("muro.seedCount", 3));
   }
 
-  /** A crash keeps the ingested runs and loses the memtables. The log is then applied again. */
+  /** A crash loses the memtables. The log is then applied again. */
   @ParameterizedTest
   @MethodSource("listSeeds")
   void replayAfterCrashesGivesTheRowsOfTheMemoryStore(int seed)
