@@ -103,6 +103,7 @@ public final class StatementPlan {
     this.readProgram =
         output == Output.ROWS
                 && physical.isShort()
+                && !effects.hasLockingClause()
                 && !needsTransaction()
                 && !effects.needsGateway()
             ? ReadProgram.compile(physical.root(), catalog)

@@ -64,11 +64,7 @@ public final class WriteBatch {
     }
   }
 
-  /**
-   * Like {@link #put}, for a new key of a load. The store may write long runs of these straight to
-   * table files. They then become durable before this batch and earlier ones, but after all earlier
-   * writes of the same keys. So repeating those batches must not depend on the key's absence.
-   */
+  /** Like {@link #put}, for a new key of a load. The store may buffer these longer. */
   public void putLoaded(Bytes key, Bytes value) {
     int index = pointWrites.size();
     put(key, value);

@@ -144,10 +144,6 @@ public final class Mvcc {
     Bytes value = previous == null ? null : VersionChain.decodeValue(previous, MAX_TIMESTAMP);
     if (value != null) {
       writeVersion(batch, newestKey, previous, timestamp, updater.apply(value), threshold);
-    } else if (previous == null) {
-      // A write of the key makes this batch durable before a later insertLoaded of it. Otherwise a
-      // replay of this batch could find that newer version.
-      batch.delete(newestKey);
     }
   }
 

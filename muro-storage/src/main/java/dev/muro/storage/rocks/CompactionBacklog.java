@@ -17,7 +17,6 @@ final class CompactionBacklog {
 
   private final RocksDB database;
   private long nextMeasurementNanos = System.nanoTime();
-  private boolean awaitsLevel0;
   private volatile boolean isExcessive;
 
   CompactionBacklog(RocksDB database) {
@@ -28,24 +27,12 @@ final class CompactionBacklog {
   void measureIfDue(long nowNanos) throws RocksDBException {
     if (nowNanos - nextMeasurementNanos >= 0) {
       nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
-      int fileCount = countLevel0Files(database);
-      awaitsLevel0 &= fileCount >= RocksOptions.LEVEL_0_FILE_COUNT;
+      int fileCount = Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
       isExcessive =
-          awaitsLevel0
-              || fileCount > MAX_LEVEL_0_FILE_COUNT
+          fileCount > MAX_LEVEL_0_FILE_COUNT
               || database.getLongProperty("rocksdb.estimate-pending-compaction-bytes")
                   > MAX_PENDING_BYTES;
     }
-  }
-
-  /** Counts the backlog as excessive until no compaction of level 0 is due. */
-  void awaitLevel0Compaction() {
-    awaitsLevel0 = true;
-    isExcessive = true;
-  }
-
-  static int countLevel0Files(RocksDB database) throws RocksDBException {
-    return Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
   }
 
   /** Thread-safe. */

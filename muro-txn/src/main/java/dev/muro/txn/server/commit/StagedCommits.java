@@ -21,9 +21,6 @@ public final class StagedCommits {
   /** Bounds what a commit waits for that is appended behind these entries. */
   private static final int MAX_UNAPPLIED_CHUNKS = 64;
 
-  /** With a chunk of 0.3 to 1 ms, this keeps the node loop busy while it has no other requests. */
-  private static final int CHUNKS_PER_INTERVAL = 4;
-
   /** Lets other requests run between the chunks. */
   private static final long APPEND_INTERVAL_NANOS = 2 * Timeouts.MILLISECOND;
 
@@ -71,11 +68,7 @@ public final class StagedCommits {
       onApplied.run();
       return;
     }
-    int addedCount =
-        group.node().getControls().background().isConstrained() ? 1 : CHUNKS_PER_INTERVAL;
-    int maxCount =
-        Math.min(unappliedIndexes.size() + addedCount, Math.min(chunkCount, MAX_UNAPPLIED_CHUNKS));
-    while (unappliedIndexes.size() < maxCount
+    if (unappliedIndexes.size() < Math.min(chunkCount, MAX_UNAPPLIED_CHUNKS)
         && group.replica().getStore().hasCapacity(Integer.MAX_VALUE)
         && log.appendCommand(command)) {
       unappliedIndexes.add(log.getLastIndex());
