@@ -1,7 +1,7 @@
 # Admission intervals
 
 **Problem.** After an interactive transfer's second update, the gateway checked the first reservation again, so that both row counts come from one state
-([why](bug-deltas-contradict-reads.md)). If the first account is remote, that is a wide-area trip above the baseline.
+([why](bugs/deltas-contradict-reads.md)). If the first account is remote, that is a wide-area trip above the baseline.
 
 | Option | Result |
 |---|---|

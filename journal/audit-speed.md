@@ -1,6 +1,6 @@
 # Audits of 20 million rows, slow nodes and the interest run
 
-[Performance](../docs/performance.md#audits) has the commands and the machines.
+[Performance](../docs/reference/performance.md#audits) has the commands and the machines.
 
 ## Large audits
 

@@ -2,7 +2,7 @@
 
 Since b3ca7f2b the engine gained mirrors, cache loads, direct reads below unapplied writes, version patches, absence filters, outcome
 expiry, leased reads in writers, chained prepares, inferred references, snapshots that outlast schema changes, and shared session
-workers. Others had only read that code. A model that wrote none of it ran it against the [promises](../docs/guarantees.md#promises).
+workers. Others had only read that code. A model that wrote none of it ran it against the [promises](../docs/reference/guarantees.md#promises).
 
 **No run gave a wrong answer, lost an update or halted a node.** Three findings concern time and error codes.
 

@@ -5,7 +5,7 @@
 A region is split over its site's two nodes, so half of the home reads asked the other node. At payday's peak that was 10,300 calls a
 second, each of which queued behind transfers on a node loop. Alone, such a balance read took 95 µs instead of 35, and a first read of
 ten transactions took 200 µs. The aim was to halve the reads' CPU time below the SQL layer, and to keep home reads off the node loops.
-[The manual](../docs/caches.md) describes the result.
+[The manual](../docs/internals/caches.md) describes the result.
 
 ## Method
 

@@ -1,6 +1,6 @@
 # Ordered sequences
 
-**Problem.** Values [did not ascend across nodes](bug-sequence-order-across-nodes.md). A node can know of another's last value only by a message that
+**Problem.** Values [did not ascend across nodes](bugs/sequence-order-across-nodes.md). A node can know of another's last value only by a message that
 it sends after its call begins, so the roofline is one round trip per statement to one place, and none in that place's site.
 
 ## Where the values come from

@@ -1,7 +1,7 @@
 # Payday on 41 sites
 
 A machine with eight virtual cores per site: two nodes on two pinned cores each, and the generator and emulator on the other four.
-All runs are single, with `--profile bank --ids scattered`. [Performance](../docs/performance.md) has the current figures.
+All runs are single, with `--profile bank --ids scattered`. [Performance](../docs/reference/performance.md) has the current figures.
 
 ## Loading 24 million rows
 
@@ -75,7 +75,7 @@ now has its fixed, wait-free table, which has not run on 41 sites.
 
 ## The tail on one machine
 
-With 7 × 2 nodes on one machine, p99 is [worse than that of 0.2.0](../docs/performance.md#against-020). Two guesses were needless moves, and
+With 7 × 2 nodes on one machine, p99 is [worse than that of 0.2.0](../docs/reference/performance.md#against-020). Two guesses were needless moves, and
 real-time loops that starve the generator. So the same command ran on the code of d8776dd5, alternately without and with `CAP_SYS_NICE` for the
 nodes. The first run of each exceeded a 170 s timeout that was set too low, and left no output. That leaves two runs each, all with right answers.
 

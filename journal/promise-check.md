@@ -202,7 +202,7 @@ is a lost update, a wrong total or another wrong answer. Reports were assigned t
     table, and each takes 5 to 50 s under this load. A scan of two column groups uses no blocks: 50,000 rows took 0.6 to
     1.2 s on an idle cluster, and the audit up to 20 s or more on a saturated one, where queries are throttled.
 15. **Open: the checker counts the 5 s for 57P03 from a statement's start.** Audits that had run for over 3 s when the
-    fault began were reported, although docs/guarantees.md counts from the stall for them.
+    fault began were reported, although docs/reference/guarantees.md counts from the stall for them.
 16. **Open: five ordinary statements got 57P03 after 5.9 to 8.1 s**, all within 40 ms. After `old-majority`, four groups
     had no leader for up to 8 s while a node waited for their snapshots, which first overlapped its older copy of another
     group. Why the refusals were late was not established.
@@ -211,7 +211,7 @@ No limit of an existing client was changed. The two new clients that rewrite and
 move may fail with 42704, 55000 or 55006. No second reader has checked these additions.
 
 Power loss was repeated at f49e16c (seed 51, and the benchmark) and at 37bae9a (seed 65), with the write-behind store.
-Nothing was lost; docs/simulation.md has the counts.
+Nothing was lost; docs/internals/simulation.md has the counts.
 
 ## Independent check up to 0d554267
 
@@ -255,7 +255,7 @@ As before: `--seconds 340`, each run on an 8-core virtual machine. Every such ru
 **The checker's rule changed after that failure (finding 15).** Two transfers had queued for a hot row for 3.7 and 4.2 s when their site
 was cut off; a rewrite had sliced the table by balance, so its updates were no deltas. They got 57P03 1.9 s after the cut. The rule
 demanded it 0.8 and 1.3 s after a cut that a site may take 2 s to notice, which no implementation can meet. It became what
-docs/guarantees.md already said: if the first fault of a statement begins more than 3 s after its start, the 5 s count from that
+docs/reference/guarantees.md already said: if the first fault of a statement begins more than 3 s after its start, the 5 s count from that
 fault. That is looser for these statements, and unchanged for all others. The earlier failure of seed 63 would still be reported. A
 model that had not written the change checked and accepted it. Its own run of seed 811, at a load average of 100, failed in a way that
 the rule does not excuse: an `ALTER` got 57P03 after 5.6 s, for a group that had just recovered and was being merged. That is open.

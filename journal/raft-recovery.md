@@ -69,7 +69,7 @@ Random faults rarely produce the last three situations, so they rest on the scri
 - *Forced recovery kept a floor that only a dead voter held.* The group stayed without a leader, and nothing reported
   it, because a replica with a floor no longer counted as recovering. Old answers are now dropped, and the state is reported.
 
-Two former voters can both be rolled back to before a change that the third has missed. Only [nodes outside the group](bug-moved-group-revived.md) can tell.
+Two former voters can both be rolled back to before a change that the third has missed. Only [nodes outside the group](bugs/moved-group-revived.md) can tell.
 The Raft simulation's state machine did not model them, so one seed in 1,200 revived a moved group. It now reports moves, and
 `RaftScenarioTest.formerVotersWithOldDisksDoNotReviveTheirGroup` is that schedule.
 

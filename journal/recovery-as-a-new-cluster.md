@@ -4,7 +4,7 @@
 afterwards: forks in terms, abandoned routes, lost catalogs. Ten bug entries came from it, three of them open. Of 2,000 random losses, 13 left a remaining copy unavailable.
 
 **Decision.** All survivors stop and report, one pure function plans, and the result runs under a new identifier. Absent nodes never connect again, so nothing needs reconciling.
-[repair.md](../docs/repair.md#lost-majorities) describes the steps. A restore fits the same plan as one more `RecoveryPlan.Source`.
+[repair.md](../docs/guide/repair.md#lost-majorities) describes the steps. A restore fits the same plan as one more `RecoveryPlan.Source`.
 
 | Question | Rejected | Chosen |
 |---|---|---|

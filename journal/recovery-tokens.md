@@ -3,8 +3,8 @@
 ## Problem
 
 A [recovery token](raft-recovery.md#restarts-during-an-outage) lets B restart beside A while C is down. It blocked running majorities in three ways:
-[an early restart](bug-restart-soon-after-outage.md), [a returning voter](bug-returned-voter-is-ignored.md) and [a clock step](bug-clock-step-expires-token.md).
-An operator's override could [leave one unspent](bug-forced-recovery-leaves-token.md), which lost updates. Each had an argument that no fix exists,
+[an early restart](bugs/restart-soon-after-outage.md), [a returning voter](bugs/returned-voter-is-ignored.md) and [a clock step](bugs/clock-step-expires-token.md).
+An operator's override could [leave one unspent](bugs/forced-recovery-leaves-token.md), which lost updates. Each had an argument that no fix exists,
 but those assumed a cluster of three nodes, or that an overridden node may return.
 
 ## The witness

@@ -76,7 +76,7 @@ calls under three kills of all nodes (`--seed 42 --seconds 70 --faults kill-all`
 
 ## Power loss
 
-Four runs on separate machines lost nothing; docs/simulation.md has the figures. In the third, the machines were
+Four runs on separate machines lost nothing; docs/internals/simulation.md has the figures. In the third, the machines were
 released before the benchmark beside `muro check` had made its final check, so only the latter counts.
 
 `muro check` reported outages of 20 s. In the run that was examined they were its own socket timeout: a machine without

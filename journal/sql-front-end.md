@@ -43,7 +43,7 @@ executor in the tests runs the bound plans. At the first run 139 agreed. The oth
 
 - `a = b IS TRUE` was named `case`, because the parser rewrote it to CASE. It now has its own node.
 - `interval '1' day` has a type modifier in PostgreSQL that `SqlType` cannot hold. The value agrees. The case now casts
-  to plain `interval`, and docs/sql.md lists the difference.
+  to plain `interval`, and docs/reference/sql.md lists the difference.
 
 30,000 seeded one-word mutations of those statements raise nothing but SQLSTATE errors.
 

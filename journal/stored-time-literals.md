@@ -15,4 +15,4 @@ The first version also replaced the literals of a referenced view, at offsets of
 PostgreSQL found that.
 
 The backfill of an online rewrite ran in UTC and without a user. Its context is now stored in the transaction that starts the
-rewrite, so a node that resumes it uses the same one. For definitions that 0.2.0 stored, see [bug-released-time-literals.md](bug-released-time-literals.md).
+rewrite, so a node that resumes it uses the same one. For definitions that 0.2.0 stored, see [bug-released-time-literals.md](bugs/released-time-literals.md).

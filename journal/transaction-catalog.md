@@ -2,7 +2,7 @@
 
 **Problem.** Ten fields in `AbstractTransaction` and `ReadWriteTransaction` described a transaction's catalog, with no state type. Three comparisons
 decided whether a definition had changed, each over other parts of a table, and `CatalogReads` guessed the cause of an error from six SQLSTATEs.
-Each kind of object without keys had needed its own fixes, and [two](bug-writer-outlasts-replaced-definition.md) [bugs](bug-constant-view-blocks-schema-changes.md) were open.
+Each kind of object without keys had needed its own fixes, and [two](bugs/writer-outlasts-replaced-definition.md) [bugs](bugs/constant-view-blocks-schema-changes.md) were open.
 
 **Design.** `NameResolver` records each lookup, so a statement has its `Dependencies` even if it fails to bind. `Dependency.isUnchanged` is the one comparison.
 `TransactionCatalog` has four states, and its comment numbers the protocol's steps. Access control can check the same list at each execution.

@@ -40,7 +40,7 @@ This fits the report, which was also a single failure early in a move. **It is n
 chunk reassignment, skew splitting, block invalidation, follower reads, delta queues, the row cache and hints found no
 other cause. Escrow's declines were checked by the runs, not read.
 
-A [spilled join](bug-one-wrong-answer-in-414510.md) is a second candidate.
+A [spilled join](bugs/one-wrong-answer-in-414510.md) is a second candidate.
 
 The same checker had also waited 300 s for two joins. No join hung here, but one that is planned right after a load
 [took over 20 s](slow-audits-and-rewrites.md#audits-right-after-a-load).

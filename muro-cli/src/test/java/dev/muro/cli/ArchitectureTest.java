@@ -12,7 +12,7 @@ import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import org.junit.jupiter.api.Test;
 
-/** The dependency rules of docs/architecture.md. */
+/** The dependency rules of docs/internals/architecture.md. */
 class ArchitectureTest {
   /** The modules of each layer, from the top. */
   private static final List<List<String>> LAYERS =

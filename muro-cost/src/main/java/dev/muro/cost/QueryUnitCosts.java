@@ -19,7 +19,7 @@ public record QueryUnitCosts(
     double taskSeconds,
     double taskBytes,
     double streamBytes) {
-  /** See docs/cost-model.md for their calibration. */
+  /** See docs/internals/cost-model.md for their calibration. */
   public static final QueryUnitCosts DEFAULT =
       new QueryUnitCosts(15e-9, 5e-9, 30e-9, 60e-9, 8e-3, 3300, 100);
 }

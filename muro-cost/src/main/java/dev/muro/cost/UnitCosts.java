@@ -28,7 +28,7 @@ public record UnitCosts(
     double diskBytesPerSecond,
     QueryUnitCosts queries) {
 
-  /** Initial estimates for RocksDB and TLS on one core; see docs/cost-model.md. */
+  /** Initial estimates for RocksDB and TLS on one core; see docs/internals/cost-model.md. */
   public static final UnitCosts DEFAULT =
       new UnitCosts(
           10e-6,

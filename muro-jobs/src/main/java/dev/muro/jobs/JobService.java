@@ -27,7 +27,7 @@ import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 
 /**
- * A node's entry point to jobs; see docs/jobs.md. Thread-safe. Methods that read or change a record
+ * A node's entry point to jobs; see docs/guide/jobs.md. Thread-safe. Methods that read or change a record
  * block, and fail with 57P03 without the system group.
  */
 public final class JobService {

@@ -97,7 +97,7 @@ public final class RowCodec {
     return values;
   }
 
-  /** Reads the header of a row. Fails with XX001 for an empty row; see docs/upgrades.md. */
+  /** Reads the header of a row. Fails with XX001 for an empty row; see docs/guide/upgrades.md. */
   public static int readValueCount(BytesReader reader) {
     if (!reader.hasRemaining()) {
       throw new MuroException(

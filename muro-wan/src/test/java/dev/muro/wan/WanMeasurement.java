@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 
 /**
  * Prints the delay and rate that the emulator delivers. It asserts nothing and runs only when named
- * with {@code -Dtest=WanMeasurement}; see docs/emulator.md.
+ * with {@code -Dtest=WanMeasurement}; see docs/reference/emulator.md.
  */
 class WanMeasurement {
   private static final int PING_COUNT = 200;

@@ -44,7 +44,7 @@ public enum Anomaly {
     this.promise = promise;
   }
 
-  /** Returns the name of the promise in docs/guarantees.md. */
+  /** Returns the name of the promise in docs/reference/guarantees.md. */
   public String getPromise() {
     return promise;
   }

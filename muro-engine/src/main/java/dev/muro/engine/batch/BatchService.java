@@ -20,7 +20,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Runs the jobs of {@code muro.run_batch}; see docs/batches.md. Thread-safe. */
+/** Runs the jobs of {@code muro.run_batch}; see docs/guide/batches.md. Thread-safe. */
 public final class BatchService implements JobType {
   private static final String KIND = "batch";
   private static final int MAX_NAME_LENGTH = 256;

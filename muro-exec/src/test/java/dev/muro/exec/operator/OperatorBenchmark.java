@@ -59,7 +59,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints the CPU time and allocation of one task over RocksDB and column blocks. It runs only by
- * name; docs/execution.md has the command. With {@code -Dmuro.duckdbJar} it also runs DuckDB on one
+ * name; docs/internals/execution.md has the command. With {@code -Dmuro.duckdbJar} it also runs DuckDB on one
  * thread, and compares the answers.
  */
 class OperatorBenchmark {

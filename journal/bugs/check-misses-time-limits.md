@@ -1,0 +1,45 @@
+# `muro check` misses time limits on saturated cores
+
+- **Found by:** `muro check`, once it excused only the failures that a fault explains.
+- **Symptom:** With all nodes and clients on six cores, some runs have a few late calls among about 200,000. No run lost an update or gave a wrong answer.
+- **State:** Partly open. [Shared waits](shared-waits-miss-deadline.md), [refusals after a start](late-refusal-after-start.md) and
+  [slow prepares](slow-prepare-causes-refusal.md) are fixed.
+- **Test:** `FaultRoundTest`. Its full round lists what a loaded machine can cause: missed time limits, 57P03 and 40003 without a fault, and a reader's 40001,
+  which has open bugs. Any other anomaly fails it, as do an incomplete run, an unexplained SQLSTATE and a connection that is dropped before its timeout.
+  It once tolerated `NO_RECOVERY` and an unreadable final state, which skips the checks for lost updates. Its short run tolerates nothing.
+
+| Open report | Cause |
+|---|---|
+| A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. |
+| `LATE_REFUSAL` of a stale read, after 7.1 s | It waits 3.4 s for a group, rejects its stale snapshot and opens a fresh one. Rounds that meet stuck prepares take 0.4 s each, so it passes 5 s and gets a new timeout. Not tried: reusing the incomplete fresh snapshot that `SnapshotOpener.openStale` discards. |
+| 57P03 and 40003 without a fault | Seen once, while a build used the same cores. |
+| `SLOW_RECOVERY` after `outage-restart` | At load averages of 90 to 150 on 32 cores, the process needed 9.2, 14.6 and 16.8 s to open its port. Service followed 1.6, 4.1 and 0.2 s later. |
+| `LATE_REFUSAL` of a fresh statement, after up to 10.7 s | Mostly at or beside a node that had just started, under the same load. Not diagnosed. |
+| A stale read exceeds 20 s | Seen twice at 01402755 and before, and in none of the runs below. The cause is unknown. |
+
+Two reports were errors of the checker. A client can read a killed process's last answer after its exit, and so loses the connection only in its next
+call. And a statement that has run for over 3 s before any fault [can't be refused in time](refusal-after-long-lock-wait.md). Counting from the *last*
+fault was too loose, as a reviewer showed; it counts from the first.
+
+## Runs
+
+Unless noted, each had `--seconds 340`, all faults and all workloads, on six cores of a busy machine. Odd seeds use 5 sites of 1 node, and even ones 3 of 2.
+All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in the nodes.
+
+| Build | Seeds | Result |
+|---|---|---|
+| 2a928ee2 | 61 to 64, 811 | All failed: 24 `LATE_REFUSAL`, 13 `CONNECTION_LOST`, 1 `NO_RECOVERY` |
+| 2a928ee2 | 63, 61 | Both failed: 6 `LATE_REFUSAL`, 5 audit timeouts. The sampler's `dumpThreads` crashed a JVM in each. |
+| 8160e348 with part of the fixes | 61, only `kill-all`, 200 s | 4 `LATE_REFUSAL`, 1 `LATE_INTERRUPTION`, 1 timeout of an index change |
+| 57014838 | 63, 64, 61 | Passed |
+| f6084e0b with the fix for slow prepares | 811, 62 | Passed |
+| The same, rebased | 41, only `kill-all` and `old-majority`, 240 s | Passed |
+| b5e29639 | 61 | 1 `LATE_REFUSAL` of a stale audit |
+| b5e29639 | 62, 63 | Passed |
+| 7a8c8104 before its rebase | 64, beside a build | 4 `LATE_REFUSAL`, 10 `UNJUSTIFIED_REFUSAL`, 2 audit timeouts |
+| The same | 811 | Passed |
+| The same | 61 | 1 `LATE_REFUSAL` of a stale read, 3 audit timeouts |
+| dd50a7aa | 61, 64 | Passed |
+| Before c152625c, load average about 90 | 901 on 3 × 1: slow nodes, joins and `outage-restart` | 1 `SLOW_RECOVERY` |
+| c152625c, about 140 | 903 on 3 × 1: four kinds of faults | 2 `SLOW_RECOVERY`, 4 `LATE_REFUSAL` |
+| The same | 902 on 5 × 1: one round of all 15 faults | 21 `CONNECTION_LOST`, 4 `LATE_REFUSAL`, 4 `UNJUSTIFIED_REFUSAL` |
