@@ -1,4 +1,6 @@
-/** Owns the jobs that take snapshots, archive changes and restore them; see docs/guide/backup.md. */
+/**
+ * Owns the jobs that take snapshots, archive changes and restore them; see docs/guide/backup.md.
+ */
 @NullMarked
 package dev.muro.backup;
 

@@ -27,8 +27,8 @@ import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
 
 /**
- * A node's entry point to jobs; see docs/guide/jobs.md. Thread-safe. Methods that read or change a record
- * block, and fail with 57P03 without the system group.
+ * A node's entry point to jobs; see docs/guide/jobs.md. Thread-safe. Methods that read or change a
+ * record block, and fail with 57P03 without the system group.
  */
 public final class JobService {
   /** Lower identifiers are catalog versions, which identify rewrites. */

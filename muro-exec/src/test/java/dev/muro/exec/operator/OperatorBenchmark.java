@@ -59,8 +59,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /**
  * Prints the CPU time and allocation of one task over RocksDB and column blocks. It runs only by
- * name; docs/internals/execution.md has the command. With {@code -Dmuro.duckdbJar} it also runs DuckDB on one
- * thread, and compares the answers.
+ * name; docs/internals/execution.md has the command. With {@code -Dmuro.duckdbJar} it also runs
+ * DuckDB on one thread, and compares the answers.
  */
 class OperatorBenchmark {
   private static final int ROW_COUNT = Integer.getInteger("muro.rowCount", 4_000_000);
