@@ -2,6 +2,7 @@ package dev.muro.server.membership;
 
 import static dev.muro.server.membership.MembershipProtocol.READ_TIMEOUT;
 import static dev.muro.server.membership.MembershipProtocol.WRITE_TIMEOUT;
+import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Member;
@@ -119,7 +120,7 @@ public final class ClusterCreation {
     stampedNames.removeIf(name -> dataNames.contains(name) && absentNames.contains(name));
     dataNames.removeAll(absentNames);
     requireOneIdentity(dataNames);
-    Set<String> unrelatedNames = findUnrelatedNodes(dataNames);
+    Set<String> unrelatedNames = findUnrelatedNodes(dataNames, membership);
     stampedNames.removeAll(unrelatedNames);
     if (2 * stampedNames.size() <= membership.members().size()) {
       throw new IOException(
@@ -148,14 +149,17 @@ public final class ClusterCreation {
   /**
    * Asks each node for the ends of its logs, and then for its entries where the others' logs end.
    */
-  private Set<String> findUnrelatedNodes(Set<String> nodeNames) throws IOException {
+  private Set<String> findUnrelatedNodes(Set<String> nodeNames, Membership membership)
+      throws IOException {
     List<HistoryEvidence.EntryId> entryIds =
         fetchEvidence(nodeNames, List.of()).values().stream()
             .flatMap(evidence -> evidence.entries().stream())
             .map(HistoryEvidence.EntryDigest::id)
             .distinct()
             .toList();
-    return HistoryComparison.findUnrelatedNodes(fetchEvidence(nodeNames, entryIds));
+    return HistoryComparison.findUnrelatedNodes(
+        fetchEvidence(nodeNames, entryIds),
+        name -> requireNonNull(membership.findMember(name)).id());
   }
 
   private SortedMap<String, HistoryEvidence> fetchEvidence(

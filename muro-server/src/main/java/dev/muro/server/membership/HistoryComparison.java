@@ -2,17 +2,16 @@ package dev.muro.server.membership;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.server.membership.HistoryEvidence.CatalogInterval;
 import dev.muro.server.membership.HistoryEvidence.EntryDigest;
-import dev.muro.server.membership.HistoryEvidence.EntryId;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -20,15 +19,17 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Decides whether data directories without a cluster identifier have one history.
  *
- * <p>Directories are <em>related</em> if they share a log entry or a random group identifier, also
- * through others. Unrelated replicas of the same keys must never run together, even without a
- * contradiction: a log that ends before the others begin may be outdated or foreign.
+ * <p>Directories are <em>related</em> if they share a log entry, also through others. An identifier
+ * proves nothing, since a clone has it too. Unrelated replicas of the same keys must never run
+ * together, even without a contradiction: a log that ends before the others begin may be outdated
+ * or foreign.
  */
 final class HistoryComparison {
   /** The nodes of a maximal set of related directories, and the keys that they have replicas of. */
@@ -43,9 +44,10 @@ final class HistoryComparison {
    *
    * @throws IOException if the directories contradict each other, or no history has more nodes
    */
-  static Set<String> findUnrelatedNodes(SortedMap<String, HistoryEvidence> nodes)
+  static Set<String> findUnrelatedNodes(
+      SortedMap<String, HistoryEvidence> nodes, Function<String, NodeId> nodeIds)
       throws IOException {
-    requireMatchingLogs(nodes);
+    LogComparison.requireMatchingLogs(nodes, nodeIds);
     requireMatchingCatalogs(nodes);
     List<Component> accepted = new ArrayList<>();
     Set<String> unrelated = new TreeSet<>();
@@ -73,29 +75,6 @@ final class HistoryComparison {
       }
     }
     return unrelated;
-  }
-
-  private static void requireMatchingLogs(SortedMap<String, HistoryEvidence> nodes)
-      throws IOException {
-    Map<EntryId, Map<Long, Set<String>>> holders = new LinkedHashMap<>();
-    nodes.forEach(
-        (name, evidence) -> {
-          for (EntryDigest entry : evidence.entries()) {
-            holders
-                .computeIfAbsent(entry.id(), _ -> new LinkedHashMap<>())
-                .computeIfAbsent(entry.checksum(), _ -> new TreeSet<>())
-                .add(name);
-          }
-        });
-    for (Map.Entry<EntryId, Map<Long, Set<String>>> entry : holders.entrySet()) {
-      if (entry.getValue().size() > 1) {
-        EntryId id = entry.getKey();
-        throw createRefusal(
-            entry.getValue().values(),
-            "group %d has different log entries at index %d of term %d"
-                .formatted(id.groupId().value(), id.position().index(), id.position().term()));
-      }
-    }
   }
 
   private static void requireMatchingCatalogs(SortedMap<String, HistoryEvidence> nodes)
@@ -128,14 +107,12 @@ final class HistoryComparison {
   private static List<Component> listComponentsByDescendingSize(
       SortedMap<String, HistoryEvidence> nodes) {
     Map<String, Set<String>> relatedNames = new TreeMap<>();
-    Map<Record, String> firstHolders = new HashMap<>();
+    Map<EntryDigest, String> firstHolders = new HashMap<>();
     nodes.forEach(
         (name, evidence) -> {
-          // Cached routes alone do not make a node count for a history, since the upgrade discards
-          // them.
           if (evidence.hasLog() || !evidence.spans().isEmpty()) {
             Set<String> related = new TreeSet<>(Set.of(name));
-            Stream.<Record>concat(evidence.entries().stream(), evidence.splitGroupIds().stream())
+            evidence.entries().stream()
                 .map(shared -> firstHolders.computeIfAbsent(shared, _ -> name))
                 .filter(holder -> !related.contains(holder))
                 .forEach(holder -> related.addAll(requireNonNull(relatedNames.get(holder))));
@@ -157,7 +134,7 @@ final class HistoryComparison {
     return components;
   }
 
-  private static IOException createRefusal(Collection<Set<String>> sides, String reason) {
+  static IOException createRefusal(Collection<Set<String>> sides, String reason) {
     return new IOException(
         "the data directories of %s belong to different clusters: %s; give each node its own directory, or name the wrong ones with --absent"
             .formatted(

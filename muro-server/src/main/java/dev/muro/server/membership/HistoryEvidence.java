@@ -2,6 +2,7 @@ package dev.muro.server.membership;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.raft.SnapshotMetadata;
@@ -10,7 +11,6 @@ import dev.muro.raft.log.LogPosition;
 import dev.muro.raft.log.OfflineLog;
 import dev.muro.raft.log.Payload;
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.replica.directory.GossipDirectory;
 import dev.muro.replica.host.lifecycle.StoredReplica;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.storage.StoreReader;
@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 
@@ -33,20 +32,24 @@ import org.jspecify.annotations.Nullable;
  *
  * @param spans the keys of which it has replicas that have logged or applied an entry
  * @param hasLog whether its log has an entry or a tombstone
- * @param splitGroupIds the random group identifiers in its replicas, log and cached routes
- * @param entries some commands near the end of each log, and those that the request asked for
+ * @param appliedPrefixes how far each of its replicas has applied the log
+ * @param entries some commands near the end of each log and applied prefix, and those that the
+ *     request asked for
  * @param catalog null if the store has no catalog
  */
 record HistoryEvidence(
     List<Span> spans,
     boolean hasLog,
-    List<GroupId> splitGroupIds,
+    List<AppliedPrefix> appliedPrefixes,
     List<EntryDigest> entries,
     @Nullable CatalogInterval catalog) {
   /** Within one cluster, Raft gives each of these at most one entry. */
   record EntryId(GroupId groupId, LogPosition position) {}
 
   record EntryDigest(EntryId id, long checksum) {}
+
+  /** The entries up to {@code index} are committed, so most of {@code voters} have logged them. */
+  record AppliedPrefix(GroupId groupId, long index, List<NodeId> voters) {}
 
   /** Asks for the evidence, with the digests of those of {@code entryIds} that the log has. */
   record Query(List<EntryId> entryIds) {}
@@ -65,35 +68,36 @@ record HistoryEvidence(
   static HistoryEvidence readEvidence(StoreReader store, OfflineLog log, Query query) {
     Map<GroupId, LogPosition> logEnds = new TreeMap<>(log.getLastPositions());
     logEnds.values().removeIf(end -> end.index() <= SnapshotMetadata.INITIAL_INDEX);
-    Set<GroupId> groupIds = new TreeSet<>(logEnds.keySet());
+    List<AppliedPrefix> appliedPrefixes = new ArrayList<>();
+    Set<EntryDigest> entries = new LinkedHashSet<>();
     List<Span> spans = new ArrayList<>();
     for (StoredReplica replica : StoredReplica.readAll(store)) {
-      groupIds.add(replica.getGroupId());
-      if (replica.metadata().index() > SnapshotMetadata.INITIAL_INDEX
+      long appliedIndex = replica.metadata().index();
+      appliedPrefixes.add(
+          new AppliedPrefix(
+              replica.getGroupId(), appliedIndex, List.copyOf(replica.descriptor().voters())));
+      addDigestsUpTo(log, replica.getGroupId(), appliedIndex, entries);
+      if (appliedIndex > SnapshotMetadata.INITIAL_INDEX
           || logEnds.containsKey(replica.getGroupId())) {
         spans.addAll(replica.descriptor().spans());
       }
     }
-    GossipDirectory.readCachedRoutes(store)
-        .forEach(route -> groupIds.add(route.descriptor().groupId()));
-    groupIds.remove(GroupDescriptor.SYSTEM_GROUP);
-    groupIds.remove(GroupDescriptor.INITIAL_USER_GROUP);
-
-    Set<EntryDigest> entries = new LinkedHashSet<>();
-    logEnds.forEach(
-        (groupId, end) -> {
-          // The distances double, since the last entries may be uncommitted and in no other log.
-          for (long distance = 1; distance <= end.index(); distance *= 2) {
-            addDigest(log, groupId, end.index() + 1 - distance, entries);
-          }
-        });
+    logEnds.forEach((groupId, end) -> addDigestsUpTo(log, groupId, end.index(), entries));
     query.entryIds().forEach(id -> addDigest(log, id.groupId(), id.position().index(), entries));
     return new HistoryEvidence(
         SpanSets.normalize(spans),
         !logEnds.isEmpty(),
-        List.copyOf(groupIds),
+        appliedPrefixes,
         List.copyOf(entries),
         readCatalogInterval(store));
+  }
+
+  /** The distances double, since the last entries may be uncommitted and in no other log. */
+  private static void addDigestsUpTo(
+      OfflineLog log, GroupId groupId, long lastIndex, Set<EntryDigest> digests) {
+    for (long distance = 1; distance <= lastIndex; distance *= 2) {
+      addDigest(log, groupId, lastIndex + 1 - distance, digests);
+    }
   }
 
   private static void addDigest(

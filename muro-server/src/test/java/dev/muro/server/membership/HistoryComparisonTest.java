@@ -4,13 +4,16 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.GroupId;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.raft.log.LogPosition;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.server.membership.HistoryEvidence.AppliedPrefix;
 import dev.muro.server.membership.HistoryEvidence.CatalogInterval;
 import dev.muro.server.membership.HistoryEvidence.EntryDigest;
 import dev.muro.server.membership.HistoryEvidence.EntryId;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.SortedMap;
@@ -47,8 +50,35 @@ class HistoryComparisonTest {
   }
 
   @Test
-  void acceptsAnOutdatedLogThatSharesARandomGroupIdentifier() throws IOException {
-    assertThat(compareNodes(withSplitGroup(CURRENT), withSplitGroup(OUTDATED), CURRENT)).isEmpty();
+  void excludesAnOutdatedCloneThatSharesASplitGroup() throws IOException {
+    HistoryEvidence own = createSplitGroupLog(900, 902, 2, 2, 2);
+    assertThat(compareNodes(own, createSplitGroupLog(500, 502, 2, 2, 2), own))
+        .containsExactly("n1");
+  }
+
+  @Test
+  void refusesACloneThatIsAheadOfMostVoters() {
+    HistoryEvidence own = createSplitGroupLog(500, 502, 2, 2, 2);
+    assertThatThrownBy(() -> compareNodes(own, createSplitGroupLog(900, 902, 2, 2, 2), own))
+        .hasMessageContainingAll("[n1] and [n0, n2]", "most of its voters lack");
+  }
+
+  @Test
+  void refusesACloneThatWouldWinAnElection() {
+    HistoryEvidence own = createSplitGroupLog(900, 902, 2, 3, 3);
+    for (int firstIndex : List.of(500, 900)) {
+      HistoryEvidence clone = createSplitGroupLog(firstIndex, firstIndex, 2, 4, 4);
+      assertThatThrownBy(() -> compareNodes(own, clone, own))
+          .hasMessageContainingAll("[n0, n2] and [n1]", "its newest log lacks");
+    }
+  }
+
+  @Test
+  void acceptsTheSuffixOfAnEarlierTermOnlyIfItIsNotApplied() throws IOException {
+    HistoryEvidence own = createSplitGroupLog(900, 902, 2, 4, 4);
+    assertThat(compareNodes(own, createSplitGroupLog(900, 900, 2, 3, 3), own)).isEmpty();
+    assertThatThrownBy(() -> compareNodes(own, createSplitGroupLog(900, 902, 2, 3, 3), own))
+        .hasMessageContainingAll("[n0, n2] and [n1]", "different log entries");
   }
 
   @Test
@@ -74,9 +104,21 @@ class HistoryComparisonTest {
         new CatalogInterval(commitTimestamp, closedTimestamp));
   }
 
-  private static HistoryEvidence withSplitGroup(HistoryEvidence evidence) {
+  private static HistoryEvidence createSplitGroupLog(
+      long firstIndex, long appliedIndex, int... terms) {
+    GroupId groupId = new GroupId(73_019);
+    List<EntryDigest> entries = new ArrayList<>();
+    for (int term : terms) {
+      LogPosition position = new LogPosition(term, firstIndex + entries.size());
+      entries.add(new EntryDigest(new EntryId(groupId, position), position.hashCode()));
+    }
+    List<NodeId> voters = List.of(new NodeId(0), new NodeId(1), new NodeId(2));
     return new HistoryEvidence(
-        evidence.spans(), true, List.of(new GroupId(73_019)), evidence.entries(), null);
+        List.of(Span.ALL),
+        true,
+        List.of(new AppliedPrefix(groupId, appliedIndex, voters)),
+        entries,
+        null);
   }
 
   private static Set<String> compareNodes(HistoryEvidence... nodes) throws IOException {
@@ -84,6 +126,7 @@ class HistoryComparisonTest {
     for (HistoryEvidence node : nodes) {
       evidenceByName.put("n" + evidenceByName.size(), node);
     }
-    return HistoryComparison.findUnrelatedNodes(evidenceByName);
+    return HistoryComparison.findUnrelatedNodes(
+        evidenceByName, name -> new NodeId(Integer.parseInt(name.substring(1))));
   }
 }
