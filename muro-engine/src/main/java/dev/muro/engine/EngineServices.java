@@ -2,6 +2,7 @@ package dev.muro.engine;
 
 import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
+import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.SessionDirectory;
@@ -35,5 +36,6 @@ public record EngineServices(
     KeyHints hints,
     ProcedureExecutor procedures,
     SessionDirectory sessions,
+    AdvisoryLockService advisoryLocks,
     AuditLog auditLog,
     List<SystemView> systemViews) {}

@@ -2,6 +2,7 @@ package dev.muro.engine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.MemoryLedger;
@@ -11,12 +12,16 @@ import dev.muro.engine.statement.StatementFile;
 import dev.muro.engine.statement.UnboundStatement;
 import dev.muro.engine.transaction.ReadOnlyTransaction;
 import dev.muro.engine.transaction.ReadWriteTransaction;
+import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.operator.spill.SpillingRowList;
+import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.RowStore;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.engine.SpilledText;
 import dev.muro.pgwire.engine.TransactionOptions;
@@ -143,6 +148,28 @@ public final class SqlEngine implements Engine {
     return options.readOnly()
         ? new ReadOnlyTransaction(services, options)
         : new ReadWriteTransaction(services, options);
+  }
+
+  @Override
+  public AdvisoryLockHolder createLockHolder(int processId, Runnable lossListener) {
+    return services.advisoryLocks().createHolder(processId, lossListener);
+  }
+
+  @Override
+  public RowStore createRowStore() {
+    MemoryAccount memory = new MemoryAccount(services.queries().getTaskService().getMemoryPool());
+    SpillingRowList rows = new SpillingRowList(memory, CancellationScope::checkCancellation, 1);
+    return new RowStore() {
+      @Override
+      public List<@Nullable Object[]> getRows() {
+        return rows;
+      }
+
+      @Override
+      public void close() {
+        memory.close();
+      }
+    };
   }
 
   @Override

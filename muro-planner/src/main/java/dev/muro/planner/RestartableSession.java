@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.types.AdvisoryLockAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
@@ -81,5 +82,10 @@ record RestartableSession(SessionAccess session) implements SessionAccess {
   @Override
   public SearchPath getSearchPath() {
     return session.getSearchPath();
+  }
+
+  @Override
+  public AdvisoryLockAccess getAdvisoryLocks() {
+    throw new EffectException();
   }
 }

@@ -16,6 +16,7 @@ import dev.muro.exec.modify.RowChanges;
 import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.modify.WritePipeline;
 import dev.muro.exec.modify.WriteStrategy;
+import dev.muro.exec.operator.ExplicitLocks;
 import dev.muro.exec.operator.Operator;
 import dev.muro.exec.operator.PlanCompiler;
 import dev.muro.exec.operator.PlanCounters;
@@ -33,7 +34,9 @@ import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.LockingReader;
 import dev.muro.txn.api.StatementSnapshot;
+import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SessionAccess;
 import java.util.List;
@@ -152,6 +155,9 @@ final class StatementExecution {
     }
     StatementSnapshot snapshot =
         reader instanceof StatementSnapshot inherited ? inherited : ownSnapshot;
+    if (plan.getEffects().hasLockingClause() || plan.getEffects().sharesLocks()) {
+      attachLocks(transaction, snapshot == null ? transaction : snapshot, deferChecks);
+    }
     attachFunctions(transaction, snapshot, deferChecks);
     return run(
         this::releaseResources,
@@ -357,7 +363,36 @@ final class StatementExecution {
     }
   }
 
+  private void attachLocks(KvTransaction transaction, LockingReader reader, boolean deferChecks) {
+    ExplicitLocks locks =
+        new ExplicitLocks(
+            plan.getCatalog(),
+            transaction,
+            reader,
+            this::createReader,
+            () -> Futures.await(transaction.openUnvalidatedSnapshot(plan.getReadSpans())),
+            () -> {
+              // With deferred checks no handler runs, and an earlier check may be the first to
+              // fail.
+              if (deferChecks) {
+                evaluation.getAttachment(AttemptAccess.class).prepareIrreversibleEffect();
+              }
+            });
+    memory.addResource(locks);
+    evaluation = evaluation.attach(locks);
+  }
+
   private TaskContext createContext(KvReader source) {
+    return new TaskContext(
+        evaluation,
+        createReader(source),
+        node.systemViews(),
+        memory,
+        cancellationCheck::run,
+        counters);
+  }
+
+  private TableReader createReader(KvReader source) {
     TableReader reader =
         new TableReader(plan.getCatalog(), source, node.hints())
             .reportRoundsTo(memory::recordInputBatch);
@@ -368,8 +403,7 @@ final class StatementExecution {
     if (pendingChanges.allowsOrphans()) {
       reader.allowOrphans();
     }
-    return new TaskContext(
-        evaluation, reader, node.systemViews(), memory, cancellationCheck::run, counters);
+    return reader;
   }
 
   /** Returns false only if memory is short and the violation of {@code rows} is already final. */

@@ -5,6 +5,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Environment;
 import dev.muro.engine.EngineServices;
+import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.batch.BatchService;
 import dev.muro.engine.copy.DocumentSeparator;
 import dev.muro.exec.ExecutionLimits;
@@ -137,6 +138,10 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
     refreshTasks.put(CATALOG_TASK, data.leases().catalog()::confirmCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
+    AdvisoryLockService advisoryLocks =
+        new AdvisoryLockService(
+            environment, transport, data.client().withoutSampling(), groups::getLayout, executor);
+    refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
@@ -178,6 +183,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
                 placements,
                 sequences),
             sessions,
+            advisoryLocks,
             resources.auditLog(),
             views.listViews());
     batches.complete(BatchService.start(engine, data.jobs(), executor));

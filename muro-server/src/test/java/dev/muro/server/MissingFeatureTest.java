@@ -66,7 +66,7 @@ class MissingFeatureTest extends ClusterTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "pg_advisory_xact_lock(1)",
+        "pg_export_snapshot()",
         "float8(1)",
         "ARRAY[ARRAY[1]]",
         "('NaN' || '')::numeric",

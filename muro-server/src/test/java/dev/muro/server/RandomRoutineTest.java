@@ -10,7 +10,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Compares the rows, tags, notices, errors and sequences of random transactions with PostgreSQL's.
@@ -26,14 +27,18 @@ class RandomRoutineTest extends ClusterTestBase {
           "ALTER TABLE entries SET (slice_column = 'amount', slice_bounds = '5')",
           "ALTER TABLE entries SET (clustering_path = '')");
 
-  @Test
-  void agreesWithAndWithoutDeferralAndReplays() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void agreesWithAndWithoutDeferralAndReplays(boolean usesSessionObjects) throws Exception {
     List<String> differences = new ArrayList<>();
     try (PostgresServer server = PostgresServer.start();
         SqlClient postgres = new SqlClient(server.getPort(), "");
         SqlClient muro = cluster.connectClient(3)) {
-      for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
-        List<String> script = new RoutineScriptGenerator(seed).generateScript(TRANSACTION_COUNT);
+      for (long seed = FIRST_SEED;
+          seed < FIRST_SEED + (usesSessionObjects ? Math.ceilDiv(SEED_COUNT, 3) : SEED_COUNT);
+          seed++) {
+        List<String> script =
+            new RoutineScriptGenerator(seed, usesSessionObjects).generateScript(TRANSACTION_COUNT);
         int schemaSize = RoutineScriptGenerator.SCHEMA.size();
         assertThat(SqlScript.compareServers(script.subList(0, schemaSize), postgres, muro))
             .isEmpty();

@@ -1,5 +1,7 @@
 package dev.muro.types;
 
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import org.jspecify.annotations.Nullable;
 
 /** What functions can do to the session that calls them. Used only on the session's thread. */
@@ -13,7 +15,10 @@ public interface SessionAccess {
   /** Runs SET, or RESET for a null {@code value}, and returns the new value. */
   String setVariable(String name, @Nullable String value, boolean isLocal);
 
-  /** Returns an action that undoes the calls of {@link #setVariable} from now on. */
+  /**
+   * Returns an action that undoes the calls of {@link #setVariable} from now on, and releases the
+   * transaction-level advisory locks from now on.
+   */
   Runnable saveSettings();
 
   /** Returns {@code context} with the settings that the session has now. */
@@ -27,6 +32,11 @@ public interface SessionAccess {
   void clearCancellation();
 
   SequenceValues getSequenceValues();
+
+  default AdvisoryLockAccess getAdvisoryLocks() {
+    throw new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "advisory locks need a client's session");
+  }
 
   /**
    * Returns the role that has logged in as {@code processId}, or null if no such session is found.

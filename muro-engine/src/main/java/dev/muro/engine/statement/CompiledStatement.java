@@ -251,6 +251,7 @@ public final class CompiledStatement implements PreparedStatement {
     return source.text().sql().length();
   }
 
+  @Override
   public boolean usesRelationsOrRoutines() {
     return !bound.relationNames().isEmpty() || bound.effects().callsRoutines();
   }

@@ -21,6 +21,8 @@ public record UnboundStatement(
   private static boolean isQuery(Statement syntax) {
     return switch (syntax) {
       case Statement.CopyTo copy -> isQuery(copy.source());
+      case Statement.DeclareCursor _, Statement.EvaluateArguments _ -> true;
+      case Statement.LockTables lock -> lock.strength() == Statement.TableLockStrength.NONE;
       case Statement.Explain explain -> isQuery(explain.statement());
       default -> syntax instanceof Statement.Select;
     };

@@ -34,6 +34,7 @@ import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -63,6 +64,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private @Nullable KvTransaction transaction;
 
   private boolean hasDeferredChecks;
+
+  /** Whether the snapshot precedes an advisory lock, so that later queries must not use it. */
+  private boolean hasOutdatedSnapshot;
 
   /** Whether the next statement should begin {@link #deferredWrites}. */
   private boolean beginsDeferredWrites;
@@ -101,7 +105,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       CompiledStatement bound = bindStatement(prepared);
       CompiledStatement statement = context.isCursor() ? bound.getCursorForm() : bound;
       checkPrivileges(statement, context);
-      if (!statement.isReadOnly()) {
+      if (!statement.isReadOnly() || hasOutdatedSnapshot) {
         beginLocking(context);
       }
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
@@ -425,6 +429,25 @@ public final class ReadWriteTransaction extends AbstractTransaction
           "a function with a lasting effect needs immediate checks");
     }
     confirmReads();
+  }
+
+  @Override
+  public void releaseRowLocks() {
+    if (transaction != null) {
+      transaction.releaseLocks();
+    }
+  }
+
+  @Override
+  public void recordAdvisoryLock() {
+    hasOutdatedSnapshot = transaction != null;
+  }
+
+  @Override
+  public void requireFenceKeys(Set<Bytes> keys) {
+    if (transaction != null && isLocking) {
+      keys.forEach(transaction::requirePresent);
+    }
   }
 
   @Override

@@ -121,7 +121,7 @@ public final class PlanCompiler {
         boolean isUnorderedScan = node.isUnorderedScan();
         yield context ->
             new IndexSeekOperator(
-                context,
+                context.selectReader(node.read()),
                 read,
                 access,
                 expectedRows.evaluateInputRowCount(context.evaluation()),
@@ -301,7 +301,7 @@ public final class PlanCompiler {
     JoinMatcher.Factory matcher = new JoinMatcher.Factory(node.specification());
     return context ->
         new LookupJoinOperator(
-            context,
+            context.selectReader(node.read()),
             probe.createOperator(context),
             read,
             access,

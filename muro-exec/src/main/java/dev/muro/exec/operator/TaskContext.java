@@ -1,8 +1,10 @@
 package dev.muro.exec.operator;
 
 import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.exec.plan.TableRead;
 import dev.muro.table.read.TableReader;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.LockWaitPolicy;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,19 @@ public record TaskContext(
   /** Returns this context with the parameters of {@code newEvaluation}. */
   public TaskContext withEvaluation(EvaluationContext newEvaluation) {
     return new TaskContext(newEvaluation, tableReader, systemViews, memory, host, counters);
+  }
+
+  /** Returns this context with the reader that {@code read} needs. */
+  TaskContext selectReader(TableRead read) {
+    return read.waitPolicy() == LockWaitPolicy.WAIT
+        ? this
+        : new TaskContext(
+            evaluation,
+            evaluation.getAttachment(ExplicitLocks.class).createReader(read.waitPolicy()),
+            systemViews,
+            memory,
+            host,
+            counters);
   }
 
   /** Returns this context for a plan other than the counted one. */

@@ -1,10 +1,13 @@
 package dev.muro.pgwire.engine;
 
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -70,6 +73,18 @@ public interface Engine {
   EngineTransaction begin(TransactionOptions options);
 
   SessionDirectory getSessionDirectory();
+
+  default RowStore createRowStore() {
+    List<@Nullable Object[]> rows = new ArrayList<>();
+    return () -> rows;
+  }
+
+  /**
+   * Creates the holder of a session. Any thread may run {@code lossListener} if its locks expire.
+   */
+  default AdvisoryLockHolder createLockHolder(int processId, Runnable lossListener) {
+    throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "this engine has no advisory locks");
+  }
 
   default AuditLog getAuditLog() {
     return AuditLog.NONE;

@@ -1,6 +1,7 @@
 package dev.muro.pgwire.engine;
 
 import dev.muro.catalog.access.AccessControl;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
@@ -8,6 +9,7 @@ import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * One attempt of a transaction, used by one thread. The session ends it with exactly one call of
@@ -91,6 +93,15 @@ public interface EngineTransaction {
   default boolean undoDeferredWrites() {
     return false;
   }
+
+  /** Gives up the row locks, which the holder of an awaited advisory lock may need. */
+  default void releaseRowLocks() {}
+
+  /** Lets later statements see the commits of the previous holder of an advisory lock. */
+  default void recordAdvisoryLock() {}
+
+  /** Makes a commit with writes fail unless {@code keys} exist. */
+  default void requireFenceKeys(Set<Bytes> keys) {}
 
   /** Commits. The transaction is finished even if this throws: no rollback follows. */
   void commit();

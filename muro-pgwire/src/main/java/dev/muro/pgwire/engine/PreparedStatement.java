@@ -34,6 +34,10 @@ public interface PreparedStatement {
     return false;
   }
 
+  default boolean usesRelationsOrRoutines() {
+    return true;
+  }
+
   /** Returns the estimated heap of this statement and its plans. */
   default long estimateHeapBytes() {
     return 0;

@@ -6,6 +6,7 @@ import dev.muro.common.SqlState;
 /** The format codes of a Bind message: none (all text), one for all values, or one per value. */
 public final class FormatCodes {
   public static final FormatCodes ALL_TEXT = new FormatCodes(new boolean[0]);
+  public static final FormatCodes ALL_BINARY = new FormatCodes(new boolean[] {true});
 
   private final boolean[] isBinary;
 

@@ -163,7 +163,18 @@ final class ClientStatement {
   }
 
   Optional<List<ResultColumn>> getResultColumns() {
-    return getSyntax() instanceof Statement.CopyTo ? Optional.empty() : resultColumns;
+    Statement syntax = getSyntax();
+    if (syntax instanceof Statement.Execute || syntax instanceof Statement.Fetch) {
+      return transactions.getObjects().describeTarget(syntax);
+    }
+    return syntax instanceof Statement.CopyTo || syntax instanceof Statement.DeclareCursor
+        ? Optional.empty()
+        : resultColumns;
+  }
+
+  /** Returns the columns of the engine's statement, which for DECLARE are those of the cursor. */
+  Optional<List<ResultColumn>> getQueryColumns() {
+    return resultColumns;
   }
 
   SearchPath getSessionPath() {

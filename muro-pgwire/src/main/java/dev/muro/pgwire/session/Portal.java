@@ -1,11 +1,15 @@
 package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.engine.PreparedStatement;
+import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.FormatCodes;
+import dev.muro.sql.ast.Statement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** A statement with its parameter values and, once it has run, its cursor. */
@@ -34,6 +38,9 @@ final class Portal {
 
   private boolean isComplete;
 
+  /** Null unless DECLARE has created this portal. */
+  private Statement.@Nullable DeclareCursor declaration;
+
   Portal(
       long number,
       ClientStatement statement,
@@ -46,6 +53,40 @@ final class Portal {
     this.searchPath = statement.getSessionPath();
     this.parameters = parameters;
     this.resultFormats = resultFormats;
+  }
+
+  /** Returns the portal of the cursor that this portal's {@code cursor} declares. */
+  Portal createCursorPortal(long cursorNumber, Statement.DeclareCursor cursor) {
+    Portal portal =
+        new Portal(
+            cursorNumber,
+            statement,
+            parameterTypes,
+            parameters,
+            cursor.isBinary() ? FormatCodes.ALL_BINARY : FormatCodes.ALL_TEXT);
+    portal.declaration = cursor;
+    return portal;
+  }
+
+  Statement.@Nullable DeclareCursor getDeclaration() {
+    return declaration;
+  }
+
+  Optional<List<ResultColumn>> getResultColumns() {
+    return declaration == null ? statement.getResultColumns() : statement.getQueryColumns();
+  }
+
+  /** Returns the result of this started portal for FETCH, or fails with 55000 after an error. */
+  SqlCursor getCursor() {
+    if (FailedResult.REPORTED.equals(result) || getResultColumns().isEmpty()) {
+      throw FailedResult.createRerunError();
+    }
+    SqlCursor cursor =
+        result instanceof SqlCursor existing
+            ? existing
+            : new SqlCursor(Objects.requireNonNull(result), null, false);
+    result = cursor;
+    return cursor;
   }
 
   long getNumber() {
@@ -94,6 +135,9 @@ final class Portal {
 
   /** Closes the result, whose last row was fetched. */
   void completeExecution(String commandTag) {
+    if (declaration != null) {
+      return;
+    }
     replaceResult(StatementResult.ofTag(commandTag));
     mayWrite = false;
     isComplete = true;

@@ -12,6 +12,7 @@ import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
+import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
@@ -20,11 +21,14 @@ import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.FetchMode;
+import dev.muro.types.SqlType;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneId;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +75,15 @@ final class PortalExecutor {
             notifier,
             cancellation,
             this::flushIfFull);
+  }
+
+  /** Returns whether {@code syntax} binds or runs a statement of the engine, perhaps indirectly. */
+  static boolean usesEngine(@Nullable Statement syntax) {
+    return syntax instanceof Statement.SessionStatement
+        ? syntax instanceof Statement.Execute
+            || syntax instanceof Statement.Fetch
+            || syntax instanceof Statement.Prepare
+        : syntax != null;
   }
 
   Cancellation getCancellation() {
@@ -140,7 +153,7 @@ final class PortalExecutor {
         transactions.getState(), transactionTime, statementTime, portal.getStatement().getText());
     startDeadline();
     timer.recordLastMessage();
-    boolean usesEngine = !(syntax instanceof Statement.SessionStatement);
+    boolean usesEngine = usesEngine(syntax);
     String commandTag;
     try {
       commandTag = runStatement(portal, syntax, statementTime, maxRowCount, isSimpleQuery);
@@ -155,6 +168,9 @@ final class PortalExecutor {
       transactions.recordUnconfirmedRows();
     }
     portal.setOutputNumber(transactions.getOutputNumber());
+    if (syntax instanceof Statement.Fetch fetch) {
+      objects.getPortal(fetch.cursorName()).setOutputNumber(transactions.getOutputNumber());
+    }
     if (commandTag == null) {
       writer.writeEmptyMessage(MessageWriter.EmptyMessage.PORTAL_SUSPENDED);
       return;
@@ -174,14 +190,14 @@ final class PortalExecutor {
       Instant statementTime,
       int maxRowCount,
       boolean describesRows) {
-    List<ResultColumn> columns = portal.getStatement().getResultColumns().orElse(null);
+    List<ResultColumn> columns = portal.getResultColumns().orElse(null);
     StatementResult result = portal.getResult();
     if (result == null) {
       result = startStatement(portal, syntax, statementTime, maxRowCount > 0);
       portal.replaceResult(result);
     } else if (columns == null) {
       throw FailedResult.createRerunError();
-    } else if (portal.mayWrite() && syntax instanceof Statement.Select) {
+    } else if (portal.mayWrite()) {
       startBoundQueries(portal, statementTime);
     }
     long rowCount = 0;
@@ -235,12 +251,114 @@ final class PortalExecutor {
   private StatementResult startStatement(
       Portal portal, Statement syntax, Instant statementTime, boolean maySuspend) {
     if (syntax instanceof Statement.SessionStatement sessionStatement) {
-      return commands.execute(sessionStatement);
+      return switch (sessionStatement) {
+        case Statement.Prepare prepare ->
+            new PrepareCommand(services, transactions)
+                .prepareStatement(prepare, () -> createContext(new Object[0], statementTime));
+        case Statement.Execute execute -> startPrepared(portal, execute, statementTime, maySuspend);
+        case Statement.Fetch fetch -> startFetch(fetch, statementTime);
+        default -> commands.execute(sessionStatement);
+      };
     }
+    if (syntax instanceof Statement.DeclareCursor declaration) {
+      return declareCursor(portal, declaration, statementTime);
+    }
+    if (syntax instanceof Statement.LockTables) {
+      requireBlock("LOCK TABLE");
+    }
+    return startInEngine(portal, syntax, statementTime, maySuspend);
+  }
+
+  private void requireBlock(String commandName) {
+    if (transactions.getState().status() == SessionState.Status.NO_BLOCK
+        && !batch.isInMultiStatementQuery()) {
+      throw new MuroException(
+          SqlState.NO_ACTIVE_SQL_TRANSACTION,
+          commandName + " can only be used in transaction blocks");
+    }
+  }
+
+  private StatementResult declareCursor(
+      Portal declaring, Statement.DeclareCursor declaration, Instant statementTime) {
+    if (!declaration.isHoldable()) {
+      requireBlock("DECLARE CURSOR");
+    }
+    Portal portal = declaring.createCursorPortal(objects.allocatePortalNumber(), declaration);
+    StatementResult rows;
+    try {
+      rows = startInEngine(portal, declaration, statementTime, true);
+    } catch (MuroException error) {
+      // The engine may compute the rows at once, but the error of a row belongs to its FETCH.
+      if (!error.getSqlState().getCode().matches("2[12].*")) {
+        throw error;
+      }
+      rows = new FailedResult(() -> error);
+    }
+    portal.replaceResult(
+        new SqlCursor(
+            rows,
+            declaration.isScrollable() || declaration.isHoldable()
+                ? services.engine().createRowStore()
+                : null,
+            declaration.isScrollable()));
+    try {
+      objects.addPortal(declaration.name(), portal);
+    } catch (MuroException error) {
+      portal.replaceResult(null);
+      throw error;
+    }
+    return StatementResult.ofTag("DECLARE CURSOR");
+  }
+
+  private StatementResult startFetch(Statement.Fetch fetch, Instant statementTime) {
+    Portal portal = objects.getPortal(fetch.cursorName());
+    Statement syntax = portal.getStatement().getSyntax();
+    if (syntax == null
+        || syntax instanceof Statement.Fetch
+        || portal.getResultColumns().isEmpty()) {
+      throw FailedResult.createRerunError();
+    }
+    if (portal.getResult() == null) {
+      portal.replaceResult(FailedResult.REPORTED);
+      portal.replaceResult(startStatement(portal, syntax, statementTime, true));
+    } else if (portal.mayWrite()) {
+      startBoundQueries(portal, statementTime);
+    }
+    return new FetchResult(portal, fetch);
+  }
+
+  private StatementResult startPrepared(
+      Portal executing, Statement.Execute execute, Instant statementTime, boolean maySuspend) {
+    ClientStatement target = objects.getExecutedStatement(execute);
+    List<SqlType> types = target.getParameterTypes();
+    @Nullable Object[] values = new Object[0];
+    // PostgreSQL ignores the arguments of a statement without parameters.
+    if (!types.isEmpty()) {
+      ClientStatement arguments =
+          new PrepareCommand(services, transactions)
+              .bindArguments(executing.getStatement(), execute, types);
+      Portal argumentPortal =
+          new Portal(executing.getNumber(), arguments, List.of(), values, FormatCodes.ALL_TEXT);
+      PreparedStatement prepared = target.getCurrentPrepared(target.getSessionPath());
+      admitExecution(prepared);
+      transactions.getOrBeginTransaction(
+          target, prepared, argumentPortal.getCurrentPrepared().usesRelationsOrRoutines());
+      try (StatementResult row = startInEngine(argumentPortal, execute, statementTime, false)) {
+        values = Arrays.copyOf(Objects.requireNonNull(row.fetchRow()), types.size());
+      }
+    }
+    Portal portal = new Portal(executing.getNumber(), target, types, values, FormatCodes.ALL_TEXT);
+    StatementResult result = startInEngine(portal, execute, statementTime, maySuspend);
+    executing.setMayWrite(portal.mayWrite());
+    return result;
+  }
+
+  private StatementResult startInEngine(
+      Portal portal, Statement syntax, Instant statementTime, boolean maySuspend) {
     PreparedStatement prepared = portal.getCurrentPrepared();
     admitExecution(prepared);
     EngineTransaction transaction =
-        transactions.getOrBeginTransaction(portal.getStatement(), prepared);
+        transactions.getOrBeginTransaction(portal.getStatement(), prepared, false);
     if (!prepared.isReadOnly()) {
       portal.setMayWrite(prepared.writesWhenFetched());
       startBoundQueries(portal, statementTime);

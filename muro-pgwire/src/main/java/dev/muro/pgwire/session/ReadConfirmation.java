@@ -34,7 +34,7 @@ final class ReadConfirmation {
       isEnabled = confirmsReads;
       engine.setReadConfirmation(confirmsReads);
     }
-    if (confirmsReads && syntax != null && !(syntax instanceof Statement.SessionStatement)) {
+    if (confirmsReads && PortalExecutor.usesEngine(syntax)) {
       if (!isSchemaConfirmed) {
         engine.refreshSchema();
       }

@@ -28,6 +28,9 @@ final class Savepoint {
   /** Portals with a higher number were bound after this savepoint. */
   final long portalNumber;
 
+  /** The transaction-level advisory locks that precede this savepoint. */
+  final int advisoryLockCount;
+
   /** Whether the transaction is read-only at this savepoint and at all earlier ones. */
   final boolean isAlwaysReadOnly;
 
@@ -37,7 +40,9 @@ final class Savepoint {
       String name,
       SessionState state,
       @Nullable EngineSavepoint engineSavepoint,
-      long portalNumber) {
+      long portalNumber,
+      int advisoryLockCount) {
+    this.advisoryLockCount = advisoryLockCount;
     this.name = name;
     this.state = state;
     this.engineSavepoint = engineSavepoint;

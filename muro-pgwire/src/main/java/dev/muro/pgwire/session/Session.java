@@ -3,8 +3,10 @@ package dev.muro.pgwire.session;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
+import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.Engine;
+import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import dev.muro.pgwire.protocol.FormatCodes;
@@ -20,7 +22,9 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -39,7 +43,7 @@ public final class Session {
   private final MessageReader reader;
   private final MessageWriter writer;
   private final Batch batch;
-  private final SessionObjects objects = new SessionObjects();
+  private final SessionObjects objects;
   private final LongSupplier retainedSize;
   private final TransactionController transactions;
   private final PortalExecutor executor;
@@ -61,6 +65,7 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
+    this.objects = new SessionObjects(this::createLockHolder);
     this.readConfirmation = new ReadConfirmation(engine);
     this.retainedSize = () -> objects.compactStatements(reader.getMemory());
     this.reader = reader;
@@ -69,6 +74,19 @@ public final class Session {
     this.transactions = new TransactionController(services, batch, objects, writer, settings);
     this.executor = new PortalExecutor(services, reader, writer, batch, objects, transactions);
     this.directQueries = new DirectQueries(writer, batch, transactions, executor);
+  }
+
+  private AdvisoryLockHolder createLockHolder() {
+    int processId = getActivity().processId();
+    return engine.createLockHolder(
+        processId,
+        () -> {
+          terminate(
+              new MuroException(
+                  SqlState.ADMIN_SHUTDOWN,
+                  "terminating connection because its advisory locks have expired"));
+          engine.getSessionDirectory().signalSession(processId, true);
+        });
   }
 
   /** Cancels the running batch, if any, with {@code error}. Thread-safe. */
@@ -140,7 +158,7 @@ public final class Session {
       executor.getCancellation().detachSession();
       executor.endStatement();
       transactions.abort();
-      objects.deleteSpilledText();
+      objects.close();
     }
   }
 
@@ -326,7 +344,7 @@ public final class Session {
   /** Admits a step of the statement {@code syntax}, and starts its deadline. */
   private void admitStep(@Nullable Statement syntax) {
     transactions.checkNotFailed(syntax);
-    isEngineStep = syntax != null && !(syntax instanceof Statement.SessionStatement);
+    isEngineStep = PortalExecutor.usesEngine(syntax);
     if (isEngineStep) {
       executor.startDeadline();
     }
@@ -349,13 +367,13 @@ public final class Session {
     if (!statement.getParameterTypes().isEmpty()) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $1");
     }
+    FormatCodes formats =
+        parsed.getSyntax() instanceof Statement.Fetch fetch
+                && objects.getPortal(fetch.cursorName()).getDeclaration() != null
+            ? objects.getPortal(fetch.cursorName()).getResultFormats()
+            : FormatCodes.ALL_TEXT;
     Portal portal =
-        new Portal(
-            objects.allocatePortalNumber(),
-            statement,
-            List.of(),
-            NO_PARAMETERS,
-            FormatCodes.ALL_TEXT);
+        new Portal(objects.allocatePortalNumber(), statement, List.of(), NO_PARAMETERS, formats);
     objects.getStatements().remove(UNNAMED);
     objects.addPortal(UNNAMED, portal);
     executor.executePortal(portal, 0, true);
@@ -439,32 +457,30 @@ public final class Session {
   }
 
   private void describeObject(FrontendMessage.Describe describe) {
-    ClientStatement statement;
-    FormatCodes formats = FormatCodes.ALL_TEXT;
-    if (describe.isPortal()) {
-      Portal portal = objects.getPortal(describe.name());
-      statement = portal.getStatement();
-      formats = portal.getResultFormats();
-    } else {
-      statement = objects.getStatements().get(describe.name());
-    }
-    if (statement.getResultColumns().isPresent()) {
+    Portal portal = describe.isPortal() ? objects.getPortal(describe.name()) : null;
+    ClientStatement statement =
+        portal == null ? objects.getStatements().get(describe.name()) : portal.getStatement();
+    Supplier<Optional<List<ResultColumn>>> columns =
+        portal == null ? statement::getResultColumns : portal::getResultColumns;
+    if (columns.get().isPresent()) {
       admitStep(statement.getSyntax());
     }
-    if (!describe.isPortal()) {
+    if (portal == null) {
       writer.writeParameterDescription(
           statement.describeParameters().stream().map(SqlType::getOid).toList());
     }
-    if (statement.getResultColumns().isPresent()) {
-      writer.writeRowDescription(statement.getResultColumns().get(), formats);
-    } else {
-      writer.writeEmptyMessage(EmptyMessage.NO_DATA);
-    }
+    columns
+        .get()
+        .ifPresentOrElse(
+            described ->
+                writer.writeRowDescription(
+                    described, portal == null ? FormatCodes.ALL_TEXT : portal.getResultFormats()),
+            () -> writer.writeEmptyMessage(EmptyMessage.NO_DATA));
   }
 
   private void closeObject(FrontendMessage.Close close) {
     if (close.isPortal()) {
-      objects.removePortal(close.name());
+      objects.closeCursor(close.name());
     } else {
       objects.getStatements().remove(close.name());
     }

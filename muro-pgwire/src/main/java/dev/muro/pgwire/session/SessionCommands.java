@@ -84,10 +84,9 @@ final class SessionCommands {
       }
       case Statement.Deallocate deallocate ->
           StatementResult.ofTag(deallocateStatements(deallocate.name()));
-      case Statement.CloseAll _ -> {
-        objects.removeAllPortals();
-        yield StatementResult.ofTag("CLOSE CURSOR ALL");
-      }
+      case Statement.Close close -> StatementResult.ofTag(closeCursors(close.name()));
+      case Statement.Prepare _, Statement.Execute _, Statement.Fetch _ ->
+          throw new IllegalArgumentException("statement needs the engine: " + statement);
       case Statement.UnlistenAll _ -> StatementResult.ofTag("UNLISTEN");
       case Statement.Discard discard -> StatementResult.ofTag(discardState(discard.target()));
     };
@@ -215,6 +214,10 @@ final class SessionCommands {
     return rows;
   }
 
+  SessionLocks getLocks() {
+    return objects.getLocks();
+  }
+
   SequenceValues getSequenceValues() {
     return objects.getSequenceValues();
   }
@@ -238,6 +241,16 @@ final class SessionCommands {
     };
   }
 
+  private String closeCursors(@Nullable String name) {
+    if (name == null) {
+      objects.closeAllCursors();
+      return "CLOSE CURSOR ALL";
+    }
+    objects.getPortal(name);
+    objects.closeCursor(name);
+    return "CLOSE CURSOR";
+  }
+
   private String deallocateStatements(@Nullable String name) {
     if (name == null) {
       objects.getStatements().clear();
@@ -254,6 +267,8 @@ final class SessionCommands {
         throw new MuroException(
             SqlState.ACTIVE_SQL_TRANSACTION, "DISCARD ALL cannot run inside a transaction block");
       }
+      objects.closeAllCursors();
+      objects.getLocks().releaseSessionLocks();
       objects.getStatements().clear();
       transactions.setState(
           transactions.getState().withSettings(initialSettings::withNamesOf, false));

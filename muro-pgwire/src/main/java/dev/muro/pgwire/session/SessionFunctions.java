@@ -4,6 +4,8 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.types.AdvisoryLock;
+import dev.muro.types.AdvisoryLockAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
@@ -11,7 +13,7 @@ import dev.muro.types.SessionAccess;
 import org.jspecify.annotations.Nullable;
 
 /** The session's side of the functions that its statements call. */
-final class SessionFunctions implements SessionAccess {
+final class SessionFunctions implements SessionAccess, AdvisoryLockAccess {
   private final SessionDirectory directory;
   private final TransactionController transactions;
   private final SessionCommands commands;
@@ -56,7 +58,33 @@ final class SessionFunctions implements SessionAccess {
   @Override
   public Runnable saveSettings() {
     SessionState saved = transactions.getState();
-    return () -> transactions.setState(transactions.getState().withSettingsOf(saved));
+    int lockCount = commands.getLocks().getTransactionLockCount();
+    return () -> {
+      transactions.setState(transactions.getState().withSettingsOf(saved));
+      commands.getLocks().releaseTransactionLocks(lockCount);
+    };
+  }
+
+  @Override
+  public AdvisoryLockAccess getAdvisoryLocks() {
+    return this;
+  }
+
+  @Override
+  public boolean acquireLock(AdvisoryLock lock, boolean endsWithTransaction, boolean mayWait) {
+    return commands
+        .getLocks()
+        .acquireLock(lock, endsWithTransaction, mayWait, transactions.getEngineTransaction());
+  }
+
+  @Override
+  public boolean releaseLock(AdvisoryLock lock) {
+    return commands.getLocks().releaseLock(lock);
+  }
+
+  @Override
+  public void releaseSessionLocks() {
+    commands.getLocks().releaseSessionLocks();
   }
 
   @Override

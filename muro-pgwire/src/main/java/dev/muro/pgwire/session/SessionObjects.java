@@ -1,8 +1,14 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.AdvisoryLockHolder;
+import dev.muro.pgwire.engine.EngineTransaction;
+import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.SessionMemory;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Statement;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.Values;
 import java.util.Arrays;
@@ -10,6 +16,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,12 +43,41 @@ final class SessionObjects {
   private boolean areSequenceValuesShared;
 
   private long boundPortalCount;
+  private final HeldCursors heldCursors = new HeldCursors();
+  private final SessionLocks locks;
 
   /** The only statement whose text may be in a file. */
   private @Nullable ParsedStatement spilledStatement;
 
   /** A state of the objects, which {@link #restoreVersion} accepts until {@link #clearUndoLogs}. */
-  record Version(int statementChangeCount, int portalChangeCount, SequenceValues sequenceValues) {}
+  record Version(
+      int statementChangeCount,
+      int portalChangeCount,
+      SequenceValues sequenceValues,
+      Map<String, HeldCursors.Position> cursorPositions,
+      SessionLocks.Version locks) {}
+
+  SessionObjects(Supplier<AdvisoryLockHolder> holderFactory) {
+    locks = new SessionLocks(holderFactory);
+  }
+
+  SessionLocks getLocks() {
+    return locks;
+  }
+
+  HeldCursors getHeldCursors() {
+    return heldCursors;
+  }
+
+  /** Returns the statement that {@code execute} names, or fails with 26000 or 0A000. */
+  ClientStatement getExecutedStatement(Statement.Execute execute) {
+    ClientStatement statement = statements.get(execute.name());
+    if (!(statement.getSyntax() instanceof Statement.Select
+        || TransactionLookahead.isRowChange(statement.getSyntax()))) {
+      throw SqlErrors.createUnsupported("EXECUTE of a utility statement");
+    }
+    return statement;
+  }
 
   /** Returns values that the caller may change. */
   SequenceValues getSequenceValues() {
@@ -89,7 +125,16 @@ final class SessionObjects {
     }
   }
 
-  void deleteSpilledText() {
+  /** Releases what outlasts a transaction, at the end of the session. */
+  void close() {
+    locks.releaseAllLocks();
+    heldCursors.closeUncommitted();
+    closeAllCursors();
+    heldCursors.deleteClosedCursors();
+    deleteSpilledText();
+  }
+
+  private void deleteSpilledText() {
     if (spilledStatement != null) {
       spilledStatement.deleteSpilledText();
       spilledStatement = null;
@@ -97,12 +142,57 @@ final class SessionObjects {
   }
 
   Portal getPortal(String name) {
-    return portals.get(name);
+    Portal held = heldCursors.findPortal(name);
+    return held == null ? portals.get(name) : held;
+  }
+
+  /**
+   * Returns the columns of the EXECUTE or FETCH {@code syntax}, or empty if it has no rows or
+   * target.
+   */
+  Optional<List<ResultColumn>> describeTarget(@Nullable Statement syntax) {
+    return switch (syntax) {
+      case Statement.Execute execute ->
+          Optional.ofNullable(statements.find(execute.name()))
+              .flatMap(ClientStatement::getQueryColumns);
+      case Statement.Fetch fetch when fetch.returnsRows() ->
+          Optional.ofNullable(heldCursors.findPortal(fetch.cursorName()))
+              .or(() -> Optional.ofNullable(portals.find(fetch.cursorName())))
+              .flatMap(portal -> portal.getStatement().getQueryColumns());
+      case null, default -> Optional.empty();
+    };
+  }
+
+  /** Closes the portal or held cursor {@code name}, if there is one. */
+  void closeCursor(String name) {
+    removePortal(name);
+    heldCursors.closeCursors(name::equals);
+  }
+
+  void closeAllCursors() {
+    removeAllPortals();
+    heldCursors.closeCursors(_ -> true);
+  }
+
+  /** Stores the rows of the WITH HOLD cursors, and closes the other portals. */
+  void prepareCommit(@Nullable EngineTransaction transaction) {
+    portals.visitEntries(heldCursors::addIfHoldable);
+    removeAllPortals();
+    if (transaction != null) {
+      locks.fenceCommit(transaction);
+    }
+  }
+
+  void endTransaction() {
+    heldCursors.closeUncommitted();
+    locks.releaseTransactionLocks(0);
   }
 
   void addPortal(String name, Portal portal) {
     if (name.isEmpty()) {
       removePortal(name);
+    } else if (heldCursors.findPortal(name) != null) {
+      throw new MuroException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
     }
     portals.add(name, portal);
   }
@@ -123,10 +213,11 @@ final class SessionObjects {
     return portals.listEntries();
   }
 
-  /** Removes the portals that were bound after the allocation of {@code portalNumber}. */
-  void removePortalsAfter(long portalNumber) {
+  /** Removes the portals and the transaction-level advisory locks that follow {@code savepoint}. */
+  void rollbackTo(Savepoint savepoint) {
+    locks.releaseTransactionLocks(savepoint.advisoryLockCount);
     portals.listNames().stream()
-        .filter(name -> portals.get(name).getNumber() > portalNumber)
+        .filter(name -> portals.get(name).getNumber() > savepoint.portalNumber)
         .forEach(this::removePortal);
   }
 
@@ -137,7 +228,12 @@ final class SessionObjects {
 
   Version saveVersion() {
     areSequenceValuesShared = true;
-    return new Version(statements.getChangeCount(), portals.getChangeCount(), sequenceValues);
+    return new Version(
+        statements.getChangeCount(),
+        portals.getChangeCount(),
+        sequenceValues,
+        heldCursors.savePositions(),
+        locks.saveVersion());
   }
 
   /** Restores the objects of {@code version}. Its portals lose their cursors. */
@@ -145,6 +241,8 @@ final class SessionObjects {
     removeAllPortals();
     statements.undoChanges(version.statementChangeCount());
     portals.undoChanges(version.portalChangeCount());
+    heldCursors.restorePositions(version.cursorPositions());
+    locks.restoreVersion(version.locks());
     sequenceValues = version.sequenceValues();
     areSequenceValuesShared = true;
   }
@@ -173,5 +271,7 @@ final class SessionObjects {
   void clearUndoLogs() {
     statements.clearUndoLog();
     portals.clearUndoLog();
+    heldCursors.deleteClosedCursors();
+    locks.endReplayScope();
   }
 }

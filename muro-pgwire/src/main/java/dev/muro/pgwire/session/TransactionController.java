@@ -17,9 +17,6 @@ import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.concurrent.ThreadLocalRandom;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.LockSupport;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,13 +27,6 @@ import org.jspecify.annotations.Nullable;
  * stays valid until the transaction ends or any output is released to the client.
  */
 final class TransactionController {
-  private static final int MAX_REPLAY_COUNT = 64;
-
-  /** Lock waits order most replays, so the first ones need no backoff. */
-  private static final int IMMEDIATE_REPLAY_COUNT = 3;
-
-  /** A transaction that has only met conflicts still defers its checks in this many replays. */
-  private static final int MAX_DEFERRING_REPLAY_COUNT = 8;
 
   /** This many consecutive writes in one batch of an open transaction are checked together. */
   private static final int MIN_DEFERRED_WRITE_COUNT = 3;
@@ -73,10 +63,7 @@ final class TransactionController {
   private @Nullable Checkpoint deferralStart;
 
   private @Nullable EngineTransaction lastAttempt;
-  private int replayCount;
-
-  /** Whether an attempt may have failed because it deferred its checks. */
-  private boolean needsImmediateChecks;
+  private final ReplayPolicy replays = new ReplayPolicy();
 
   /** Whether the transaction's last statement ran without {@code muro.confirm_reads}. */
   private boolean hasLeasedReads;
@@ -110,6 +97,10 @@ final class TransactionController {
     this.writer = writer;
     this.lookahead = new TransactionLookahead(batch, objects, services.statementCache());
     this.state = SessionState.createIdle(settings);
+  }
+
+  SessionObjects getObjects() {
+    return objects;
   }
 
   SessionState getState() {
@@ -156,6 +147,7 @@ final class TransactionController {
     if (checkpoint == null && transaction == null && !hasLostSavepoints) {
       checkpoint = createCheckpoint();
       checkpointNumber++;
+      objects.getLocks().beginReplayScope();
     }
   }
 
@@ -204,7 +196,8 @@ final class TransactionController {
   }
 
   /** Returns the transaction for {@code statement}. Call it before the step writes any output. */
-  EngineTransaction getOrBeginTransaction(ClientStatement statement, PreparedStatement prepared) {
+  EngineTransaction getOrBeginTransaction(
+      ClientStatement statement, PreparedStatement prepared, boolean hasArgumentQuery) {
     if (options != null && options.readOnly() && !state.readOnly() && !prepared.isReadOnly()) {
       throw lookahead.recordUnpredictedWrite();
     }
@@ -229,7 +222,12 @@ final class TransactionController {
             ? transaction
             : beginTransaction(
                 lookahead.predictOptions(
-                    statement, prepared, state, needsImmediateChecks, lastAttempt));
+                    statement,
+                    prepared,
+                    hasArgumentQuery,
+                    state,
+                    replays.needsImmediateChecks(),
+                    lastAttempt));
     statement.recordExecution(attempt);
     if (!prepared.isReadOnly()) {
       batch.setHoldsLocks(true);
@@ -282,7 +280,7 @@ final class TransactionController {
     return options != null
         && !options.readOnly()
         && !options.mayDeferChecks()
-        && replayCount == 0
+        && replays.isFirstAttempt()
         && state.savepoint() == null
         && unconfirmedStart == null
         && objects.getPortalCount() == 1;
@@ -318,7 +316,8 @@ final class TransactionController {
                 name,
                 state,
                 transaction == null ? null : transaction.createSavepoint(),
-                objects.allocatePortalNumber()));
+                objects.allocatePortalNumber(),
+                objects.getLocks().getTransactionLockCount()));
   }
 
   void releaseSavepoint(String name) {
@@ -357,7 +356,7 @@ final class TransactionController {
         return;
       }
     }
-    objects.removePortalsAfter(savepoint.portalNumber);
+    objects.rollbackTo(savepoint);
     state =
         state
             .withSettingsOf(savepoint.state)
@@ -391,13 +390,12 @@ final class TransactionController {
   /** Commits. The block ends even if that fails. */
   void commit() {
     verifyDeferredWrites();
-    objects.removeAllPortals();
-    if (state.status() != SessionState.Status.NO_BLOCK) {
-      state = state.withStatus(SessionState.Status.NO_BLOCK);
-      if (transaction != null && !transaction.hasDeferredChecks()) {
-        // The earlier results then stand, and a failure is reported at COMMIT.
-        confirmRows();
-      }
+    boolean wasInBlock = state.status() != SessionState.Status.NO_BLOCK;
+    state = wasInBlock ? state.withStatus(SessionState.Status.NO_BLOCK) : state;
+    objects.prepareCommit(transaction);
+    if (wasInBlock && transaction != null && !transaction.hasDeferredChecks()) {
+      // The earlier results then stand, and a failure is reported at COMMIT.
+      confirmRows();
     }
     if (options != null && !options.readOnly()) {
       // The batch may have waited in the socket for longer than its client did.
@@ -407,6 +405,7 @@ final class TransactionController {
     if (committing != null) {
       attempt.commitTransaction(committing);
     }
+    objects.getHeldCursors().recordCommit();
     endTransaction(state.settingsAfterCommit());
   }
 
@@ -450,15 +449,9 @@ final class TransactionController {
     FailureKind kind = FailureKind.of(cause);
     Checkpoint target = checkpoint;
 
-    // A deferred check may be the first to fail.
-    if (target != null
-        && replayCount < MAX_REPLAY_COUNT
-        && (kind == FailureKind.CONFLICT || (kind == FailureKind.DATA && hasDeferredChecks))) {
+    if (target != null && replays.permitsReplay(kind, hasDeferredChecks)) {
       abort();
-      needsImmediateChecks |=
-          FailureKind.of(error) != FailureKind.CONFLICT
-              || cause instanceof RetryTransactionException
-              || replayCount >= MAX_DEFERRING_REPLAY_COUNT;
+      replays.recordFailure(error, cause);
       rewind(target);
       return null;
     }
@@ -488,6 +481,7 @@ final class TransactionController {
       if (kind == FailureKind.INTERRUPTION && transaction != null && innermost != null) {
         innermost.releaseLocks();
       }
+      objects.getLocks().releaseTransactionLocks(savepoint.advisoryLockCount);
       // The engine's transaction stays open for ROLLBACK TO.
       discardCheckpoint();
       state = state.withSettingsOf(savepoint.state).withStatus(SessionState.Status.FAILED_BLOCK);
@@ -561,11 +555,7 @@ final class TransactionController {
   private void rewind(Checkpoint target) {
     restoreCheckpoint(target);
     batch.setPosition(target.stepPosition());
-    replayCount++;
-    if (replayCount > IMMEDIATE_REPLAY_COUNT) {
-      LockSupport.parkNanos(
-          ThreadLocalRandom.current().nextLong(TimeUnit.MILLISECONDS.toNanos(replayCount)));
-    }
+    replays.awaitReplay();
   }
 
   private @Nullable EngineTransaction detachTransaction() {
@@ -578,6 +568,7 @@ final class TransactionController {
   private void endTransaction(Settings settings) {
     admission.releasePermit();
     batch.setHoldsLocks(false);
+    objects.endTransaction();
     discardCheckpoint();
     state = SessionState.createIdle(settings.withNamesOf(state.settings()));
     unconfirmedStart = null;
@@ -587,8 +578,7 @@ final class TransactionController {
     initialSavepoint = null;
     hasLostSavepoints = false;
     abortError = null;
-    needsImmediateChecks = false;
-    replayCount = 0;
+    replays.reset();
   }
 
   private void discardCheckpoint() {

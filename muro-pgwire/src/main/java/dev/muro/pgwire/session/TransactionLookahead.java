@@ -78,6 +78,7 @@ final class TransactionLookahead {
   TransactionOptions predictOptions(
       ClientStatement first,
       PreparedStatement prepared,
+      boolean hasArgumentQuery,
       SessionState state,
       boolean needsImmediateChecks,
       @Nullable EngineTransaction previousAttempt) {
@@ -86,7 +87,8 @@ final class TransactionLookahead {
     isReadOnly = prepared.isReadOnly() && !hasUnpredictedWrite;
     searchPath = state.settings().getSearchPath();
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
-    statementCount = 1;
+    statementCount =
+        hasArgumentQuery || first.getSyntax() instanceof Statement.DeclareCursor ? 2 : 1;
     changesTimeout = false;
     hasFallibleStep = false;
     hasClose = false;
@@ -237,6 +239,10 @@ final class TransactionLookahead {
       case Statement.Reset reset -> scanSetting(reset.name(), null);
       // After an error, the client can continue from a savepoint with other statements.
       case Statement.Savepoint _ -> ending = Ending.OPEN;
+      case Statement.Execute execute ->
+          scanStatement(predictPrepared(objects.getExecutedStatement(execute)));
+      // A later EXECUTE may run a statement that does not exist yet.
+      case Statement.Prepare _ -> ending = Ending.OPEN;
       case Statement.SessionStatement _ -> {}
       case null -> {}
       default -> {

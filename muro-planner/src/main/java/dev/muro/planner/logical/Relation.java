@@ -5,6 +5,7 @@ import dev.muro.exec.plan.OrderKey;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.RowLimit;
 import dev.muro.sql.plan.JoinType;
+import dev.muro.types.LockWaitPolicy;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -24,6 +25,7 @@ public sealed interface Relation {
       TableDescriptor descriptor,
       String alias,
       boolean forUpdate,
+      LockWaitPolicy waitPolicy,
       int firstVariable,
       List<Expression> predicates)
       implements Relation {
@@ -51,7 +53,7 @@ public sealed interface Relation {
     public Table addPredicates(List<Expression> conjuncts) {
       List<Expression> all =
           Stream.concat(predicates.stream(), conjuncts.stream()).distinct().toList();
-      return new Table(descriptor, alias, forUpdate, firstVariable, all);
+      return new Table(descriptor, alias, forUpdate, waitPolicy, firstVariable, all);
     }
 
     @Override

@@ -82,7 +82,13 @@ public final class Variables {
   /** Creates consecutive variables for the columns and the storage key of {@code scan}. */
   Relation.Table createTable(LogicalPlan.Scan scan) {
     Relation.Table table =
-        new Relation.Table(scan.table(), scan.alias(), scan.forUpdate(), names.size(), List.of());
+        new Relation.Table(
+            scan.table(),
+            scan.alias(),
+            scan.forUpdate(),
+            scan.waitPolicy(),
+            names.size(),
+            List.of());
     int columnIndex = 0;
     for (ColumnDescriptor column : scan.table().columns()) {
       int variable = create(scan.alias() + "." + column.name(), column.type());

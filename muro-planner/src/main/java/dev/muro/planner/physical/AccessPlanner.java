@@ -108,7 +108,8 @@ final class AccessPlanner {
         table.descriptor(),
         table.toTableColumns(Expressions.combineConjuncts(filter)),
         outputs.stream().map(variable -> variable - table.firstVariable()).toList(),
-        table.forUpdate());
+        table.forUpdate(),
+        table.waitPolicy());
   }
 
   /**

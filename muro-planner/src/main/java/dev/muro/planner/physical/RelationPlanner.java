@@ -18,6 +18,7 @@ import dev.muro.types.expr.Expression.Comparison;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.LockFunctions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.LinkedHashMap;
@@ -141,7 +142,11 @@ final class RelationPlanner {
     // A recheck rarely rejects a row, so the limit still says how many rows to lock at first.
     Goal inputGoal =
         goal.order().isEmpty()
-                && filter.conjuncts().stream().allMatch(GatewayFunctions::isRowRecheck)
+                && filter.conjuncts().stream()
+                    .allMatch(
+                        conjunct ->
+                            GatewayFunctions.isRowRecheck(conjunct)
+                                || LockFunctions.locksRow(conjunct))
             ? goal.toEstimate()
             : Goal.NONE;
     Expression condition = Expressions.combineConjuncts(filter.conjuncts());

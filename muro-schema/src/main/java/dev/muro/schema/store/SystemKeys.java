@@ -34,6 +34,14 @@ public final class SystemKeys {
   public static final Span JOIN_TOKENS =
       new Span(createJoinTokenKey(Bytes.EMPTY), StorageKeys.createKey(1, Bytes.ofUtf8("join!")));
 
+  /** The queues of the advisory locks. */
+  public static final Span ADVISORY_LOCKS =
+      Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("advisory lock ")));
+
+  /** The leases under which nodes hold advisory locks. */
+  public static final Span ADVISORY_LEASES =
+      Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("advisory lease ")));
+
   /** By job, a catalog version whose key spaces must not be cleared. */
   static final Span CLEARING_HOLDS = Span.ofPrefix(StorageKeys.createKey(1, Bytes.ofUtf8("hold ")));
 

@@ -43,7 +43,11 @@ public final class RoutineScriptGenerator {
 
   private boolean isInFunction;
 
-  public RoutineScriptGenerator(long seed) {
+  /** Whether scripts also use prepared statements, cursors and explicit locks. */
+  private final boolean usesSessionObjects;
+
+  public RoutineScriptGenerator(long seed, boolean usesSessionObjects) {
+    this.usesSessionObjects = usesSessionObjects;
     choices = new Choices(seed);
   }
 
@@ -57,9 +61,18 @@ public final class RoutineScriptGenerator {
               .formatted(functionCount, generateSteps(2)));
     }
     isInFunction = false;
+    if (usesSessionObjects) {
+      requests.addAll(SessionObjectGenerator.SETUP);
+    }
     for (int index = 0; index < transactionCount; index++) {
       requests.addAll(generateTransaction());
       requests.add(STATE_QUERY);
+      if (usesSessionObjects) {
+        requests.add(SessionObjectGenerator.STATE_QUERY);
+      }
+    }
+    if (usesSessionObjects) {
+      requests.addAll(SessionObjectGenerator.CLEANUP);
     }
     requests.add(
         "DROP TABLE IF EXISTS drafts, notes, entries, accounts; DROP SEQUENCE numbers; DROP FUNCTION scale_amount, get_balance, count_entries, get_next_number, divide_balance"
@@ -105,6 +118,9 @@ public final class RoutineScriptGenerator {
   }
 
   private String generateStatement() {
+    if (usesSessionObjects && choices.nextBoolean(50)) {
+      return new SessionObjectGenerator(choices).generateStatement(generateKey(), generateValue());
+    }
     return switch (choices.nextInt(16)) {
       case 0, 1, 2 -> "SELECT " + generateCall();
       case 3 ->
@@ -176,6 +192,9 @@ public final class RoutineScriptGenerator {
   }
 
   private String generateStep(int depth) {
+    if (usesSessionObjects && choices.nextBoolean(25)) {
+      return new SessionObjectGenerator(choices).generateRoutineStep(generateKey());
+    }
     String addition = "total := (3 * total + coalesce(latest, 1)) % 97";
     return switch (choices.nextInt(depth == 0 ? 8 : 14)) {
       case 0 -> "PERFORM " + generateSideEffect();

@@ -1,5 +1,6 @@
 package dev.muro.sql.ast;
 
+import dev.muro.types.LockWaitPolicy;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -38,7 +39,7 @@ public record Query(
    *
    * @param tables the names after OF; empty means every table in FROM
    */
-  public record Locking(boolean exclusive, List<String> tables) {}
+  public record Locking(boolean exclusive, List<String> tables, LockWaitPolicy waitPolicy) {}
 
   /** The part of a query that produces rows. */
   public sealed interface Body {}

@@ -1,5 +1,7 @@
 package dev.muro.sql.ast;
 
+import dev.muro.catalog.access.Privilege;
+import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -81,6 +83,30 @@ public sealed interface Statement {
 
   /** EXPLAIN of a SELECT, INSERT, UPDATE or DELETE. */
   record Explain(boolean analyze, Statement statement) implements Statement {}
+
+  /** DECLARE of a cursor. It is bound as {@code query}. */
+  record DeclareCursor(
+      String name, boolean isBinary, boolean isScrollable, boolean isHoldable, Select query)
+      implements Statement {}
+
+  /** The arguments of an {@link Execute}, as one row of {@code types}. */
+  record EvaluateArguments(List<Expr> arguments, List<SqlType> types) implements Statement {}
+
+  /** What a mode of LOCK excludes: nothing, writers, or writers and locking readers. */
+  enum TableLockStrength {
+    NONE,
+    SHARED,
+    EXCLUSIVE
+  }
+
+  /**
+   * LOCK.
+   *
+   * @param privilege what the mode requires
+   */
+  record LockTables(
+      List<QualifiedName> names, TableLockStrength strength, Privilege privilege, boolean mayWait)
+      implements Statement {}
 
   /** DO with a {@code body} in PL/pgSQL. */
   record Do(String body) implements Statement {}
@@ -281,8 +307,31 @@ public sealed interface Statement {
    */
   record Discard(String target) implements SessionStatement {}
 
-  /** CLOSE ALL, which closes the portals of the protocol. */
-  record CloseAll() implements SessionStatement {}
+  /** CLOSE of a cursor or portal. A null {@code name} means all. */
+  record Close(@Nullable String name) implements SessionStatement {}
+
+  /** How FETCH and MOVE use their count. */
+  enum FetchDirection {
+    FORWARD,
+    ABSOLUTE,
+    RELATIVE
+  }
+
+  /**
+   * FETCH, or MOVE unless {@code returnsRows}. BACKWARD is FORWARD with a negative {@code count}.
+   */
+  record Fetch(String cursorName, FetchDirection direction, long count, boolean returnsRows)
+      implements SessionStatement {}
+
+  /**
+   * PREPARE of the statement {@code sql}.
+   *
+   * @param typeNames the text of each declared parameter type
+   */
+  record Prepare(String name, List<String> typeNames, String sql) implements SessionStatement {}
+
+  /** EXECUTE of a prepared statement. */
+  record Execute(String name, List<Expr> arguments) implements SessionStatement {}
 
   /** UNLISTEN *, which has no effect because no session can listen. */
   record UnlistenAll() implements SessionStatement {}

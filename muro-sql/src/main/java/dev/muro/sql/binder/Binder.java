@@ -164,6 +164,10 @@ public final class Binder {
               context.getParameterTypes(),
               List.of());
       case Statement.Call call -> new RoutineCallBinder(context).bindCallStatement(call);
+      case Statement.DeclareCursor cursor -> bindStatement(cursor.query(), context);
+      case Statement.EvaluateArguments arguments ->
+          new UtilityBinder(context).bindArguments(arguments);
+      case Statement.LockTables lock -> new UtilityBinder(context).bindLock(lock);
       case Statement.Do block -> new RoutineCallBinder(context).bindBlock(block);
       case Statement.SessionStatement _ ->
           throw new IllegalArgumentException("statement needs no binding: " + statement);

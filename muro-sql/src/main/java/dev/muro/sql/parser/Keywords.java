@@ -10,8 +10,8 @@ final class Keywords {
   private static final Set<String> UNSUPPORTED_STATEMENTS =
       Identifiers.splitWords(
           """
-          checkpoint close cluster declare execute fetch grant
-          import listen load lock merge move notify prepare reassign refresh reindex revoke
+          checkpoint cluster grant
+          import listen load merge notify reassign refresh reindex revoke
           security unlisten
           """);
 

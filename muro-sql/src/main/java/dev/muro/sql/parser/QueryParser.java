@@ -9,6 +9,7 @@ import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Query.SetOperator;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.LockWaitPolicy;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiFunction;
@@ -136,9 +137,13 @@ final class QueryParser {
     }
     List<String> tables =
         tokens.accept("of") ? tokens.parseList(tokens::parseIdentifier) : List.of();
-    tokens.rejectUnsupported("nowait");
-    tokens.rejectUnsupported("skip", "locked");
-    return new Query.Locking(exclusive, tables);
+    LockWaitPolicy waitPolicy = LockWaitPolicy.WAIT;
+    if (tokens.accept("nowait")) {
+      waitPolicy = LockWaitPolicy.NOWAIT;
+    } else if (tokens.accept("skip", "locked")) {
+      waitPolicy = LockWaitPolicy.SKIP_LOCKED;
+    }
+    return new Query.Locking(exclusive, tables, waitPolicy);
   }
 
   private Query.Body parseUnion() {

@@ -147,6 +147,7 @@ final class RoutineNames {
           Statement.Insert _,
           Statement.Update _,
           Statement.Delete _,
+          Statement.LockTables _,
           Statement.Call _ ->
           createSql(statement, hasSubquery(selected));
       default ->

@@ -5,7 +5,9 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.Token.Kind;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SessionValues;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Parses transaction control and session settings, each after its first keyword. */
@@ -162,6 +164,31 @@ final class SessionParser {
       name.append('.').append(tokens.parseIdentifier());
     }
     return name.toString().toLowerCase(Locale.ROOT);
+  }
+
+  Statement parsePrepare(Supplier<Statement> targetParser) {
+    if (tokens.isAt("transaction") && tokens.peek(1).kind() == Kind.STRING) {
+      throw SqlErrors.createUnsupported("prepared transaction");
+    }
+    String name = tokens.parseIdentifier();
+    List<String> typeNames =
+        tokens.isAt("(")
+            ? tokens.parseParenthesizedList(() -> captureText(() -> TypeParser.parseType(tokens)))
+            : List.of();
+    tokens.expect("as");
+    return new Statement.Prepare(name, typeNames, captureText(targetParser));
+  }
+
+  private String captureText(Supplier<?> parser) {
+    int start = tokens.getPosition();
+    var _ = parser.get();
+    return tokens.getTextSince(start).sql();
+  }
+
+  Statement parseExecute(ExpressionParser expressions) {
+    return new Statement.Execute(
+        tokens.parseIdentifier(),
+        tokens.isAt("(") ? tokens.parseParenthesizedList(expressions::parseExpression) : List.of());
   }
 
   Statement parseDeallocate() {

@@ -109,8 +109,12 @@ public final class SqlParser {
       case "show" -> session.parseShow();
       case "deallocate" -> session.parseDeallocate();
       case "discard" -> session.parseDiscard();
-      case String word when word.equals("close") && tokens.accept("all") ->
-          new Statement.CloseAll();
+      case "close" -> new Statement.Close(tokens.accept("all") ? null : tokens.parseIdentifier());
+      case "declare" -> new CursorParser(tokens, queries).parseDeclare();
+      case "fetch", "move" -> new CursorParser(tokens, queries).parseFetch(first.is("fetch"));
+      case "prepare" -> session.parsePrepare(this::parseExplainable);
+      case "execute" -> session.parseExecute(queries.getExpressionParser());
+      case "lock" -> new LockParser(tokens).parseLock();
       case String word when word.equals("unlisten") && tokens.accept("*") ->
           new Statement.UnlistenAll();
       default ->

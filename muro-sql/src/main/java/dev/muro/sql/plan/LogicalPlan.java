@@ -1,6 +1,7 @@
 package dev.muro.sql.plan;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.types.LockWaitPolicy;
 import dev.muro.types.SqlType;
 import dev.muro.types.aggregate.AggregateCall;
 import dev.muro.types.expr.Expression;
@@ -26,7 +27,8 @@ public sealed interface LogicalPlan {
    * @param alias the name to print in EXPLAIN
    * @param forUpdate whether the rows are read under exclusive locks
    */
-  record Scan(TableDescriptor table, String alias, boolean forUpdate) implements LogicalPlan {
+  record Scan(TableDescriptor table, String alias, boolean forUpdate, LockWaitPolicy waitPolicy)
+      implements LogicalPlan {
     @Override
     public List<SqlType> outputTypes() {
       List<SqlType> types = new ArrayList<>();

@@ -93,7 +93,7 @@ class SqlParserTest {
           SELECT rank() OVER (ROWS 1 PRECEDING EXCLUDE TIES)      | EXCLUDE
           WITH RECURSIVE x AS (SELECT 1) CYCLE a SET b SELECT 1   | CYCLE
           MERGE INTO t USING u ON true                            | MERGE
-          SELECT * FROM t FOR UPDATE SKIP LOCKED                  | SKIP LOCKED
+          SELECT * FROM t FETCH FIRST ROW WITH TIES               | WITH TIES
           CREATE TABLE t (a int REFERENCES u ON DELETE CASCADE)   | ON DELETE CASCADE
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE
           CREATE INDEX ON t (a) INCLUDE (b)                       | INCLUDE

@@ -47,6 +47,13 @@ public record TableScan(
     return new TableScan(table, table.getClusteredIndex(), allColumns, false, forUpdate);
   }
 
+  /** Returns the row that now has the storage key of {@code row}, or null. */
+  public @Nullable Object @Nullable [] rereadRow(TableReader reader, @Nullable Object[] row) {
+    return reader
+        .readRows(this, List.of(new KeyValue(Bytes.EMPTY, IndexKeys.getSuffix(row))), false)
+        .getFirst();
+  }
+
   public TableScan withSlices(SliceRange range) {
     return new TableScan(table, index, projection, reverse, forUpdate, range);
   }

@@ -247,4 +247,21 @@ public interface KvTransaction extends LockingReader {
   default @Nullable DeferredWrites beginDeferredWrites() {
     return null;
   }
+
+  /**
+   * Opens a fresh snapshot of {@code spans} for {@link ReadMode.Unvalidated}. The caller closes it.
+   */
+  default CompletableFuture<KvSnapshot> openUnvalidatedSnapshot(List<Span> spans) {
+    throw new UnsupportedOperationException(
+        "the transaction " + this + " has no unvalidated reads");
+  }
+
+  /** Runs {@code scans} for their locks. Unlike a read, it ignores this transaction's writes. */
+  default CompletableFuture<List<ReadResult>> lockSpans(
+      List<ReadRequest> scans, boolean isExclusive, ReadMode mode) {
+    return read(scans, isExclusive, mode);
+  }
+
+  /** Gives up all locks, as after a wound. The commit validates the reads that they protected. */
+  default void releaseLocks() {}
 }

@@ -14,6 +14,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -92,14 +93,17 @@ final class LockingSession {
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
+    return read(requests, exclusive, ReadMode.DEFAULT);
+  }
+
+  CompletableFuture<List<ReadResult>> read(
+      List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
     if (!checksOnly) {
       reservations.recordRead();
     }
     return enqueueRead(
         () ->
-            (speculates
-                    ? readSpeculatively(new EarlyReads.Round(requests, exclusive))
-                    : startRead(requests, exclusive))
+            readRound(requests, exclusive, mode)
                 .thenApply(
                     results -> {
                       readSet.recordScanSizes(requests, results);
@@ -142,6 +146,10 @@ final class LockingSession {
 
   CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     return enqueueRead(() -> snapshot.share(spans));
+  }
+
+  CompletableFuture<KvSnapshot> openUnvalidatedSnapshot(List<Span> spans) {
+    return snapshot.openFresh(spans).thenApply(KvSnapshot.class::cast);
   }
 
   CompletableFuture<ReadResult> peekValue(Bytes key) {
@@ -383,6 +391,17 @@ final class LockingSession {
             requireNonNull(readSet.findSpeculativeRead()).range().start()));
   }
 
+  private CompletableFuture<List<ReadResult>> readRound(
+      List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
+    if (mode instanceof ReadMode.NoWait) {
+      return ReadFanOut.readAll(
+          gateway.node(), requests, (route, reads, _) -> readGroup(route, reads, exclusive, false));
+    }
+    return speculates
+        ? readSpeculatively(new EarlyReads.Round(requests, exclusive))
+        : startRead(requests, exclusive);
+  }
+
   private CompletableFuture<List<ReadResult>> readSpeculatively(EarlyReads.Round round) {
     return earlyReads
         .readRounds(early -> startRead(early.requests(), early.exclusive()))
@@ -417,8 +436,9 @@ final class LockingSession {
                         && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
   }
 
-  private Request.LockedRead.Mode chooseExclusiveMode(List<ReadRequest> reads) {
+  private Request.LockedRead.Mode chooseExclusiveMode(List<ReadRequest> reads, boolean mayWait) {
     if (!speculates
+        || !mayWait
         || readSet.listReads().size() + reads.size() > MAX_CHAINED_READ_COUNT
         || hasManyReads()
         || !reads.stream().allMatch(ReadRequest.Get.class::isInstance)) {
@@ -468,6 +488,11 @@ final class LockingSession {
 
   private CompletableFuture<List<ReadResult>> readGroup(
       GroupRoute route, List<ReadRequest> reads, boolean exclusive) {
+    return readGroup(route, reads, exclusive, true);
+  }
+
+  private CompletableFuture<List<ReadResult>> readGroup(
+      GroupRoute route, List<ReadRequest> reads, boolean exclusive, boolean mayWait) {
     BooleanSupplier isUnnecessary = watchRunningRead();
     if (isUnnecessary.getAsBoolean()) {
       return CompletableFuture.failedFuture(createCancellation());
@@ -483,8 +508,8 @@ final class LockingSession {
         new Request.LockedRead(
             group,
             owner.getSchemaVersion(),
-            owner.getContender(),
-            exclusive ? chooseExclusiveMode(reads) : Request.LockedRead.Mode.SHARED,
+            mayWait ? owner.getContender() : owner.getContender().withoutWaiting(),
+            exclusive ? chooseExclusiveMode(reads, mayWait) : Request.LockedRead.Mode.SHARED,
             reads,
             coveringSpans);
     return gateway

@@ -15,6 +15,7 @@ import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -85,44 +86,47 @@ final class Transaction implements KvTransaction {
 
   @Override
   public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-    return startRead(requests, false, null);
+    return startRead(requests, false, ReadMode.DEFAULT, null);
+  }
+
+  @Override
+  public CompletableFuture<List<ReadResult>> read(
+      List<ReadRequest> requests, boolean isExclusive, ReadMode mode) {
+    return startRead(requests, isExclusive, mode, null);
   }
 
   @Override
   public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
-    return startRead(requests, true, null);
+    return startRead(requests, true, ReadMode.DEFAULT, null);
   }
 
-  private CompletableFuture<List<ReadResult>> startRead(
-      List<ReadRequest> requests, boolean exclusive, @Nullable HiddenWrites hidden) {
+  @Override
+  public CompletableFuture<List<ReadResult>> lockSpans(
+      List<ReadRequest> scans, boolean isExclusive, ReadMode mode) {
+    started = true;
+    checkNotEnded();
+    return submitRead(() -> session.read(scans, isExclusive, mode));
+  }
+
+  @Override
+  public CompletableFuture<KvSnapshot> openUnvalidatedSnapshot(List<Span> spans) {
+    return gateway.submit(() -> session.openUnvalidatedSnapshot(spans));
+  }
+
+  @Override
+  public void releaseLocks() {
+    Futures.await(runOnLoop(owner::releaseLocks));
+  }
+
+  CompletableFuture<List<ReadResult>> startRead(
+      List<ReadRequest> requests, boolean exclusive, ReadMode mode, @Nullable HiddenWrites hidden) {
     buffer.reserveReads(requests.size());
-    return readThroughBuffer(requests, exclusive, hidden);
+    return readThroughBuffer(requests, exclusive, mode, hidden);
   }
 
   @Override
   public StatementSnapshot openStatementSnapshot(List<Span> spans) {
-    HiddenWrites hidden = buffer.openSnapshot(spans);
-    return new StatementSnapshot() {
-      @Override
-      public CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {
-        return startRead(requests, false, hidden);
-      }
-
-      @Override
-      public CompletableFuture<List<ReadResult>> readForUpdate(List<ReadRequest> requests) {
-        return startRead(requests, true, hidden);
-      }
-
-      @Override
-      public List<Span> partitionScan(Span span) {
-        return Transaction.this.partitionScan(span);
-      }
-
-      @Override
-      public void close() {
-        buffer.closeSnapshot(hidden);
-      }
-    };
+    return new BufferSnapshot(this, buffer, buffer.openSnapshot(spans));
   }
 
   @Override
@@ -548,7 +552,7 @@ final class Transaction implements KvTransaction {
   }
 
   private CompletableFuture<List<ReadResult>> readThroughBuffer(
-      List<ReadRequest> requests, boolean exclusive, @Nullable HiddenWrites hidden) {
+      List<ReadRequest> requests, boolean exclusive, ReadMode mode, @Nullable HiddenWrites hidden) {
     started = true;
     if (ended.get()) {
       return CompletableFuture.failedFuture(LockingSession.createCancellation());
@@ -559,17 +563,20 @@ final class Transaction implements KvTransaction {
       return submitRead(
           () ->
               applyOperations(transformedKeys)
-                  .thenCompose(_ -> readThroughBuffer(all, exclusive, hidden)));
+                  .thenCompose(_ -> readThroughBuffer(all, exclusive, mode, hidden)));
     }
     BufferedRound round = new BufferedRound(all, buffer, hidden);
     List<ReadRequest> remote = round.getRemoteRequests();
     if (remote.isEmpty()) {
       return CompletableFuture.completedFuture(round.mergeResults(List.of()));
     }
+    if (mode instanceof ReadMode.Unvalidated(KvSnapshot snapshot)) {
+      return snapshot.read(remote).thenApply(round::mergeResults);
+    }
     return submitRead(
         () ->
             session
-                .read(remote, exclusive)
+                .read(remote, exclusive, mode)
                 .thenApply(
                     results -> {
                       buffer.getValueSizes().recordResults(results);

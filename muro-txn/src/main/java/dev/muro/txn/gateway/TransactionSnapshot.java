@@ -1,6 +1,7 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
@@ -31,17 +32,21 @@ final class TransactionSnapshot {
         || (opened.isCompletedExceptionally()
             && opened.exceptionNow() instanceof GroupUnavailableException)) {
       owner.assignPriority();
-      opened =
-          new SnapshotOpener(gateway)
-              .openFresh(owner.getSchemaVersion(), List.of(Span.ALL))
-              .thenApply(
-                  fresh -> {
-                    FixedSnapshot snapshot = fresh.raiseTimestamp(readSet.getNewestTimestamp());
-                    snapshot.register();
-                    return snapshot;
-                  });
+      opened = openFresh(List.of(Span.ALL));
     }
     return opened;
+  }
+
+  /** Opens a snapshot of {@code spans} that has every version that the transaction has read. */
+  CompletableFuture<FixedSnapshot> openFresh(List<Span> spans) {
+    return new SnapshotOpener(gateway)
+        .openFresh(owner.getSchemaVersion(), SpanSets.normalize(spans))
+        .thenApply(
+            fresh -> {
+              FixedSnapshot snapshot = fresh.raiseTimestamp(readSet.getNewestTimestamp());
+              snapshot.register();
+              return snapshot;
+            });
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests) {

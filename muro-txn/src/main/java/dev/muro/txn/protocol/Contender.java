@@ -31,6 +31,13 @@ public record Contender(
     this(id, priority, NO_TIMEOUT);
   }
 
+  /**
+   * Returns this contender with the shortest timeout that still respects the locks that it holds.
+   */
+  public Contender withoutWaiting() {
+    return new Contender(id, priority, 1, savepointNumber);
+  }
+
   @Override
   public int compareTo(Contender other) {
     return ORDER.compare(this, other);

@@ -81,6 +81,7 @@ public final class GatewayFunctions {
   private GatewayFunctions() {}
 
   static void register(FunctionList functions) {
+    LockFunctions.register(functions);
     functions.addVolatile("nextval", List.of(TEXT), INT8, GatewayFunctions::takeNextValue);
     functions.addVolatile("setval", List.of(TEXT, INT8), INT8, GatewayFunctions::setSequenceValue);
     functions.addVolatile(
@@ -161,6 +162,7 @@ public final class GatewayFunctions {
   public static boolean isGatewayFunction(String name) {
     return SEQUENCE_FUNCTION_NAMES.contains(name)
         || OTHER_NAMES.contains(name)
+        || LockFunctions.isLockFunction(name)
         || PrivilegeFunctions.NAMES.contains(name);
   }
 
@@ -222,8 +224,11 @@ public final class GatewayFunctions {
    */
   public static boolean hasSideEffects(Expression expression) {
     return Expressions.containsNode(
-        expression,
-        node -> node instanceof Expression.Call call && SIDE_EFFECT_NAMES.contains(call.getName()));
+        expression, node -> node instanceof Expression.Call call && hasSideEffects(call.getName()));
+  }
+
+  private static boolean hasSideEffects(String functionName) {
+    return SIDE_EFFECT_NAMES.contains(functionName) || LockFunctions.isLockFunction(functionName);
   }
 
   /**
@@ -234,7 +239,7 @@ public final class GatewayFunctions {
         expression,
         node ->
             node instanceof Expression.Call call
-                && SIDE_EFFECT_NAMES.contains(call.getName())
+                && hasSideEffects(call.getName())
                 && !Set.of("nextval", "currval", "lastval").contains(call.getName()));
   }
 
@@ -298,7 +303,7 @@ public final class GatewayFunctions {
         : new MuroException(SqlState.UNDEFINED_TABLE, "relation \"" + text + "\" does not exist");
   }
 
-  private static boolean hasCall(Expression expression, String signaturePrefix) {
+  static boolean hasCall(Expression expression, String signaturePrefix) {
     return Expressions.containsNode(
         expression,
         node ->

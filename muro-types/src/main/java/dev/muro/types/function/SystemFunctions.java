@@ -72,8 +72,7 @@ final class SystemFunctions {
             (Boolean) values[1]
                 ? findSetting((String) values[0], context)
                 : getSetting((String) values[0], context));
-    // Connection pools call it. No session can hold an advisory lock.
-    functions.addVolatile("pg_advisory_unlock_all", List.of(), TypeKind.VOID, (_, _) -> "");
+
     functions.addVolatile("gen_random_uuid", List.of(), TypeKind.UUID, (_, _) -> UUID.randomUUID());
     for (TypeKind kind : TypeKind.values()) {
       if (kind != TypeKind.UNKNOWN && kind.isComparable() && !kind.isPseudoType()) {

@@ -55,7 +55,8 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
     }
   }
 
-  private final TaskContext context;
+  private final MemoryAccount account;
+  private final Runnable checkpoint;
   private final MemoryReservation memory;
   private final int positionCount;
 
@@ -76,9 +77,15 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
 
   /** Creates a list that is read efficiently at {@code positionCount} moving positions. */
   public SpillingRowList(TaskContext context, int positionCount) {
-    this.context = context;
+    this(context.memory(), context::checkpoint, positionCount);
+  }
+
+  /** As above, outside a task. {@code checkpoint} runs before each read of the file. */
+  public SpillingRowList(MemoryAccount account, Runnable checkpoint, int positionCount) {
+    this.account = account;
+    this.checkpoint = checkpoint;
     this.positionCount = positionCount;
-    this.memory = new MemoryReservation(context.memory());
+    this.memory = new MemoryReservation(account);
   }
 
   @Override
@@ -95,14 +102,13 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
     }
     long rowBytes = MemoryAccount.estimateRowBytes(row);
     if (file == null && !memory.tryResize(head.heapBytes + rowBytes)) {
-      file = new TemporaryFile(context.memory().getPool());
-      context.memory().addResource(this);
+      file = new TemporaryFile(account.getPool());
+      account.addResource(this);
       tail = new Page(size());
     }
     tail.rows.add(row);
     tail.heapBytes += rowBytes;
-    if (file != null
-        && (tail.heapBytes >= PAGE_BYTES || context.memory().getPool().forcesSpills())) {
+    if (file != null && (tail.heapBytes >= PAGE_BYTES || account.getPool().forcesSpills())) {
       writeTail(file);
     }
     return true;
@@ -131,7 +137,7 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
   @Override
   public void close() {
     if (file != null) {
-      context.memory().removeResource(this);
+      account.removeResource(this);
       file.close();
     }
   }
@@ -159,7 +165,7 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
     }
     // A position at the end of a page also needs the next one.
     while (cachedPages.size() >= 2 * positionCount
-        || cachedBytes > context.memory().getPool().getTaskShareBytes() / CACHE_SHARE_DIVISOR) {
+        || cachedBytes > account.getPool().getTaskShareBytes() / CACHE_SHARE_DIVISOR) {
       cachedBytes -= cachedPages.removeFirst().heapBytes;
     }
     Page page = readPage(requireNonNull(extents.floorEntry(index)));
@@ -170,7 +176,7 @@ public final class SpillingRowList extends AbstractList<@Nullable Object[]>
   }
 
   private Page readPage(Map.Entry<Integer, TemporaryFile.Extent> entry) {
-    context.checkpoint();
+    checkpoint.run();
     updateReservation(entry.getValue().length());
     byte[] data = new byte[entry.getValue().length()];
     requireNonNull(file).readBytes(entry.getValue(), data);

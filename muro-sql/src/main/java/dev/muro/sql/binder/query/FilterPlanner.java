@@ -18,6 +18,13 @@ import java.util.function.Predicate;
  */
 record FilterPlanner(BindContext context) {
   Relation applyConjuncts(Relation input, List<Expression> conjuncts) {
+    for (Expression conjunct : conjuncts) {
+      Relation matches = new DequeuePlanner(context).tryApplyConjunct(input, conjunct);
+      if (matches != null) {
+        return applyConjuncts(
+            matches, conjuncts.stream().filter(other -> !other.equals(conjunct)).toList());
+      }
+    }
     if (!context.getRoutineUsage().needsGateway()
         || !(LogicalPlans.isVolatile(input.plan()) || context.hasStatePerEvaluation(conjuncts))) {
       return applySubqueriesLast(input, conjuncts);

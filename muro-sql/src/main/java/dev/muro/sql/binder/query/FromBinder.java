@@ -26,6 +26,7 @@ import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.LockWaitPolicy;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.ComparisonOperator;
@@ -35,6 +36,7 @@ import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CastContext;
+import dev.muro.types.function.LockFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
@@ -162,8 +164,17 @@ public final class FromBinder {
     }
     TableDescriptor table = context.getNames().resolveTable(item.name());
     context.recordFromItem(item, alias, table);
-    Source source = bindTable(table, alias, lock != null && lock.exclusive());
-    if (lock != null) {
+    Source source =
+        lock == null
+            ? bindTable(table, alias, false)
+            : bindTable(table, alias, lock.exclusive(), lock.waitPolicy());
+    if (lock != null && lock.waitPolicy() == LockWaitPolicy.SKIP_LOCKED) {
+      context
+          .getLockedRows()
+          .addLockCall(
+              LockFunctions.buildRowLock(
+                  table.id(), lock.exclusive(), source.relation().columns()));
+    } else if (lock != null) {
       context
           .getLockedRows()
           .addKey(
@@ -176,10 +187,19 @@ public final class FromBinder {
   /** Returns a scan of {@code table}, whose scope omits the hidden columns and the storage key. */
   public Source bindTable(
       TableDescriptor table, FromItem.@Nullable Alias tableAlias, boolean forUpdate) {
+    return bindTable(table, tableAlias, forUpdate, LockWaitPolicy.WAIT);
+  }
+
+  private Source bindTable(
+      TableDescriptor table,
+      FromItem.@Nullable Alias tableAlias,
+      boolean forUpdate,
+      LockWaitPolicy waitPolicy) {
     context.getNamedRelations().add(table.name());
     context.getUnsupportedColumns().recordTable();
     FromItem.Alias alias = getAlias(tableAlias, table.name());
-    Relation scan = context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate));
+    Relation scan =
+        context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate, waitPolicy));
     context.getColumnSources().addRelation(table.name(), scan.columns());
     List<ColumnReference> columns = new ArrayList<>();
     List<String> names = new ArrayList<>();
@@ -227,7 +247,7 @@ public final class FromBinder {
     Query query = item.query();
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
-      Query.Locking inherited = new Query.Locking(lock.exclusive(), List.of());
+      Query.Locking inherited = new Query.Locking(lock.exclusive(), List.of(), lock.waitPolicy());
       query =
           new Query(
               query.with(),

@@ -1,5 +1,6 @@
 package dev.muro.sql.binder.query;
 
+import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.routine.RoutineUsage;
 import dev.muro.types.expr.Expression;
@@ -13,6 +14,9 @@ public final class LockedRows {
   private record Key(int tableId, List<ColumnReference> columns) {}
 
   private final List<Key> keys = new ArrayList<>(0);
+
+  /** The conditions of SKIP LOCKED that no query block has taken yet. */
+  private final List<Expression> lockCalls = new ArrayList<>(0);
 
   private final RoutineUsage usage;
 
@@ -53,6 +57,26 @@ public final class LockedRows {
       start += key.columns().size();
     }
     return rows;
+  }
+
+  void addLockCall(Expression call) {
+    usage.recordGatewayCall(call);
+    lockCalls.add(call);
+  }
+
+  /** Returns {@code block}, which with SKIP LOCKED locks its rows between ORDER BY and LIMIT. */
+  QueryBlock applyLockCalls(QueryBlock block, BlockPlanner planner) {
+    List<Expression> calls =
+        lockCalls.stream()
+            .filter(
+                call ->
+                    block.from().columns().containsAll(BindContext.collectColumns(List.of(call))))
+            .toList();
+    lockCalls.removeAll(calls);
+    return calls.isEmpty()
+        ? block
+        : QueryBinder.selectAll(
+            block.firstColumnId(), planner.planBlock(block, calls), block.getOutputNames());
   }
 
   private List<Key> findKeys(Relation rows) {

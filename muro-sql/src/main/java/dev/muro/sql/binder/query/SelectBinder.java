@@ -97,8 +97,18 @@ public final class SelectBinder {
       requireKeysInOutputs(orderKeys, outputs);
     }
     Ordering ordering = bindOrdering(orderKeys, distinctOn, query, outer);
-    return new QueryBlock(
-        firstColumnId, from.relation(), where, grouping, outputs, select.distinct(), ordering);
+    return context
+        .getLockedRows()
+        .applyLockCalls(
+            new QueryBlock(
+                firstColumnId,
+                from.relation(),
+                where,
+                grouping,
+                outputs,
+                select.distinct(),
+                ordering),
+            new BlockPlanner(context));
   }
 
   /**

@@ -440,8 +440,7 @@ final class SubqueryPlanner {
     relation = relation.join(type, right, Expressions.combineConjuncts(conditions));
   }
 
-  private List<Expression> buildEqualities(
-      List<Expression> left, List<? extends Expression> right) {
+  List<Expression> buildEqualities(List<Expression> left, List<? extends Expression> right) {
     List<Expression> equalities = new ArrayList<>();
     for (int i = 0; i < left.size(); i++) {
       equalities.add(builder.buildComparison(ComparisonOperator.EQUAL, left.get(i), right.get(i)));

@@ -71,6 +71,10 @@ public final class RoutineUsage {
     resolver.addDependency(Dependency.of(table));
   }
 
+  public void recordTableLock() {
+    sharesLocks = true;
+  }
+
   public void recordLockingClause(boolean exclusive) {
     hasLockingClause = true;
     sharesLocks |= !exclusive;
@@ -122,7 +126,7 @@ public final class RoutineUsage {
     if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName)) {
       SystemCatalogBinder.SCHEMA_TABLES.forEach(this::recordCatalogRead);
     }
-    boolean hasForShare = words.containsAll(List.of("for", "share"));
+    boolean hasForShare = words.containsAll(List.of("for", "share")) || words.contains("lock");
     sharesLocks |= hasForShare;
     boolean writes =
         routine.volatility() == Volatility.VOLATILE

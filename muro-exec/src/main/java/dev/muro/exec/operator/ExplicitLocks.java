@@ -1,0 +1,129 @@
+package dev.muro.exec.operator;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.exec.operator.memory.TaskResource;
+import dev.muro.table.read.TableReader;
+import dev.muro.table.read.TableScan;
+import dev.muro.txn.api.KvReader;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.LockingReader;
+import dev.muro.txn.api.ReadMode;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.types.ExplicitLockAccess;
+import dev.muro.types.LockWaitPolicy;
+import dev.muro.types.RowCodec;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Implements LOCK, NOWAIT and SKIP LOCKED for one execution of a statement. */
+public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
+  private final Catalog catalog;
+  private final KvTransaction transaction;
+  private final LockingReader statementReader;
+  private final Function<KvReader, TableReader> readerFactory;
+  private final Supplier<KvSnapshot> snapshotOpener;
+  private final Runnable refusalListener;
+
+  /** The source of the candidates of SKIP LOCKED. Null until the first is read. */
+  private @Nullable KvSnapshot snapshot;
+
+  /**
+   * Creates the locks of a statement whose operators read {@code statementReader}.
+   *
+   * @param refusalListener runs before NOWAIT fails with 55P03
+   */
+  public ExplicitLocks(
+      Catalog catalog,
+      KvTransaction transaction,
+      LockingReader statementReader,
+      Function<KvReader, TableReader> readerFactory,
+      Supplier<KvSnapshot> snapshotOpener,
+      Runnable refusalListener) {
+    this.catalog = catalog;
+    this.transaction = transaction;
+    this.statementReader = statementReader;
+    this.readerFactory = readerFactory;
+    this.snapshotOpener = snapshotOpener;
+    this.refusalListener = refusalListener;
+  }
+
+  TableReader createReader(LockWaitPolicy waitPolicy) {
+    if (waitPolicy == LockWaitPolicy.NOWAIT) {
+      return readerFactory.apply(
+          LockingReader.of(
+              (requests, isExclusive) ->
+                  CompletableFuture.completedFuture(readWithoutWaiting(requests, isExclusive))));
+    }
+    if (snapshot == null) {
+      snapshot = snapshotOpener.get();
+    }
+    ReadMode mode = new ReadMode.Unvalidated(snapshot);
+    return readerFactory.apply(
+        LockingReader.of((requests, _) -> statementReader.read(requests, false, mode)));
+  }
+
+  @Override
+  public boolean tryLockRow(int tableId, boolean isExclusive, @Nullable Object[] row) {
+    TableReader reader =
+        readerFactory.apply(
+            LockingReader.of(
+                (requests, _) -> transaction.read(requests, isExclusive, ReadMode.NO_WAIT)));
+    try {
+      @Nullable Object[] locked =
+          TableScan.ofWholeRows(catalog.getTable(tableId), isExclusive).rereadRow(reader, row);
+      // A row that has changed was locked at some time during the statement.
+      return locked != null && RowCodec.encode(locked).equals(RowCodec.encode(row));
+    } catch (MuroException error) {
+      if (error.getSqlState() != SqlState.LOCK_NOT_AVAILABLE) {
+        throw error;
+      }
+      return false;
+    }
+  }
+
+  @Override
+  public void lockTable(int tableId, boolean isExclusive, boolean mayWait) {
+    // A scan locks its whole span in one group, however few rows it returns.
+    List<ReadRequest> scans =
+        catalog.getTable(tableId).listSpans().stream()
+            .flatMap(span -> transaction.partitionScan(span).stream())
+            .<ReadRequest>map(span -> new ReadRequest.Scan(span, false, 1, 1))
+            .toList();
+    awaitLocks(
+        transaction.lockSpans(scans, isExclusive, mayWait ? ReadMode.DEFAULT : ReadMode.NO_WAIT),
+        mayWait);
+  }
+
+  private List<ReadResult> readWithoutWaiting(List<ReadRequest> requests, boolean isExclusive) {
+    return awaitLocks(statementReader.read(requests, isExclusive, ReadMode.NO_WAIT), false);
+  }
+
+  private List<ReadResult> awaitLocks(
+      CompletableFuture<List<ReadResult>> results, boolean mayWait) {
+    try {
+      return Futures.await(results);
+    } catch (MuroException error) {
+      if (mayWait || error.getSqlState() != SqlState.LOCK_NOT_AVAILABLE) {
+        throw error;
+      }
+      refusalListener.run();
+      throw new MuroException(
+          SqlState.LOCK_NOT_AVAILABLE, "could not obtain lock without waiting", error);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (snapshot != null) {
+      snapshot.close();
+    }
+  }
+}

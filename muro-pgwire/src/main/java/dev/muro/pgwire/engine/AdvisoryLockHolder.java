@@ -1,0 +1,23 @@
+package dev.muro.pgwire.engine;
+
+import dev.muro.common.Bytes;
+import dev.muro.types.AdvisoryLock;
+import java.util.Collection;
+import java.util.Set;
+
+/** One session's identity among the cluster's advisory locks. Used by one thread; methods block. */
+public interface AdvisoryLockHolder {
+  /**
+   * Acquires {@code lock}, which this holder does not have. Fails with 40P01, 55P03 or 57P03.
+   *
+   * @param longWaitListener runs once if the wait outlasts the deadlock timeout
+   * @return false if that needs a wait, unless {@code mayWait}
+   */
+  boolean acquireLock(AdvisoryLock lock, boolean mayWait, Runnable longWaitListener);
+
+  /** Releases {@code locks}. It never fails: after an error, the node completes the release. */
+  void releaseLocks(Collection<AdvisoryLock> locks);
+
+  /** Returns the keys that exist for as long as no other session can take this holder's locks. */
+  Set<Bytes> listFenceKeys();
+}

@@ -1,0 +1,206 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.server.differential.SqlClient;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Tests advisory locks, LOCK, NOWAIT and SKIP LOCKED between sessions at different nodes. */
+class ExplicitLockTest extends ClusterTestBase {
+  private static final String NEXT_JOB =
+      "SELECT id FROM jobs WHERE run_count = 0 ORDER BY id LIMIT 1 FOR UPDATE SKIP LOCKED";
+  private static final List<String> DEQUEUE_STATEMENTS =
+      Stream.of(
+              "UPDATE jobs SET run_count = run_count + 1 WHERE id = (%s) RETURNING id",
+              "UPDATE jobs SET run_count = run_count + 1 WHERE id IN (%s) RETURNING id",
+              "UPDATE jobs SET run_count = run_count + 1 WHERE id = ANY (ARRAY(%s)) RETURNING id",
+              "WITH n AS (%s) UPDATE jobs SET run_count = run_count + 1 FROM n WHERE jobs.id = n.id RETURNING n.id",
+              "WITH n AS (%s) UPDATE jobs SET run_count = run_count + 1 WHERE id IN (SELECT id FROM n) RETURNING id",
+              "WITH u AS (UPDATE jobs SET run_count = run_count + 1 FROM (%s) n WHERE jobs.id = n.id RETURNING n.id) TABLE u")
+          .map(template -> template.formatted(NEXT_JOB))
+          .toList();
+
+  private final ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+  private Connection other;
+
+  @BeforeEach
+  void createJobs() throws SQLException {
+    executeSql(
+        "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id int PRIMARY KEY, run_count int); INSERT INTO jobs SELECT g, 0 FROM generate_series(1, 200) g");
+    other = cluster.connect(1);
+  }
+
+  @AfterEach
+  void closeOtherSession() throws SQLException {
+    executeOther("ROLLBACK", "DISCARD ALL");
+    executeSql("ROLLBACK", "DISCARD ALL");
+    other.close();
+    executor.close();
+  }
+
+  private List<String> executeOther(String... statements) throws SQLException {
+    return TestCluster.executeSql(other, statements);
+  }
+
+  @Test
+  void everyDequeueStatementSkipsLockedRowsAndLocksOnlyItsOwn() throws SQLException {
+    executeSql("SET lock_timeout = '5s'");
+    for (String sql : DEQUEUE_STATEMENTS) {
+      assertThat(executeOther("BEGIN", sql)).as(sql).containsExactly("1");
+      assertThat(executeSql("BEGIN", sql)).as(sql).containsExactly("2");
+      assertThat(executeOther(sql)).as(sql).containsExactly("3");
+      executeSql("ROLLBACK");
+      executeOther("ROLLBACK", "SELECT FROM jobs FOR UPDATE");
+    }
+  }
+
+  @Test
+  void concurrentWorkersRunEachJobOnceWithoutRetries() throws Exception {
+    List<Future<List<String>>> workers =
+        IntStream.range(0, 8).mapToObj(index -> executor.submit(() -> runWorker(index))).toList();
+    List<String> jobIds = new ArrayList<>();
+    for (Future<List<String>> worker : workers) {
+      jobIds.addAll(worker.get());
+    }
+    assertThat(jobIds).hasSize(200).doesNotHaveDuplicates();
+    assertThat(executeSql("SELECT DISTINCT run_count FROM jobs")).containsExactly("1");
+  }
+
+  private static List<String> runWorker(int index) throws SQLException {
+    List<String> jobIds = new ArrayList<>();
+    try (Connection worker = cluster.connect(index % 4)) {
+      while (jobIds.addAll(
+          TestCluster.executeSql(
+              worker, "BEGIN", DEQUEUE_STATEMENTS.get(index % DEQUEUE_STATEMENTS.size())))) {
+        TestCluster.executeSql(worker, "COMMIT");
+      }
+    }
+    return jobIds;
+  }
+
+  @Test
+  void nowaitFailsOnlyForConflictingLocksAndReachesHandlers() throws SQLException {
+    executeOther("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR SHARE");
+    assertSqlState("55P03", "SELECT FROM jobs WHERE id = 1 FOR UPDATE NOWAIT");
+    assertSqlState("55P03", "DO $$ BEGIN LOCK jobs NOWAIT; END $$");
+    assertThat(executeSql("SELECT id FROM jobs WHERE id = 1 FOR SHARE NOWAIT"))
+        .containsExactly("1");
+    executeSql(
+        "DO $$ BEGIN PERFORM FROM jobs WHERE id = 1 FOR UPDATE NOWAIT; EXCEPTION WHEN lock_not_available THEN UPDATE jobs SET run_count = 7 WHERE id = 2; END $$");
+    assertThat(executeSql("SELECT run_count FROM jobs WHERE id = 2 FOR UPDATE NOWAIT"))
+        .containsExactly("7");
+  }
+
+  @Test
+  void tableLockBlocksWritersButNotQueries() throws SQLException {
+    executeOther("BEGIN", "LOCK jobs IN SHARE MODE");
+    executeSql("SET lock_timeout = '100ms'");
+    assertSqlState("55P03", "INSERT INTO jobs VALUES (1000, 0)");
+    assertSqlState("55P03", "UPDATE jobs SET run_count = run_count + 1 WHERE id = 150");
+    assertThat(executeSql("SELECT count(*) FROM jobs")).containsExactly("200");
+  }
+
+  @Test
+  void advisoryLocksEndWithTheirScope() throws SQLException {
+    String freeKeys = "SELECT g FROM generate_series(1, 4) g WHERE pg_try_advisory_xact_lock(g)";
+    executeOther(
+        "BEGIN",
+        "SELECT pg_advisory_lock_shared(1), pg_advisory_xact_lock(2)",
+        "SAVEPOINT s",
+        "SELECT pg_advisory_xact_lock(3)",
+        "DO $$ BEGIN PERFORM pg_advisory_xact_lock(4); RAISE 'failure'; EXCEPTION WHEN OTHERS THEN END $$");
+    assertThat(executeSql(freeKeys)).containsExactly("4");
+    executeOther("ROLLBACK TO s");
+    assertThat(executeSql(freeKeys)).containsExactly("3", "4");
+    executeOther("ROLLBACK");
+    assertThat(executeSql(freeKeys)).containsExactly("2", "3", "4");
+    assertThat(executeSql("SELECT pg_try_advisory_xact_lock_shared(1)")).containsExactly("t");
+    executeSql("SET lock_timeout = '50ms'");
+    assertSqlState("55P03", "SELECT pg_advisory_lock(1)");
+    other.close();
+    other = cluster.connect(1);
+    executeOther("SELECT pg_advisory_lock(1)");
+  }
+
+  @Test
+  void advisoryLockSerializesReadModifyWrite() throws Exception {
+    List<Future<Boolean>> workers =
+        IntStream.range(0, 4)
+            .mapToObj(
+                index ->
+                    executor.submit(
+                        () -> {
+                          try (Connection worker = cluster.connect(index)) {
+                            for (int round = 0; round < 10; round++) {
+                              String count =
+                                  TestCluster.executeSql(
+                                          worker,
+                                          "BEGIN",
+                                          "SELECT FROM jobs WHERE id = 2",
+                                          "SELECT pg_advisory_xact_lock(1)",
+                                          "SELECT run_count + 1 FROM jobs WHERE id = 1")
+                                      .getFirst();
+                              TestCluster.executeSql(
+                                  worker,
+                                  "UPDATE jobs SET run_count = " + count + " WHERE id = 1",
+                                  "COMMIT");
+                            }
+                          }
+                          return true;
+                        }))
+            .toList();
+    for (Future<Boolean> worker : workers) {
+      worker.get();
+    }
+    assertThat(executeSql("SELECT run_count FROM jobs WHERE id = 1")).containsExactly("40");
+  }
+
+  @Test
+  void advisoryDeadlockFailsExactlyOneSession() throws Exception {
+    try (SqlClient first = cluster.connectClient(0);
+        SqlClient second = cluster.connectClient(2)) {
+      first.runRequest("BEGIN; SELECT pg_advisory_xact_lock(11)");
+      second.runRequest("BEGIN; SELECT pg_advisory_xact_lock(12)");
+      Future<String> answer =
+          executor.submit(() -> first.runRequest("SELECT pg_advisory_xact_lock(12)"));
+      assertThat(List.of(second.runRequest("SELECT pg_advisory_xact_lock(11)"), answer.get()))
+          .containsOnlyOnce("error 40P01");
+    }
+  }
+
+  @Test
+  void advisoryWaiterGivesUpItsRowLocksAndLosesNoUpdate() throws Exception {
+    executeSql(
+        "BEGIN", "UPDATE jobs SET run_count = run_count + 1 WHERE id = 1 RETURNING run_count");
+    executeOther("SELECT pg_advisory_lock(1)");
+    Future<List<String>> waiter =
+        executor.submit(() -> executeSql("SELECT pg_advisory_xact_lock(1)"));
+    executeOther("UPDATE jobs SET run_count = 10 WHERE id = 1", "SELECT pg_advisory_unlock(1)");
+    waiter.get();
+    assertSqlState("40001", "COMMIT");
+    assertThat(executeSql("SELECT run_count FROM jobs WHERE id = 1")).containsExactly("10");
+  }
+
+  @Test
+  void onlyTheLocksOfAStoppedNodeExpire() throws Exception {
+    try (Connection lost = cluster.connect(0)) {
+      TestCluster.executeSql(lost, "SELECT pg_advisory_lock(21)");
+      executeOther("SELECT pg_advisory_lock(22)");
+      cluster.restartNode(0);
+      cluster.executeWhenAvailable(3, "SELECT pg_advisory_xact_lock(21)");
+      assertThat(executeSql("SELECT pg_try_advisory_lock(22)")).containsExactly("f");
+      cluster.awaitService(0);
+    }
+  }
+}

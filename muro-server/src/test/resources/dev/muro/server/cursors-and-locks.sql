@@ -1,0 +1,96 @@
+CREATE TABLE jobs (id int PRIMARY KEY, state text NOT NULL DEFAULT 'new', weight numeric(5,1))
+CREATE TABLE notes (job_id int, body text); CREATE SEQUENCE numbers; CREATE TYPE mood AS ENUM ('sad', 'glad')
+INSERT INTO jobs SELECT g, 'new', g FROM generate_series(1, 6) g; INSERT INTO notes VALUES (1, 'a'), (1, 'b'), (3, 'c')
+CREATE VIEW new_jobs AS SELECT * FROM jobs WHERE state = 'new'
+# PREPARE and EXECUTE
+PREPARE find(int) AS SELECT * FROM jobs WHERE id = $1
+EXECUTE find(2); EXECUTE find('3'); EXECUTE find(1 + 2.6); EXECUTE find(NULL)
+EXECUTE find
+EXECUTE find(1, 2)
+EXECUTE find(true)
+EXECUTE find('x')
+EXECUTE find((SELECT 1))
+EXECUTE find(id)
+EXECUTE find(sum(1))
+EXECUTE find(nextval('numbers'))
+EXECUTE missing
+PREPARE find AS SELECT 1
+PREPARE broken AS SELECT * FROM missing
+PREPARE broken(missing) AS SELECT 1
+PREPARE broken AS CREATE TABLE t (a int)
+PREPARE typed(mood, pg_catalog.oid, varchar(2), int[]) AS SELECT $1::text, $2, $3, $4, $5 + 1
+EXECUTE typed('glad', '12', 'long', ARRAY[1], 4)
+PREPARE add AS INSERT INTO jobs (id, weight) VALUES ($1, $2) RETURNING *; EXECUTE add(7, 1.26)
+EXECUTE add(7, 1)
+PREPARE remove AS DELETE FROM jobs WHERE id = $1
+SELECT 1; EXECUTE remove(7); EXECUTE remove(7)
+BEGIN READ ONLY; EXECUTE remove(1)
+ROLLBACK
+BEGIN; PREPARE kept AS VALUES (1); ROLLBACK; EXECUTE kept(3)
+ALTER TABLE jobs ADD COLUMN extra int
+EXECUTE find(1)
+ALTER TABLE jobs DROP COLUMN extra
+CREATE FUNCTION add_note() RETURNS int LANGUAGE sql AS 'INSERT INTO notes VALUES (2, ''d'') RETURNING job_id'
+EXECUTE find(add_note())
+SELECT * FROM notes
+DEALLOCATE find; EXECUTE find(1)
+DEALLOCATE ALL
+# Cursors
+DECLARE c CURSOR FOR SELECT 1
+FETCH c
+CLOSE c
+BEGIN; DECLARE c NO SCROLL CURSOR FOR SELECT id FROM jobs ORDER BY id; FETCH 0 c; FETCH c; DELETE FROM jobs; MOVE 2 IN c; MOVE 0 c; FETCH ABSOLUTE 5 c; FETCH ALL FROM c; FETCH NEXT c
+FETCH PRIOR c
+ROLLBACK
+BEGIN
+DECLARE c CURSOR FOR SELECT id FROM jobs WHERE id > {{4}} ORDER BY id
+SAVEPOINT s; DECLARE c CURSOR FOR SELECT 1
+ROLLBACK TO s; FETCH 5 c; DECLARE d CURSOR FOR SELECT 1; ROLLBACK TO s; FETCH d
+ROLLBACK
+BEGIN; DECLARE c CURSOR FOR SELECT 1 / (id - 1) FROM jobs; SAVEPOINT s
+FETCH ALL c
+ROLLBACK TO s; FETCH c
+ROLLBACK
+DECLARE c SCROLL NO SCROLL CURSOR WITH HOLD FOR SELECT 1
+DECLARE c CURSOR WITH HOLD FOR SELECT * FROM jobs FOR UPDATE
+DECLARE c CURSOR WITH HOLD FOR WITH d AS (DELETE FROM jobs RETURNING id) SELECT * FROM d
+DECLARE c CURSOR WITH HOLD FOR SELECT 1 / (id - 3) FROM jobs
+FETCH c
+DECLARE c BINARY CURSOR WITH HOLD FOR SELECT 1094861636
+FETCH c
+DISCARD ALL
+FETCH c
+SET TimeZone = 'UTC'
+# LOCK, NOWAIT and SKIP LOCKED
+LOCK jobs
+BEGIN; LOCK jobs; LOCK TABLE ONLY jobs, notes IN SHARE ROW EXCLUSIVE MODE NOWAIT; LOCK new_jobs IN SHARE MODE; UPDATE jobs SET weight = 0 WHERE id = 1; COMMIT
+BEGIN READ ONLY; LOCK jobs IN ACCESS SHARE MODE; LOCK jobs IN ROW EXCLUSIVE MODE; LOCK jobs; COMMIT
+SELECT 1; LOCK missing
+SELECT 1; LOCK missing.jobs
+DO $$ BEGIN LOCK TABLE jobs IN EXCLUSIVE MODE; END $$
+SELECT * FROM jobs WHERE id = 2 FOR UPDATE NOWAIT
+SELECT id, weight + 1 FROM jobs ORDER BY weight DESC LIMIT 3 OFFSET 1 FOR UPDATE SKIP LOCKED /* ordered */
+SELECT id, body FROM jobs JOIN notes ON job_id = id ORDER BY body FOR SHARE SKIP LOCKED /* ordered */
+SELECT id, body FROM jobs j LEFT JOIN notes ON job_id = id ORDER BY 1, 2 LIMIT 5 FOR NO KEY UPDATE OF j SKIP LOCKED /* ordered */
+SELECT id, (SELECT count(*) FROM notes WHERE job_id = id) FROM jobs ORDER BY id LIMIT 2 FOR UPDATE SKIP LOCKED
+SELECT id, (SELECT body FROM notes WHERE job_id = id ORDER BY 1 LIMIT 1 FOR UPDATE SKIP LOCKED) FROM jobs
+SELECT * FROM (SELECT id FROM jobs ORDER BY id) s LIMIT 2 FOR UPDATE SKIP LOCKED
+UPDATE jobs SET state = 'done' WHERE id = (SELECT id FROM jobs WHERE state = 'none' LIMIT 1 FOR UPDATE SKIP LOCKED)
+UPDATE jobs SET state = 'done' WHERE id = (SELECT id FROM jobs FOR UPDATE SKIP LOCKED)
+UPDATE jobs SET weight = weight + 1 WHERE id < 3 AND id IN (SELECT job_id FROM notes FOR UPDATE SKIP LOCKED) RETURNING *
+BEGIN; UPDATE jobs SET weight = weight + 9 WHERE id = 1; DELETE FROM jobs WHERE id = 2; INSERT INTO jobs VALUES (0); SELECT * FROM jobs ORDER BY id LIMIT 3 FOR UPDATE SKIP LOCKED; COMMIT
+BEGIN READ ONLY; SELECT * FROM jobs FOR UPDATE SKIP LOCKED
+ROLLBACK
+# Advisory locks
+SELECT pg_advisory_lock(1), pg_try_advisory_lock(1), pg_advisory_lock_shared(1), pg_try_advisory_xact_lock(0, 1), pg_advisory_lock(NULL)
+SELECT pg_advisory_unlock(0, 1), pg_advisory_unlock(1), pg_advisory_unlock(1), pg_advisory_unlock(1), pg_advisory_unlock_shared(1)
+SELECT pg_advisory_lock(id) FROM jobs WHERE id > 4; SELECT 1 / 0
+SELECT pg_advisory_unlock(5), pg_advisory_unlock_all(), pg_advisory_unlock(6)
+# Privileges
+CREATE ROLE clerk; GRANT SELECT ON jobs TO clerk; PREPARE read_notes AS SELECT * FROM notes; SET ROLE clerk
+EXECUTE read_notes
+DECLARE c CURSOR WITH HOLD FOR SELECT * FROM notes
+LOCK jobs IN ACCESS SHARE MODE; LOCK jobs IN SHARE MODE
+SELECT 1; LOCK notes IN ACCESS SHARE MODE
+SELECT * FROM jobs FOR UPDATE SKIP LOCKED
+RESET ROLE; DROP VIEW new_jobs; DROP TABLE jobs, notes; DROP ROLE clerk; DROP SEQUENCE numbers; DROP TYPE mood; DROP FUNCTION add_note
