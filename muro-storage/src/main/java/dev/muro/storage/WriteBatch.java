@@ -3,7 +3,6 @@ package dev.muro.storage;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -24,9 +23,6 @@ public final class WriteBatch {
 
   private long sizeBytes;
 
-  /** The indexes of the point writes that only {@link #putLoaded} has made. */
-  private @Nullable BitSet loadedIndexes;
-
   /** Creates an empty batch whose reads fall through to {@code base}. */
   public WriteBatch(StoreReader base) {
     this.base = base;
@@ -37,11 +33,9 @@ public final class WriteBatch {
   }
 
   private void addWrite(Bytes key, @Nullable Bytes value, boolean isInsertion) {
-    int previousCount = pointWrites.size();
+
     Bytes replaced = pointWrites.addWrite(key, value, isInsertion);
-    if (loadedIndexes != null && pointWrites.size() == previousCount) {
-      loadedIndexes.clear(pointWrites.findIndex(key));
-    }
+
     sizeBytes +=
         (value == null ? 0 : value.length())
             + (replaced == null ? key.length() : -replaced.length());
@@ -62,23 +56,6 @@ public final class WriteBatch {
     } else {
       put(key, value);
     }
-  }
-
-  /** Like {@link #put}, for a new key of a load. The store may buffer these longer. */
-  public void putLoaded(Bytes key, Bytes value) {
-    int index = pointWrites.size();
-    put(key, value);
-    if (pointWrites.size() > index) {
-      if (loadedIndexes == null) {
-        loadedIndexes = new BitSet();
-      }
-      loadedIndexes.set(index);
-    }
-  }
-
-  /** Returns whether the point write at {@code index} is that of one {@link #putLoaded}. */
-  public boolean isLoaded(int index) {
-    return loadedIndexes != null && loadedIndexes.get(index);
   }
 
   /**

@@ -31,9 +31,6 @@ final class Segment implements NetWrites {
   /** Below the size at which G1 allocates an array outside the young generation. */
   static final int MAX_BYTES = 384 << 10;
 
-  /** The limit for a segment that gathers a load's wide rows for one write. */
-  static final int MAX_LOAD_BYTES = 8 << 20;
-
   static final int NO_ENTRY = -1;
 
   private static final int HASH_MULTIPLIER = 0x9E3779B9;
@@ -78,7 +75,7 @@ final class Segment implements NetWrites {
   private final int @Nullable [] sortedIndexes;
 
   private final boolean isOversized;
-  private int loadedBytes;
+
   private volatile int entryCount;
 
   /** The order of {@link #visitWrites}, which follows the last append. */
@@ -100,9 +97,7 @@ final class Segment implements NetWrites {
     slotBits = Integer.SIZE - Integer.numberOfLeadingZeros(2 * capacity - 1);
     slotMask = (1 << slotBits) - 1;
     slots = new AtomicIntegerArray(1 << slotBits);
-    isOversized =
-        capacity > MAX_ENTRY_COUNT
-            || first.getSizeBytes() > Math.max(MAX_BYTES, planned.byteCount() / 2);
+    isOversized = capacity > MAX_ENTRY_COUNT || first.getSizeBytes() > MAX_BYTES;
     data =
         new byte
             [Math.toIntExact(
@@ -145,37 +140,15 @@ final class Segment implements NetWrites {
     return isOversized;
   }
 
-  /** Returns whether it has extra room for a load. */
-  boolean isGathering() {
-    return !isOversized && data.length > MAX_BYTES;
-  }
-
   boolean canAppend(WriteBatch batch) {
     return batch.getDeletedRanges().isEmpty()
         && entryCount + batch.getPointWrites().size() <= valueOffsets.length
         && getSizeBytes() + batch.getSizeBytes() <= data.length;
   }
 
-  /** Returns whether it has enough loaded writes that its successor should gather them longer. */
-  private boolean isPartOfLoad() {
-    return loadedBytes >= Math.max(MAX_BYTES / 2, data.length / 8);
-  }
-
-  /** Returns the room of the successor of this segment, which is full. */
-  Capacity planCapacityAfterOverflow() {
-    return isPartOfLoad()
-        ? new Capacity(
-            MAX_ENTRY_COUNT,
-            Math.clamp(
-                (long) getSizeBytes() * MAX_ENTRY_COUNT / entryCount, MAX_BYTES, MAX_LOAD_BYTES))
-        : Capacity.MAX;
-  }
-
   /** Returns room for somewhat more than this segment holds. */
   Capacity planNextCapacity() {
-    if (isPartOfLoad()) {
-      return planCapacityAfterOverflow();
-    }
+
     return new Capacity(
         addHeadroom(entryCount, MAX_ENTRY_COUNT), addHeadroom(getSizeBytes(), MAX_BYTES));
   }
@@ -207,8 +180,6 @@ final class Segment implements NetWrites {
       }
       if (previousIndex != NO_ENTRY) {
         nextIndexes[previousIndex] = (short) index;
-      } else if (batch.isLoaded(writeIndex)) {
-        loadedBytes += getStoredBytes(index);
       }
       index++;
       slots.setRelease(slot, hash << slotBits | index);

@@ -36,8 +36,8 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
 
   private static final long MAX_BUFFERED_BYTES = 24 << 20;
 
-  /** A segment that gathers a load is written after this many times the usual delay. */
-  private static final int LOAD_DELAY_FACTOR = 10;
+  /** Beyond this size of all segments, a small batch should wait too. */
+  private static final long SMALL_BATCH_LIMIT_BYTES = 16 << 20;
 
   private final StoreReader base;
   private final Consumer<NetWrites> baseWriter;
@@ -95,7 +95,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
         || (batchBytes > Store.LARGE_BATCH_BYTES
             ? countBufferedBytes() <= LARGE_BATCH_LIMIT_BYTES
             : segments.size() <= SMALL_BATCH_LIMIT_COUNT
-                && countBufferedBytes() <= MAX_BUFFERED_BYTES - Segment.MAX_LOAD_BYTES);
+                && countBufferedBytes() <= SMALL_BATCH_LIMIT_BYTES);
   }
 
   /** Writes every batch that was applied before the call to the base. Blocking. */
@@ -106,6 +106,11 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
   @Override
   public @Nullable Bytes get(Bytes key) {
     return new OverlayReader(segments, base).get(key);
+  }
+
+  @Override
+  public List<@Nullable Bytes> getAll(List<Bytes> keys) {
+    return new OverlayReader(segments, base).getAll(keys);
   }
 
   @Override
@@ -194,10 +199,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
       return false;
     }
     Segment segment =
-        new Segment(
-            batch,
-            open == null ? nextCapacity : open.planCapacityAfterOverflow(),
-            System.nanoTime());
+        new Segment(batch, open == null ? nextCapacity : Segment.Capacity.MAX, System.nanoTime());
     List<Segment> extended = new ArrayList<>(segments);
     extended.add(segment);
     segments = List.copyOf(extended);
@@ -205,12 +207,10 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
     return true;
   }
 
-  /** Leaves out a segment that still gathers a load, which would otherwise keep that waiting. */
   private long countBufferedBytes() {
     long byteCount = 0;
     for (Segment segment : segments) {
-      byteCount +=
-          segment.isGathering() && segment.equals(openSegment) ? 0 : segment.getCapacityBytes();
+      byteCount += segment.getCapacityBytes();
     }
     return byteCount;
   }
@@ -262,8 +262,7 @@ public final class WriteBehindBuffer implements StoreReader, AutoCloseable {
             case 1 ->
                 current.getFirst().isOversized()
                     ? 0
-                    : (current.getFirst().isGathering() ? LOAD_DELAY_FACTOR : 1) * delayNanos
-                        - (System.nanoTime() - current.getFirst().getCreatedNanos());
+                    : delayNanos - (System.nanoTime() - current.getFirst().getCreatedNanos());
             default -> 0;
           };
       if (waitNanos > 0) {

@@ -130,12 +130,6 @@ public final class Mvcc {
     batch.put(VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
   }
 
-  /** Like {@link #insert}, as a {@link WriteBatch#putLoaded write of a load}. */
-  public static void insertLoaded(WriteBatch batch, Bytes key, long timestamp, Bytes value) {
-    batch.putLoaded(
-        VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
-  }
-
   /** Like {@link #put} with what {@code updater} makes of the newest value, if there is one. */
   public static void updateIfPresent(
       WriteBatch batch, Bytes key, long timestamp, UnaryOperator<Bytes> updater, long threshold) {

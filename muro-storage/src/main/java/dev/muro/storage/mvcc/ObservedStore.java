@@ -151,6 +151,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+  public List<@Nullable Bytes> getAll(List<Bytes> keys) {
+    return store.getAll(keys);
+  }
+
+  @Override
   public StoreIterator openIterator(Span range, Direction direction) {
     return store.openIterator(range, direction);
   }

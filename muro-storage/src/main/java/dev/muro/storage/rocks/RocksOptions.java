@@ -9,6 +9,7 @@ import org.rocksdb.CompressionType;
 import org.rocksdb.HyperClockCache;
 import org.rocksdb.IndexType;
 import org.rocksdb.InfoLogLevel;
+import org.rocksdb.MutableColumnFamilyOptions;
 import org.rocksdb.Options;
 import org.rocksdb.SstPartitionerFixedPrefixFactory;
 
@@ -104,6 +105,14 @@ final class RocksOptions implements AutoCloseable {
             .setInfoLogLevel(InfoLogLevel.INFO_LEVEL)
             .setMaxLogFileSize(8 * MIB)
             .setKeepLogFileNum(4);
+  }
+
+  /** Returns the options with which level 0 is compacted at {@code fileCount} files. */
+  MutableColumnFamilyOptions createLevelOptions(int fileCount) {
+    return MutableColumnFamilyOptions.builder()
+        .setLevel0FileNumCompactionTrigger(fileCount)
+        .setMaxBytesForLevelBase(2L * fileCount * options.writeBufferSize())
+        .build();
   }
 
   Options getOptions() {

@@ -56,6 +56,7 @@ final class StoreCompactor {
   private final RocksStore store;
   private final RocksDB database;
   private final Path directory;
+  private final LoadMode loadMode;
   private final BlockingQueue<Span> deletedRanges = new LinkedBlockingQueue<>(1 << 16);
   private final CompactRangeOptions options =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
@@ -64,7 +65,8 @@ final class StoreCompactor {
           Thread.ofPlatform().name("store-compactor").daemon().factory());
   private long fullCompactionNanos = System.nanoTime();
 
-  StoreCompactor(RocksStore store, RocksDB database, Path directory) {
+  StoreCompactor(RocksStore store, RocksDB database, Path directory, LoadMode loadMode) {
+    this.loadMode = loadMode;
     this.store = store;
     this.database = database;
     this.directory = directory;
@@ -98,7 +100,8 @@ final class StoreCompactor {
 
   private void runDueCompactions(long nowNanos) throws RocksDBException, IOException {
     // After a flush that finds the disk full, RocksDB would refuse all writes.
-    if (!deletedRanges.isEmpty() && measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
+    if (measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
+      loadMode.updateOptions(nowNanos);
       List<Span> ranges = new ArrayList<>();
       deletedRanges.drainTo(ranges);
       for (Span range : SpanSets.normalize(ranges)) {

@@ -73,6 +73,20 @@ final class AbsenceFiltersTest {
     assertThat(store.get(encodeKey(1001))).isEqualTo(Bytes.of(1));
   }
 
+  @Test
+  void batchedLookupsBuildAFilterAndFindFlushedAndBufferedKeys() {
+    writeKeys(store, 0);
+    store.flush();
+    while (!store.getAbsenceFilters().excludesKey(encodeKey(--lastAbsentNumber))) {
+      assertThat(Thread.currentThread().isInterrupted()).isFalse();
+      assertThat(store.getAll(List.of(encodeKey(lastAbsentNumber)))).containsOnlyNulls();
+    }
+    writeKeys(store, 1000);
+
+    assertThat(store.getAll(List.of(encodeKey(700), encodeKey(1), encodeKey(701), encodeKey(1001))))
+        .containsExactly(null, Bytes.of(1), null, Bytes.of(1));
+  }
+
   private void awaitSelectiveFilter() {
     while (countExcludedKeys(1000) < 900) {
       assertThat(Thread.currentThread().isInterrupted()).isFalse();

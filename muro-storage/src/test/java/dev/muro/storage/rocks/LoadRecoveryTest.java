@@ -209,7 +209,7 @@ final class LoadRecoveryTest {
               .toBytes()
               .concat(Bytes.wrap(new byte[ROW_BYTES]));
       switch (command.kind()) {
-        case LOAD -> Mvcc.insertLoaded(batch, encodeKey(row), index, value);
+        case LOAD -> Mvcc.insert(batch, encodeKey(row), index, value);
         case UPDATE -> Mvcc.put(batch, encodeKey(row), index, value);
         case DELTA -> Mvcc.updateIfPresent(batch, encodeKey(row), index, _ -> value, 0);
         case DELETE -> Mvcc.delete(batch, encodeKey(row), index);

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.rocksdb.RocksDBException;
 
 final class StoreCompactorTest {
   private static final int ROW_COUNT = 100;
@@ -61,6 +62,32 @@ final class StoreCompactorTest {
         }
       }
     }
+  }
+
+  @Test
+  void level0GrowsOnlyDuringALoad() throws RocksDBException {
+    try (RocksStore store = RocksStore.open(directory)) {
+      writeDurably(store, StoreCompactorTest::insertRows);
+      assertThat(pollLevel0Trigger(store, 0)).isEqualTo(RocksOptions.LEVEL_0_FILE_COUNT);
+
+      writeDurably(
+          store,
+          batch -> {
+            insertRows(batch);
+            for (int index = 0; index < LoadMode.MAX_SMALL_WRITE_COUNT; index++) {
+              Mvcc.insert(batch, Bytes.ofUtf8("key " + index), 1, Bytes.of(1));
+            }
+          });
+
+      assertThat(pollLevel0Trigger(store, 0)).isEqualTo(LoadMode.LEVEL_0_FILE_COUNT);
+      assertThat(pollLevel0Trigger(store, LoadMode.TIMEOUT_NANOS))
+          .isEqualTo(RocksOptions.LEVEL_0_FILE_COUNT);
+    }
+  }
+
+  private static int pollLevel0Trigger(RocksStore store, long delayNanos) throws RocksDBException {
+    store.getCompactor().compactIfDue(System.nanoTime() + delayNanos);
+    return store.getDatabase().getOptions().level0FileNumCompactionTrigger();
   }
 
   private static void insertRows(WriteBatch batch) {

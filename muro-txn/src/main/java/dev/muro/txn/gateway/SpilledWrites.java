@@ -120,7 +120,7 @@ final class SpilledWrites {
       for (Write write :
           writes.subList(start, Math.min(writes.size(), start + MAX_BATCH_WRITE_COUNT))) {
         recordKey(write);
-        batch.putLoaded(
+        batch.put(
             prefix.concat(write.key()),
             encodeValue(write, hasLongValue(write) ? references.next() : null));
       }

@@ -14,7 +14,6 @@ import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
-import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.TransactionId;
@@ -411,8 +410,7 @@ public final class GroupState {
       Bytes value = write.value();
       if (value == null) {
         Mvcc.delete(batch, write.key(), timestamp);
-      } else if (write.kind() == Write.Kind.INSERT && writes instanceof PackedWrites) {
-        Mvcc.insertLoaded(batch, write.key(), timestamp, value);
+
       } else if (write.kind() == Write.Kind.INSERT) {
         Mvcc.insert(batch, write.key(), timestamp, value);
       } else if (!write.isDelta()) {

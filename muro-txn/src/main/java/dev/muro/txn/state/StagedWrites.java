@@ -135,7 +135,7 @@ public final class StagedWrites {
       index.sizeBytes += SortedWrites.computeSizeBytes(stage.writes());
     }
     batch.put(encodeKey(boundsSection, stage.transaction(), firstKey), BOUNDS_CODEC.encode(bounds));
-    batch.putLoaded(
+    batch.put(
         encodeKey(chunkSection, stage.transaction(), firstKey),
         WRITES_CODEC.encode(stage.writes()));
   }

@@ -35,7 +35,7 @@ record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
       int startIndex = 0;
       for (PackedWrites run : writes.splitByKeySpace()) {
         BitSet overwritten = log.findOverwrittenIndexes(run);
-        BitSet found = findAbsentKeys(view, run, overwritten);
+        BitSet found = findAbsentKeys(view, group.replica().getStore(), run, overwritten);
         for (int index = 0; index < run.size(); index++) {
           boolean isAbsent =
               overwritten.get(index)
@@ -54,14 +54,16 @@ record InsertCheck(PackedWrites writes, @Nullable Bytes presentKey) {
 
   /**
    * Returns the indexes of the inserts that the store lacks, and of some other such writes. It
-   * stops at the first insert that is stored and not {@code overwritten}.
+   * stops at the first insert that is stored and not {@code overwritten}. It seeks in {@code view},
+   * and looks keys up in {@code store}, whose filters no view has.
    */
-  static BitSet findAbsentKeys(StoreReader store, PackedWrites run, BitSet overwritten) {
+  static BitSet findAbsentKeys(
+      StoreReader view, StoreReader store, PackedWrites run, BitSet overwritten) {
     BitSet absent = new BitSet(run.size());
     int lookupCount = 1;
     int index = 0;
     while (index < run.size()) {
-      Bytes stored = Mvcc.findFirstKey(store, run.subList(index, run.size()).getCoveringSpan());
+      Bytes stored = Mvcc.findFirstKey(view, run.subList(index, run.size()).getCoveringSpan());
       int gapEnd = stored == null ? run.size() : run.findCeilingIndex(stored);
       absent.set(index, gapEnd);
       // Scattered keys have short gaps, so seeks become rarer while they do not pay.

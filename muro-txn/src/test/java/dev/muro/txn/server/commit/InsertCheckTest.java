@@ -52,7 +52,8 @@ class InsertCheckTest {
           }
         };
 
-    BitSet absent = InsertCheck.findAbsentKeys(reader, PackedWrites.pack(inserts), new BitSet());
+    BitSet absent =
+        InsertCheck.findAbsentKeys(reader, reader, PackedWrites.pack(inserts), new BitSet());
 
     assertThat(absent.nextClearBit(0)).isEqualTo(100);
     assertThat(loadedKeys).hasSizeLessThanOrEqualTo(108);

@@ -1,0 +1,58 @@
+package dev.muro.storage.rocks;
+
+import dev.muro.storage.WriteBatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
+import org.rocksdb.RocksDB;
+import org.rocksdb.RocksDBException;
+
+/**
+ * Lets level 0 grow while the store receives a load. Each compaction of that level rewrites all of
+ * an index with scattered keys, so their total cost falls with their number. See
+ * journal/load-cost.md.
+ */
+final class LoadMode {
+  static final int LEVEL_0_FILE_COUNT = 32;
+
+  /** A batch with more writes belongs to a load. */
+  static final int MAX_SMALL_WRITE_COUNT = 512;
+
+  /** The mode lasts while such batches reach this size once per {@link #TIMEOUT_NANOS}. */
+  static final long MIN_LOADED_BYTES = 8 << 20;
+
+  static final long TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(12);
+
+  private final RocksDB database;
+  private final RocksOptions tuning;
+  private final AtomicLong loadedBytes = new AtomicLong();
+  private long countStartNanos = System.nanoTime();
+  private boolean isActive;
+
+  LoadMode(RocksDB database, RocksOptions tuning) {
+    this.database = database;
+    this.tuning = tuning;
+  }
+
+  /** Thread-safe. */
+  void recordWrite(WriteBatch batch) {
+    if (batch.getPointWrites().size() > MAX_SMALL_WRITE_COUNT) {
+      loadedBytes.addAndGet(batch.getSizeBytes());
+    }
+  }
+
+  /** Starts or ends the mode. Blocking; one thread at a time. */
+  void updateOptions(long nowNanos) throws RocksDBException {
+    boolean isLoading = loadedBytes.get() >= MIN_LOADED_BYTES;
+    if (!isLoading && nowNanos - countStartNanos < TIMEOUT_NANOS) {
+      return;
+    }
+    loadedBytes.set(0);
+    countStartNanos = nowNanos;
+    if (isLoading != isActive) {
+      database.setOptions(
+          tuning.createLevelOptions(
+              isLoading ? LEVEL_0_FILE_COUNT : RocksOptions.LEVEL_0_FILE_COUNT));
+      isActive = isLoading;
+    }
+  }
+}
