@@ -51,6 +51,8 @@ class TellerSqlTest extends ClusterTestBase {
         "sequences",
         "routines",
         "enums",
+"copy-options",
+"networks",
         "indexes",
         "statement-rows",
         "statement-references",

@@ -45,7 +45,7 @@ public final class RowCodec {
   private static final int ARRAY = 20;
   private static final int VECTOR = 21;
   private static final int FRACTIONAL_OID = 22;
-  private static final int ZERO_BASED_ARRAY = 23;
+  private static final int ZERO_BASED_ARRAY = 23; private static final int NETWORK_ADDRESS = 24;
 
   /** Every number with this many decimal digits fits in a long. */
   private static final int MAX_SMALL_NUMERIC_DIGITS = 18;
@@ -151,7 +151,8 @@ public final class RowCodec {
                   : writer.writeByte(FRACTIONAL_OID).writeString(fraction))
               .writeString(name)
               .writeSignedVarLong(oid);
-      case Json(String text, boolean isJsonb) ->
+      case NetworkAddress address -> writer.writeByte(NETWORK_ADDRESS).writeBytes(Bytes.wrap(address.encodeBinary()));
+case Json(String text, boolean isJsonb) ->
           writer.writeByte(isJsonb ? JSONB : JSON).writeString(text);
       case SqlArray array -> {
         array.checkRoomToEncode();
@@ -213,7 +214,8 @@ public final class RowCodec {
         String name = reader.readString();
         yield new NamedOid(reader.readSignedVarLong(), name, fraction);
       }
-      case JSON, JSONB -> new Json(reader.readString(), tag == JSONB);
+      case NETWORK_ADDRESS -> NetworkAddress.decodeBinary(reader.readBytes().toByteArray());
+case JSON, JSONB -> new Json(reader.readString(), tag == JSONB);
       case ARRAY, VECTOR -> SqlArray.of(Arrays.asList(readRow(reader)), tag == VECTOR);
       case ZERO_BASED_ARRAY -> SqlArray.ofLowerBound(0, Arrays.asList(readRow(reader)));
       case PADDED_STRING -> new PaddedString(reader.readString(), reader.readVarInt());
@@ -248,7 +250,7 @@ public final class RowCodec {
       }
       case FLOAT, TIME, TIMESTAMP, TIMESTAMPTZ -> reader.skip(Long.BYTES);
       case INTERVAL, IDENTIFIER -> reader.skip(2 * Long.BYTES);
-      case STRING, BINARY, JSON, JSONB -> reader.skip(reader.readVarInt());
+      case STRING, BINARY, JSON, JSONB, NETWORK_ADDRESS -> reader.skip(reader.readVarInt());
       default -> throw createUnknownTagError(tag);
     }
   }

@@ -75,7 +75,11 @@ public enum TypeKind {
   VOID(2278, 4, "void", "void"),
   /** Any {@link EnumType}. */
   ENUM(3500, 4, "anyenum", "anyenum"),
-  ENUM_ARRAY(3501, ENUM);
+  ENUM_ARRAY(3501, ENUM),
+INET(869, -1, "inet", "inet"),
+CIDR(650, -1, "cidr", "cidr"),
+INET_ARRAY(1041, INET),
+CIDR_ARRAY(651, CIDR);
 
   private final int oid;
   private final int lengthBytes;
@@ -155,8 +159,7 @@ public enum TypeKind {
     return this != NUMERIC
         && !isFloat()
         && this != INTERVAL
-        && this != CHAR
-        && !isJson()
+        && this != CHAR && this != CIDR && !isJson()
         && !isArray()
         && this != RECORD;
   }

@@ -9,7 +9,7 @@ import java.util.Set;
 final class TypeNames {
   private static final Set<String> UNSUPPORTED_NAMES =
       Set.of(
-          ("timetz,time with time zone,jsonpath,xml,money,bit,varbit,bit varying,inet,cidr,"
+          ("timetz,time with time zone,jsonpath,xml,money,bit,varbit,bit varying,"
                   + "macaddr,point,line,box,polygon,circle,tsvector,tsquery,"
                   + "serial,bigserial,smallserial,int4range,int8range,numrange,"
                   + "tsrange,tstzrange,daterange,int4multirange,int8multirange,nummultirange,"

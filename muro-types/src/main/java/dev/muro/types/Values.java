@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * least 0) for numeric, Double, String for text, varchar and unknown, {@link PaddedString} for
  * char, Boolean, LocalDate, LocalDateTime for timestamp, Instant for timestamptz, {@link Interval},
  * UUID, Bytes for bytea, Float for real, LocalTime, Long for oid, String for name and "char",
- * {@link NamedOid}, {@link Json} or {@link SqlArray}.
+ * {@link NamedOid}, {@link NetworkAddress}, {@link Json} or {@link SqlArray}.
  */
 public final class Values {
   /** Bounds the heap that one computed string can take. */
@@ -66,7 +66,8 @@ public final class Values {
       case Float value -> Float.compare(value + 0.0f, (Float) right + 0.0f);
       case LocalTime value -> value.compareTo((LocalTime) right);
       case NamedOid value -> NamedOid.ORDER.compare(value, (NamedOid) right);
-      case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
+      case NetworkAddress value -> value.toSortKey().compareTo(((NetworkAddress) right).toSortKey());
+case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
       case SqlArray value -> value.compareTo((SqlArray) right);
       default -> throw createUnsupportedClassError(left);
     };
@@ -87,7 +88,8 @@ public final class Values {
       case Float number -> number + 0.0f;
       case NamedOid named ->
           named.fraction().isEmpty() ? named.oid() : List.of(named.oid(), named.fraction());
-      case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
+      case NetworkAddress address -> address.toSortKey();
+case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
       case SqlArray array -> {
         List<@Nullable Object> keys = array.mapElements(Values::toEqualityKey).getElements();
         yield array.isZeroBased() ? Map.entry(array.getLowerBound(), keys) : keys;
@@ -121,7 +123,8 @@ public final class Values {
       case PaddedString padded -> 64 + padded.text().length() + padded.spaceCount();
       case Bytes bytes -> 40 + bytes.length();
       case BigDecimal number -> 40 + number.precision() / 2;
-      case LocalDateTime _ -> 72;
+      case NetworkAddress _ -> 104;
+case LocalDateTime _ -> 72;
       case Json json -> 64 + json.text().length();
       case SqlArray array -> {
         long sizeBytes = 80;

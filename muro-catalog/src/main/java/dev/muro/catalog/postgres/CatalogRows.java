@@ -398,7 +398,7 @@ final class CatalogRows {
           case INTERVAL -> "T";
           case UNKNOWN -> "X";
           case RECORD, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
-          case UUID, BYTEA, JSON, JSONB -> "U";
+          case UUID, BYTEA, JSON, JSONB -> "U"; case INET, CIDR -> "I";
           default -> kind.isArray() ? "A" : kind.isCharacter() ? "S" : "N";
         };
     addRow(

@@ -1,4 +1,6 @@
 package dev.muro.pgwire.copy;
+import java.util.List;
+import java.util.BitSet;
 
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.types.format.TextFormat;
@@ -7,11 +9,15 @@ import java.time.ZoneId;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the lines of COPY TO. Timestamps are shown in {@code timeZone}. */
-public record CopyFormatter(CopyOptions options, ZoneId timeZone) {
+public record CopyFormatter(CopyOptions options, BitSet quotedColumns, ZoneId timeZone) {
   private static final String ESCAPED_CHARACTERS = "\b\f\n\r\t\u000b\\";
   private static final String ESCAPE_LETTERS = "bfnrtv\\";
 
-  /** Returns the line of the first {@code columnCount} elements of {@code row}. */
+  public byte[] formatHeader(List<String> columnNames) {
+ return new CopyFormatter(options, new BitSet(), timeZone).formatLine(columnNames.toArray(), columnNames.size());
+}
+
+/** Returns the line of the first {@code columnCount} elements of {@code row}. */
   public byte[] formatLine(@Nullable Object[] row, int columnCount) {
     StringBuilder line = new StringBuilder();
     for (int index = 0; index < columnCount; index++) {
@@ -22,12 +28,12 @@ public record CopyFormatter(CopyOptions options, ZoneId timeZone) {
       if (value == null) {
         line.append(options.nullText());
       } else if (options.csv()) {
-        appendCsvField(line, TextFormat.format(value, timeZone), columnCount == 1);
+        appendCsvField(line, TextFormat.format(value, timeZone), columnCount == 1, quotedColumns.get(index));
       } else {
         appendTextField(line, TextFormat.format(value, timeZone));
       }
     }
-    return line.append('\n').toString().getBytes(StandardCharsets.UTF_8);
+    return options.encoding().encodeText(line.append('\n').toString());
   }
 
   private void appendTextField(StringBuilder line, String text) {
@@ -41,8 +47,7 @@ public record CopyFormatter(CopyOptions options, ZoneId timeZone) {
     }
   }
 
-  private void appendCsvField(StringBuilder line, String text, boolean isOnlyField) {
-    boolean needsQuotes =
+  private void appendCsvField(StringBuilder line, String text, boolean isOnlyField, boolean forcesQuotes) { boolean needsQuotes = forcesQuotes ||
         text.equals(options.nullText())
             || (isOnlyField && text.equals("\\."))
             || text.indexOf(options.delimiter()) >= 0

@@ -1,4 +1,7 @@
 package dev.muro.pgwire.copy;
+import dev.muro.types.format.TextEncoding;
+import dev.muro.sql.ast.CopyOptions;
+import java.util.BitSet;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -22,7 +25,12 @@ public final class CopyParser {
   private final RecordSplitter splitter;
   private final FieldReader fieldReader;
   private final @Nullable String[] fields;
-  private boolean isAtHeader;
+  private final CopyOptions options;
+private final List<String> columnNames;
+private final BitSet forceNotNull;
+private final BitSet forceNull;
+private final boolean isUtf8;
+private boolean isAtFirstRecord = true;
   private long rowCount;
 
   /** The column whose field is being converted, or -1. */
@@ -38,8 +46,12 @@ public final class CopyParser {
     this.context = context;
     this.fieldReader = new FieldReader(statement.options());
     this.fields = new @Nullable String[columns.size()];
-    this.isAtHeader = statement.options().header();
-    this.splitter = new RecordSplitter(statement.options(), this::parseRecord);
+    this.options = statement.options();
+this.columnNames = columns.stream().map(ResultColumn::name).toList();
+this.forceNotNull = options.forceNotNull().resolveIndexes(columnNames);
+this.forceNull = options.forceNull().resolveIndexes(columnNames);
+this.isUtf8 = options.encoding().equals(TextEncoding.UTF8);
+    this.splitter = new RecordSplitter(statement.options(), this::acceptRecord);
   }
 
   /**
@@ -77,13 +89,8 @@ public final class CopyParser {
     if (columnIndex < 0) {
       return line;
     }
-    String field = String.valueOf(fields[columnIndex]);
-    String excerpt =
-        field.length() > MAX_QUOTED_FIELD_LENGTH
-            ? field.substring(0, MAX_QUOTED_FIELD_LENGTH) + "..."
-            : field;
-    return line + ", column " + columns.get(columnIndex).name() + ": \"" + excerpt + "\"";
-  }
+    return line + ", column " + columnNames.get(columnIndex) + ": " + quoteExcerpt(String.valueOf(fields[columnIndex]));
+}
 
   /** Runs {@code parser}. The violation of an earlier row replaces the error of a malformed one. */
   private void parseInput(Runnable parser) {
@@ -99,15 +106,54 @@ public final class CopyParser {
     }
   }
 
-  private void parseRecord(byte[] record, int length) {
-    if (isAtHeader) {
-      isAtHeader = false;
-      return;
+  private void acceptRecord(byte[] record, int length) {
+  boolean isHeader = isAtFirstRecord && options.header() != CopyOptions.Header.ABSENT;
+  if (isAtFirstRecord) {
+    isAtFirstRecord = false;
+    boolean startsWithString = !isHeader && !columns.isEmpty() && columns.getFirst().type().kind().isCharacter();
+    length = ByteOrderMark.removeMark(record, length, options, startsWithString);
+  }
+  if (isHeader && options.header() != CopyOptions.Header.MATCH) {
+    return;
+  }
+  byte[] converted = isUtf8 ? record : options.encoding().convertToUtf8(record, length);
+  fieldReader.beginRecord(converted, isUtf8 ? length : converted.length);
+  if (isHeader) {
+    checkHeader();
+  } else {
+    parseRecord(length);
+  }
+}
+
+private void checkHeader() {
+  for (String expected : columnNames) {
+    String actual = fieldReader.hasField() ? fieldReader.readField() : null;
+    if (!expected.equals(actual)) {
+      throw new MuroException(SqlState.BAD_COPY_FILE_FORMAT,
+        "column name mismatch in header line: got %s, expected \"%s\"".formatted(actual == null ? "none" : quoteExcerpt(actual), expected));
     }
-    fieldReader.beginRecord(record, length);
-    int fieldCount = 0;
+  }
+  if (fieldReader.hasField()) {
+    throw new MuroException(SqlState.BAD_COPY_FILE_FORMAT, "the header line has more than " + columnNames.size() + " fields");
+  }
+}
+
+private static String quoteExcerpt(String field) {
+  return '"' + (field.length() > MAX_QUOTED_FIELD_LENGTH ? field.substring(0, MAX_QUOTED_FIELD_LENGTH) + "..." : field) + '"';
+}
+
+private @Nullable String readField(int index) {
+  String field = fieldReader.readField();
+  if (field == null) {
+    return forceNotNull.get(index) ? options.nullText() : null;
+  }
+  return forceNull.get(index) && field.equals(options.nullText()) ? null : field;
+}
+
+private void parseRecord(int length) {
+int fieldCount = 0;
     while (fieldCount < fields.length && fieldReader.hasField()) {
-      fields[fieldCount++] = fieldReader.readField();
+      fields[fieldCount] = readField(fieldCount); fieldCount++;
     }
     if (fieldReader.hasField() && length > 0) {
       throw new MuroException(

@@ -431,12 +431,12 @@ final class PortalExecutor {
   }
 
   private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {
-    CopyFormatter formatter =
-        new CopyFormatter(options, transactions.getState().settings().getTimeZone());
+    List<String> names = columns.stream().map(ResultColumn::name).toList();
+CopyFormatter formatter = new CopyFormatter(options, options.forceQuote().resolveIndexes(names), transactions.getState().settings().getTimeZone());
     writer.writeCopyOutResponse(columns.size());
-    if (options.header()) {
+    if (options.header() != CopyOptions.Header.ABSENT) {
       writer.writeCopyData(
-          formatter.formatLine(columns.stream().map(ResultColumn::name).toArray(), columns.size()));
+          formatter.formatHeader(names));
     }
     long rowCount =
         writeRows(rows, 0, row -> writer.writeCopyData(formatter.formatLine(row, columns.size())));

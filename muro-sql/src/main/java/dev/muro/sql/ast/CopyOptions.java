@@ -1,13 +1,45 @@
 package dev.muro.sql.ast;
+import java.util.BitSet;
+import java.util.List;
+import dev.muro.types.format.TextEncoding;
+import dev.muro.common.SqlState;
+import dev.muro.common.MuroException;
 
 /**
  * The options of COPY, validated, with the format's defaults filled in.
  *
  * @param csv true for the CSV format, false for the text format
  * @param nullText the unquoted field that means NULL
- * @param header whether the first line has the column names
  * @param quote the CSV quote character
  * @param escape the CSV escape character
+ * @param forceQuote the columns whose values are always quoted
+ * @param forceNotNull the columns in which {@code nullText} is a string
+ * @param forceNull the columns in which a quoted {@code nullText} is NULL too
  */
-public record CopyOptions(
-    boolean csv, char delimiter, String nullText, boolean header, char quote, char escape) {}
+public record CopyOptions(boolean csv, char delimiter, String nullText, Header header, char quote, char escape,
+    TextEncoding encoding, ColumnSelection forceQuote, ColumnSelection forceNotNull, ColumnSelection forceNull) {
+  /** Whether the first line has the column names, and whether those are checked. */
+  public enum Header { ABSENT, PRESENT, MATCH }
+
+  /** A list of column names, or {@code *}. */
+  public record ColumnSelection(boolean isAll, List<String> names) {
+    public static final ColumnSelection NONE = new ColumnSelection(false, List.of());
+
+    /** Returns the selected indexes of {@code columnNames}. */
+    public BitSet resolveIndexes(List<String> columnNames) {
+      BitSet indexes = new BitSet();
+      indexes.set(0, columnNames.size(), isAll);
+      for (String name : names) {
+        int index = columnNames.indexOf(name);
+        if (index < 0) {
+          throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" is not among the columns of COPY");
+        }
+        if (indexes.get(index)) {
+          throw new MuroException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+        }
+        indexes.set(index);
+      }
+      return indexes;
+    }
+  }
+}

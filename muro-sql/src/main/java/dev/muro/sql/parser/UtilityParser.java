@@ -20,9 +20,6 @@ import java.util.function.Supplier;
 
 /** Parses COPY and EXPLAIN, which share the syntax of their option lists. */
 final class UtilityParser {
-  private static final Set<String> COPY_OPTIONS =
-      Set.of("format", "delimiter", "null", "header", "quote", "escape", "freeze", "encoding");
-
   private final TokenStream tokens;
 
   UtilityParser(TokenStream tokens) {
@@ -73,12 +70,12 @@ final class UtilityParser {
     if (tokens.accept("(")) {
       Statement source = sourceParser.get();
       tokens.expect(")", "to");
-      return new Statement.CopyTo(source, parseCopyOptions("stdout"));
+      return new Statement.CopyTo(source, new CopyOptionParser(tokens).parseCopyOptions("stdout"));
     }
     QualifiedName table = tokens.parseQualifiedName();
     List<String> columns = tokens.parseOptionalColumnList();
     if (tokens.accept("from")) {
-      return new Statement.CopyFrom(table, columns, parseCopyOptions("stdin"));
+      return new Statement.CopyFrom(table, columns, new CopyOptionParser(tokens).parseCopyOptions("stdin"));
     }
     tokens.expect("to");
     List<SelectItem> items =
@@ -99,112 +96,31 @@ final class UtilityParser {
                 false,
                 null,
                 Map.of()));
-    return new Statement.CopyTo(new Statement.Select(query), parseCopyOptions("stdout"));
-  }
-
-  private CopyOptions parseCopyOptions(String streamName) {
-    if (tokens.peek().kind() == Kind.STRING || tokens.isAt("program")) {
-      throw SqlErrors.createUnsupported("COPY with a server file or program");
-    }
-    tokens.expect(streamName);
-    tokens.accept("with");
-    Map<String, String> options = new LinkedHashMap<>();
-    if (tokens.isAt("(")) {
-      parseOptionList(options);
-    } else {
-      parseLegacyCopyOptions(options);
-    }
-    if (tokens.isAt("where")) {
-      throw SqlErrors.createUnsupported("COPY ... WHERE");
-    }
-    return createCopyOptions(options);
+    return new Statement.CopyTo(new Statement.Select(query), new CopyOptionParser(tokens).parseCopyOptions("stdout"));
   }
 
   private void parseOptionList(Map<String, String> options) {
     tokens.expect("(");
     do {
-      String name = tokens.parseLabel();
+      parseOptionValue(tokens, tokens.parseLabel(), options);
+    } while (tokens.accept(","));
+    tokens.expect(")"); }
+
+  static void parseOptionValue(TokenStream tokens, String name, Map<String, String> options) {
       if (tokens.isAt("(")) {
         throw SqlErrors.createUnsupported("option " + name);
       }
       boolean hasValue = !tokens.isAt(",") && !tokens.isAt(")");
       addOption(options, name, hasValue ? tokens.next().text() : "true");
-    } while (tokens.accept(","));
-    tokens.expect(")");
   }
 
-  private void parseLegacyCopyOptions(Map<String, String> options) {
-    while (!tokens.isAtStatementEnd() && !tokens.isAt("where")) {
-      tokens.rejectUnsupported("force");
-      String word = tokens.peek().text();
-      if (tokens.acceptAny("csv", "binary")) {
-        addOption(options, "format", word);
-      } else if (tokens.acceptAny("header", "freeze")) {
-        addOption(options, word, "true");
-      } else if (tokens.acceptAny("delimiter", "null", "quote", "escape", "encoding")) {
-        tokens.accept("as");
-        addOption(options, word, tokens.expectKind(Kind.STRING));
-      } else {
-        throw tokens.createSyntaxError();
-      }
-    }
-  }
-
-  private static void addOption(Map<String, String> options, String name, String value) {
+  static <T> void addOption(Map<String, T> options, String name, T value) {
     if (options.put(name, value) != null) {
       throw SqlErrors.createSyntaxError("conflicting or redundant options");
     }
   }
 
-  private static CopyOptions createCopyOptions(Map<String, String> options) {
-    for (String name : options.keySet()) {
-      if (!COPY_OPTIONS.contains(name)) {
-        throw SqlErrors.createUnsupported("COPY option " + name);
-      }
-    }
-    if (!options.getOrDefault("encoding", "utf8").matches("(?i)utf-?8")) {
-      throw SqlErrors.createUnsupported("COPY with an encoding other than UTF8");
-    }
-    String format = options.getOrDefault("format", "text");
-    boolean csv =
-        switch (format) {
-          case "csv" -> true;
-          case "text" -> false;
-          case "binary" -> throw SqlErrors.createUnsupported("COPY format binary");
-          default -> throw createInvalidOption("COPY format \"" + format + "\" not recognized");
-        };
-    if (!csv && (options.containsKey("quote") || options.containsKey("escape"))) {
-      throw new MuroException(
-          SqlState.FEATURE_NOT_SUPPORTED, "COPY QUOTE and ESCAPE require CSV mode");
-    }
-    char delimiter = getCharacter(options, "delimiter", csv ? ',' : '\t');
-    char quote = getCharacter(options, "quote", '"');
-    String nullText = options.getOrDefault("null", csv ? "" : "\\N");
-    boolean isEscapeCharacter = String.valueOf(delimiter).matches("[\\\\.a-z0-9]");
-    if (delimiter == '\n' || delimiter == '\r' || (csv ? delimiter == quote : isEscapeCharacter)) {
-      throw createInvalidOption("COPY delimiter cannot be \"" + delimiter + "\"");
-    }
-    if (nullText.indexOf(delimiter) >= 0) {
-      throw createInvalidOption("COPY delimiter must not appear in the NULL specification");
-    }
-    String header = options.getOrDefault("header", "false");
-    if (header.equalsIgnoreCase("match")) {
-      throw SqlErrors.createUnsupported("COPY HEADER MATCH");
-    }
-    char escape = getCharacter(options, "escape", quote);
-    return new CopyOptions(csv, delimiter, nullText, parseBoolean("header", header), quote, escape);
-  }
-
-  private static char getCharacter(Map<String, String> options, String name, char defaultValue) {
-    String value = options.getOrDefault(name, String.valueOf(defaultValue));
-    if (value.length() != 1 || value.charAt(0) >= 0x80) {
-      throw new MuroException(
-          SqlState.FEATURE_NOT_SUPPORTED, "COPY " + name + " must be a single one-byte character");
-    }
-    return value.charAt(0);
-  }
-
-  private static boolean parseBoolean(String name, String value) {
+  static boolean parseBoolean(String name, String value) {
     return switch (value.toLowerCase(Locale.ROOT)) {
       case "true", "on", "1" -> true;
       case "false", "off", "0" -> false;
@@ -212,7 +128,4 @@ final class UtilityParser {
     };
   }
 
-  private static MuroException createInvalidOption(String message) {
-    return new MuroException(SqlState.INVALID_PARAMETER_VALUE, message);
-  }
 }

@@ -1,4 +1,6 @@
 package dev.muro.sql.parser;
+import dev.muro.sql.ast.CopyOptions.ColumnSelection;
+import dev.muro.types.format.TextEncoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -61,7 +63,7 @@ class SqlParserTest {
                 COPY t (a, b) FROM STDIN WITH CSV HEADER DELIMITER AS ';' QUOTE '|'
                 """))
         .map(statement -> ((Statement.CopyFrom) statement).options())
-        .containsOnly(new CopyOptions(true, ';', "", true, '|', '|'));
+        .containsOnly(new CopyOptions(true, ';', "", CopyOptions.Header.PRESENT, '|', '|', TextEncoding.UTF8, ColumnSelection.NONE, ColumnSelection.NONE, ColumnSelection.NONE));
   }
 
   @ParameterizedTest

@@ -1,4 +1,5 @@
 package dev.muro.types.format;
+import dev.muro.types.NetworkAddress;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -73,7 +74,8 @@ public final class BinaryFormat {
       case JSONB -> (JSONB_VERSION + ((Json) value).text()).getBytes(StandardCharsets.UTF_8);
       case TEXT, VARCHAR, UNKNOWN, CHAR, NAME, VOID ->
           value.toString().getBytes(StandardCharsets.UTF_8);
-      case BYTEA -> ((Bytes) value).toByteArray();
+      case INET, CIDR -> ((NetworkAddress) value).encodeBinary();
+case BYTEA -> ((Bytes) value).toByteArray();
       case ENUM -> ((NamedOid) value).name().getBytes(StandardCharsets.UTF_8);
       case NUMERIC -> encodeNumeric((BigDecimal) value);
       case BOOLEAN -> encodeInteger((Boolean) value ? 1 : 0, kind);
@@ -130,7 +132,8 @@ public final class BinaryFormat {
     return switch (kind) {
       case TEXT, VARCHAR, UNKNOWN -> Utf8.decode(bytes, offset, length);
       case CHAR -> PaddedString.of(Utf8.decode(bytes, offset, length));
-      case BYTEA -> Bytes.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
+      case INET, CIDR -> decodeAddress(Arrays.copyOfRange(bytes, offset, offset + length), kind);
+case BYTEA -> Bytes.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
       case NUMERIC -> decodeNumeric(buffer);
       case BOOLEAN -> buffer.get() != 0;
       case INT2 -> (long) buffer.getShort();
@@ -179,7 +182,12 @@ public final class BinaryFormat {
         : epochMicros - EPOCH_OFFSET_MICROS;
   }
 
-  private static LocalDate decodeDate(int days) {
+  private static NetworkAddress decodeAddress(byte[] bytes, TypeKind kind) {
+NetworkAddress address = NetworkAddress.decodeBinary(bytes);
+if (kind == TypeKind.CIDR && address.hasHostBits()) { throw createFormatError(kind); }
+return kind == TypeKind.CIDR ? address.toCidr() : address.toInet(); }
+
+private static LocalDate decodeDate(int days) {
     if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
       return days > 0 ? LocalDate.MAX : LocalDate.MIN;
     }

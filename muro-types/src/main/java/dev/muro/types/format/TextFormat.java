@@ -1,4 +1,5 @@
 package dev.muro.types.format;
+import dev.muro.types.NetworkAddress;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -58,7 +59,8 @@ public final class TextFormat {
       case Float number -> NumberText.formatFloat(number);
       case LocalTime time -> DateTimeText.formatTime(time);
       case NamedOid named -> named.name();
-      case Json json -> json.text();
+      case NetworkAddress address -> NetworkText.formatAddress(address);
+case Json json -> json.text();
       case SqlArray array -> ArrayText.format(array, timeZone);
       default -> throw Values.createUnsupportedClassError(value);
     };
@@ -83,7 +85,8 @@ public final class TextFormat {
           case BOOLEAN -> parseBoolean(text);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, kind, context);
           case INTERVAL -> IntervalText.parse(text);
-          case UUID -> parseUuid(text);
+          case INET, CIDR -> NetworkText.parseAddress(text, kind);
+case UUID -> parseUuid(text);
           case BYTEA -> parseBytea(text);
           case NAME -> truncateUtf8(text, MAX_NAME_BYTES);
           case BYTE_CHAR -> parseByteChar(text);

@@ -1,4 +1,6 @@
 package dev.muro.types.function;
+import dev.muro.types.format.NetworkText;
+import dev.muro.types.NetworkAddress;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -110,7 +112,8 @@ public final class Casts {
     boolean isAssignment =
         ((source == TypeKind.OID || source.isNamedOid())
                 && (target == TypeKind.INT4 || target == TypeKind.INT8))
-            || (source.isJson() && target.isJson())
+            || (source == TypeKind.INET && target == TypeKind.CIDR)
+|| (source.isJson() && target.isJson())
             || (target == TypeKind.TIME
                 && (source == TypeKind.TIMESTAMP
                     || source == TypeKind.TIMESTAMPTZ
@@ -119,7 +122,7 @@ public final class Casts {
     if (isAssignment) {
       return CastContext.ASSIGNMENT;
     }
-    if (source == TypeKind.TIME && target == TypeKind.INTERVAL) {
+    if ((source == TypeKind.TIME && target == TypeKind.INTERVAL) || (source == TypeKind.CIDR && target == TypeKind.INET)) {
       return CastContext.IMPLICIT;
     }
     if ((source.isNumber() && target.isNumber()) || (source.isDateTime() && target.isDateTime())) {
@@ -150,7 +153,8 @@ public final class Casts {
     if (value instanceof NamedOid named && !target.isCharacter()) {
       return convert(named.oid(), target, context);
     }
-    if (value instanceof Json json) {
+    if (value instanceof NetworkAddress address) { return switch (target) { case INET -> address.toInet(); case CIDR -> address.toCidr(); default -> convert(NetworkText.formatWithPrefixLength(address), target, context); }; }
+if (value instanceof Json json) {
       return convert(
           target.isNumber() || target == TypeKind.BOOLEAN ? readScalar(json, target) : json.text(),
           target,

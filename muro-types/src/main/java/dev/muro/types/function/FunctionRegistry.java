@@ -147,7 +147,7 @@ public final class FunctionRegistry {
 
   /** Returns whether {@code kind} is the preferred type of its category. */
   public static boolean isPreferred(TypeKind kind) {
-    return kind == TypeKind.FLOAT8 || kind == TypeKind.TEXT || kind == TypeKind.TIMESTAMPTZ;
+    return kind == TypeKind.FLOAT8 || kind == TypeKind.TEXT || kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.INET;
   }
 
   /** Keeps the candidates for which {@code criterion} holds at the most argument positions. */
@@ -195,7 +195,7 @@ public final class FunctionRegistry {
     TextConversionFunctions.register(functions);
     CalendarFunctions.register(functions);
     MathFunctions.register(functions);
-    TemplateFunctions.register(functions);
+    TemplateFunctions.register(functions);NetworkFunctions.register(functions);
     return functions.getDefinitions();
   }
 }
