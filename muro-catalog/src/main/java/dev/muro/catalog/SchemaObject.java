@@ -10,6 +10,7 @@ public sealed interface SchemaObject
         EnumDescriptor,
         TablePlacement,
         RelationOid,
+        InstalledExtension,
         RowRewrite,
         SuspendedCounter,
         SchemaObject.Access {

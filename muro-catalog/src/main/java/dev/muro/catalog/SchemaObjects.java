@@ -145,7 +145,7 @@ public final class SchemaObjects {
         tables.addAll(
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
-              case RoutineDescriptor _ -> before.tables().values();
+              case RoutineDescriptor _, InstalledExtension _ -> before.tables().values();
               case SchemaObject.Access _,
                   ObjectComment _,
                   RelationOid _,

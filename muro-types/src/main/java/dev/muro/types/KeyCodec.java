@@ -48,7 +48,7 @@ public final class KeyCodec {
   static final int NAMED_OID = 0x51;
   static final int JSON = 0x52;
   static final int NETWORK_ADDRESS = 0x53;
-static final int ARRAY = 0x60;
+  static final int ARRAY = 0x60;
   static final int NULL = 0x7e;
 
   /** Precedes the fraction of a {@link NamedOid}. It is neither a tag nor a tag's successor. */
@@ -137,8 +137,10 @@ static final int ARRAY = 0x60;
           writeString(writer, FRACTION, named.fraction().getBytes(StandardCharsets.UTF_8), mask);
         }
       }
-      case NetworkAddress address -> writeString(writer, NETWORK_ADDRESS, address.toSortKey().getBytes(StandardCharsets.UTF_8), mask);
-case Json json -> writeString(writer, JSON, json.toSortKey().toByteArray(), mask);
+      case NetworkAddress address ->
+          writeString(
+              writer, NETWORK_ADDRESS, address.toSortKey().getBytes(StandardCharsets.UTF_8), mask);
+      case Json json -> writeString(writer, JSON, json.toSortKey().toByteArray(), mask);
       case SqlArray array -> {
         array.checkRoomToEncode();
         writer.writeByte(ARRAY ^ mask);

@@ -52,8 +52,9 @@ final class KeyDecoder {
       case KeyCodec.TIME -> LocalTime.ofNanoOfDay(readInteger(reader, mask));
       case KeyCodec.NAMED_OID -> readNamedOid(reader, mask);
       case KeyCodec.JSON -> Json.fromSortKey(Bytes.wrap(readString(reader, mask).toByteArray()));
-      case KeyCodec.NETWORK_ADDRESS -> NetworkAddress.fromSortKey(readString(reader, mask).toString(StandardCharsets.UTF_8));
-case KeyCodec.ARRAY -> readArray(reader, mask);
+      case KeyCodec.NETWORK_ADDRESS ->
+          NetworkAddress.fromSortKey(readString(reader, mask).toString(StandardCharsets.UTF_8));
+      case KeyCodec.ARRAY -> readArray(reader, mask);
       default -> readIntegerPayload(reader, tag, mask);
     };
   }
@@ -72,7 +73,11 @@ case KeyCodec.ARRAY -> readArray(reader, mask);
           case KeyCodec.POSITIVE_NUMERIC -> skipString(key, skipValue(key, next), mask);
           case KeyCodec.NEGATIVE_NUMERIC ->
               skipString(key, skipValue(key, next), mask ^ KeyCodec.COMPLEMENT);
-          case KeyCodec.STRING, KeyCodec.PADDED_STRING, KeyCodec.BINARY, KeyCodec.JSON, KeyCodec.NETWORK_ADDRESS ->
+          case KeyCodec.STRING,
+              KeyCodec.PADDED_STRING,
+              KeyCodec.BINARY,
+              KeyCodec.JSON,
+              KeyCodec.NETWORK_ADDRESS ->
               skipString(key, next, mask);
           case KeyCodec.NAMED_OID -> skipFraction(key, skipValue(key, next), mask);
           case KeyCodec.ARRAY -> skipArray(key, next, mask);

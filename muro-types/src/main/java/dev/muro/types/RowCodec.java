@@ -45,7 +45,8 @@ public final class RowCodec {
   private static final int ARRAY = 20;
   private static final int VECTOR = 21;
   private static final int FRACTIONAL_OID = 22;
-  private static final int ZERO_BASED_ARRAY = 23; private static final int NETWORK_ADDRESS = 24;
+  private static final int ZERO_BASED_ARRAY = 23;
+  private static final int NETWORK_ADDRESS = 24;
 
   /** Every number with this many decimal digits fits in a long. */
   private static final int MAX_SMALL_NUMERIC_DIGITS = 18;
@@ -151,8 +152,9 @@ public final class RowCodec {
                   : writer.writeByte(FRACTIONAL_OID).writeString(fraction))
               .writeString(name)
               .writeSignedVarLong(oid);
-      case NetworkAddress address -> writer.writeByte(NETWORK_ADDRESS).writeBytes(Bytes.wrap(address.encodeBinary()));
-case Json(String text, boolean isJsonb) ->
+      case NetworkAddress address ->
+          writer.writeByte(NETWORK_ADDRESS).writeBytes(Bytes.wrap(address.encodeBinary()));
+      case Json(String text, boolean isJsonb) ->
           writer.writeByte(isJsonb ? JSONB : JSON).writeString(text);
       case SqlArray array -> {
         array.checkRoomToEncode();
@@ -215,7 +217,7 @@ case Json(String text, boolean isJsonb) ->
         yield new NamedOid(reader.readSignedVarLong(), name, fraction);
       }
       case NETWORK_ADDRESS -> NetworkAddress.decodeBinary(reader.readBytes().toByteArray());
-case JSON, JSONB -> new Json(reader.readString(), tag == JSONB);
+      case JSON, JSONB -> new Json(reader.readString(), tag == JSONB);
       case ARRAY, VECTOR -> SqlArray.of(Arrays.asList(readRow(reader)), tag == VECTOR);
       case ZERO_BASED_ARRAY -> SqlArray.ofLowerBound(0, Arrays.asList(readRow(reader)));
       case PADDED_STRING -> new PaddedString(reader.readString(), reader.readVarInt());

@@ -76,10 +76,10 @@ public enum TypeKind {
   /** Any {@link EnumType}. */
   ENUM(3500, 4, "anyenum", "anyenum"),
   ENUM_ARRAY(3501, ENUM),
-INET(869, -1, "inet", "inet"),
-CIDR(650, -1, "cidr", "cidr"),
-INET_ARRAY(1041, INET),
-CIDR_ARRAY(651, CIDR);
+  INET(869, -1, "inet", "inet"),
+  CIDR(650, -1, "cidr", "cidr"),
+  INET_ARRAY(1041, INET),
+  CIDR_ARRAY(651, CIDR);
 
   private final int oid;
   private final int lengthBytes;
@@ -159,7 +159,9 @@ CIDR_ARRAY(651, CIDR);
     return this != NUMERIC
         && !isFloat()
         && this != INTERVAL
-        && this != CHAR && this != CIDR && !isJson()
+        && this != CHAR
+        && this != CIDR
+        && !isJson()
         && !isArray()
         && this != RECORD;
   }

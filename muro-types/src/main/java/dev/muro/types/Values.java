@@ -66,8 +66,9 @@ public final class Values {
       case Float value -> Float.compare(value + 0.0f, (Float) right + 0.0f);
       case LocalTime value -> value.compareTo((LocalTime) right);
       case NamedOid value -> NamedOid.ORDER.compare(value, (NamedOid) right);
-      case NetworkAddress value -> value.toSortKey().compareTo(((NetworkAddress) right).toSortKey());
-case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
+      case NetworkAddress value ->
+          value.toSortKey().compareTo(((NetworkAddress) right).toSortKey());
+      case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
       case SqlArray value -> value.compareTo((SqlArray) right);
       default -> throw createUnsupportedClassError(left);
     };
@@ -89,7 +90,7 @@ case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
       case NamedOid named ->
           named.fraction().isEmpty() ? named.oid() : List.of(named.oid(), named.fraction());
       case NetworkAddress address -> address.toSortKey();
-case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
+      case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
       case SqlArray array -> {
         List<@Nullable Object> keys = array.mapElements(Values::toEqualityKey).getElements();
         yield array.isZeroBased() ? Map.entry(array.getLowerBound(), keys) : keys;
@@ -124,7 +125,7 @@ case Json json -> json.isJsonb() ? json.toSortKey() : json.text();
       case Bytes bytes -> 40 + bytes.length();
       case BigDecimal number -> 40 + number.precision() / 2;
       case NetworkAddress _ -> 104;
-case LocalDateTime _ -> 72;
+      case LocalDateTime _ -> 72;
       case Json json -> 64 + json.text().length();
       case SqlArray array -> {
         long sizeBytes = 80;

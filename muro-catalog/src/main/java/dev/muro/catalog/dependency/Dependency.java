@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -44,7 +45,10 @@ public record Dependency(Kind kind, String name) {
     return switch (kind) {
       case RELATION -> describeRelation(used).equals(describeRelation(other));
       case TYPE -> EnumTypes.findEnum(used, name).equals(EnumTypes.findEnum(other, name));
-      case ROUTINE -> used.listRoutines(name).equals(other.listRoutines(name));
+      case ROUTINE ->
+          used.listRoutines(name).equals(other.listRoutines(name))
+              && InstalledExtension.findByFunction(used, name)
+                  .equals(InstalledExtension.findByFunction(other, name));
       case IDENTIFIER ->
           Stream.of(Kind.RELATION, Kind.TYPE, Kind.ROUTINE)
               .allMatch(namespace -> new Dependency(namespace, name).isUnchanged(used, other));

@@ -21,6 +21,7 @@ public enum BaseTable {
       "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool, owner_oid oid, owner_column int4, is_identity bool"),
   TYPES(
       "oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool"),
+  EXTENSIONS("oid oid, extname name, extversion text"),
   ENUM_LABELS("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
   ROUTINES(
       "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, prosecdef bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text, proowner oid, proacl text[]"),

@@ -38,6 +38,8 @@ import org.jspecify.annotations.Nullable;
 final class CatalogRows {
   static final Map<String, Long> SYSTEM_RELATION_OIDS =
       Map.of(
+          "pg_extension",
+          3079L,
           "pg_type",
           1247L,
           "pg_attribute",
@@ -83,6 +85,7 @@ final class CatalogRows {
     catalog.views().values().forEach(this::addView);
     catalog.listObjects(SequenceDescriptor.class).forEach(this::addSequence);
     catalog.listObjects(RoutineDescriptor.class).forEach(this::addRoutine);
+    ExtensionRows.addRows(catalog, this::addRow);
     catalog.listObjects(EnumDescriptor.class).forEach(this::addEnum);
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
     Arrays.stream(TypeKind.values())
@@ -398,7 +401,8 @@ final class CatalogRows {
           case INTERVAL -> "T";
           case UNKNOWN -> "X";
           case RECORD, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
-          case UUID, BYTEA, JSON, JSONB -> "U"; case INET, CIDR -> "I";
+          case UUID, BYTEA, JSON, JSONB -> "U";
+          case INET, CIDR -> "I";
           default -> kind.isArray() ? "A" : kind.isCharacter() ? "S" : "N";
         };
     addRow(

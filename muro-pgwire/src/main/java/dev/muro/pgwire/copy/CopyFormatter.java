@@ -1,11 +1,10 @@
 package dev.muro.pgwire.copy;
-import java.util.List;
-import java.util.BitSet;
 
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.types.format.TextFormat;
-import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
+import java.util.BitSet;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the lines of COPY TO. Timestamps are shown in {@code timeZone}. */
@@ -14,10 +13,11 @@ public record CopyFormatter(CopyOptions options, BitSet quotedColumns, ZoneId ti
   private static final String ESCAPE_LETTERS = "bfnrtv\\";
 
   public byte[] formatHeader(List<String> columnNames) {
- return new CopyFormatter(options, new BitSet(), timeZone).formatLine(columnNames.toArray(), columnNames.size());
-}
+    return new CopyFormatter(options, new BitSet(), timeZone)
+        .formatLine(columnNames.toArray(), columnNames.size());
+  }
 
-/** Returns the line of the first {@code columnCount} elements of {@code row}. */
+  /** Returns the line of the first {@code columnCount} elements of {@code row}. */
   public byte[] formatLine(@Nullable Object[] row, int columnCount) {
     StringBuilder line = new StringBuilder();
     for (int index = 0; index < columnCount; index++) {
@@ -28,7 +28,8 @@ public record CopyFormatter(CopyOptions options, BitSet quotedColumns, ZoneId ti
       if (value == null) {
         line.append(options.nullText());
       } else if (options.csv()) {
-        appendCsvField(line, TextFormat.format(value, timeZone), columnCount == 1, quotedColumns.get(index));
+        appendCsvField(
+            line, TextFormat.format(value, timeZone), columnCount == 1, quotedColumns.get(index));
       } else {
         appendTextField(line, TextFormat.format(value, timeZone));
       }
@@ -47,8 +48,11 @@ public record CopyFormatter(CopyOptions options, BitSet quotedColumns, ZoneId ti
     }
   }
 
-  private void appendCsvField(StringBuilder line, String text, boolean isOnlyField, boolean forcesQuotes) { boolean needsQuotes = forcesQuotes ||
-        text.equals(options.nullText())
+  private void appendCsvField(
+      StringBuilder line, String text, boolean isOnlyField, boolean forcesQuotes) {
+    boolean needsQuotes =
+        forcesQuotes
+            || text.equals(options.nullText())
             || (isOnlyField && text.equals("\\."))
             || text.indexOf(options.delimiter()) >= 0
             || text.indexOf(options.quote()) >= 0

@@ -1,16 +1,16 @@
 package dev.muro.pgwire.copy;
-import dev.muro.types.format.TextEncoding;
-import dev.muro.sql.ast.CopyOptions;
-import java.util.BitSet;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.ResultColumn;
+import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.format.TextEncoding;
 import dev.muro.types.format.TextFormat;
 import java.nio.ByteBuffer;
+import java.util.BitSet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +26,11 @@ public final class CopyParser {
   private final FieldReader fieldReader;
   private final @Nullable String[] fields;
   private final CopyOptions options;
-private final List<String> columnNames;
-private final BitSet forceNotNull;
-private final BitSet forceNull;
-private final boolean isUtf8;
-private boolean isAtFirstRecord = true;
+  private final List<String> columnNames;
+  private final BitSet forceNotNull;
+  private final BitSet forceNull;
+  private final boolean isUtf8;
+  private boolean isAtFirstRecord = true;
   private long rowCount;
 
   /** The column whose field is being converted, or -1. */
@@ -47,10 +47,10 @@ private boolean isAtFirstRecord = true;
     this.fieldReader = new FieldReader(statement.options());
     this.fields = new @Nullable String[columns.size()];
     this.options = statement.options();
-this.columnNames = columns.stream().map(ResultColumn::name).toList();
-this.forceNotNull = options.forceNotNull().resolveIndexes(columnNames);
-this.forceNull = options.forceNull().resolveIndexes(columnNames);
-this.isUtf8 = options.encoding().equals(TextEncoding.UTF8);
+    this.columnNames = columns.stream().map(ResultColumn::name).toList();
+    this.forceNotNull = options.forceNotNull().resolveIndexes(columnNames);
+    this.forceNull = options.forceNull().resolveIndexes(columnNames);
+    this.isUtf8 = options.encoding().equals(TextEncoding.UTF8);
     this.splitter = new RecordSplitter(statement.options(), this::acceptRecord);
   }
 
@@ -89,8 +89,12 @@ this.isUtf8 = options.encoding().equals(TextEncoding.UTF8);
     if (columnIndex < 0) {
       return line;
     }
-    return line + ", column " + columnNames.get(columnIndex) + ": " + quoteExcerpt(String.valueOf(fields[columnIndex]));
-}
+    return line
+        + ", column "
+        + columnNames.get(columnIndex)
+        + ": "
+        + quoteExcerpt(String.valueOf(fields[columnIndex]));
+  }
 
   /** Runs {@code parser}. The violation of an earlier row replaces the error of a malformed one. */
   private void parseInput(Runnable parser) {
@@ -107,53 +111,63 @@ this.isUtf8 = options.encoding().equals(TextEncoding.UTF8);
   }
 
   private void acceptRecord(byte[] record, int length) {
-  boolean isHeader = isAtFirstRecord && options.header() != CopyOptions.Header.ABSENT;
-  if (isAtFirstRecord) {
-    isAtFirstRecord = false;
-    boolean startsWithString = !isHeader && !columns.isEmpty() && columns.getFirst().type().kind().isCharacter();
-    length = ByteOrderMark.removeMark(record, length, options, startsWithString);
-  }
-  if (isHeader && options.header() != CopyOptions.Header.MATCH) {
-    return;
-  }
-  byte[] converted = isUtf8 ? record : options.encoding().convertToUtf8(record, length);
-  fieldReader.beginRecord(converted, isUtf8 ? length : converted.length);
-  if (isHeader) {
-    checkHeader();
-  } else {
-    parseRecord(length);
-  }
-}
-
-private void checkHeader() {
-  for (String expected : columnNames) {
-    String actual = fieldReader.hasField() ? fieldReader.readField() : null;
-    if (!expected.equals(actual)) {
-      throw new MuroException(SqlState.BAD_COPY_FILE_FORMAT,
-        "column name mismatch in header line: got %s, expected \"%s\"".formatted(actual == null ? "none" : quoteExcerpt(actual), expected));
+    boolean isHeader = isAtFirstRecord && options.header() != CopyOptions.Header.ABSENT;
+    if (isAtFirstRecord) {
+      isAtFirstRecord = false;
+      boolean startsWithString =
+          !isHeader && !columns.isEmpty() && columns.getFirst().type().kind().isCharacter();
+      length = ByteOrderMark.removeMark(record, length, options, startsWithString);
+    }
+    if (isHeader && options.header() != CopyOptions.Header.MATCH) {
+      return;
+    }
+    byte[] converted = isUtf8 ? record : options.encoding().convertToUtf8(record, length);
+    fieldReader.beginRecord(converted, isUtf8 ? length : converted.length);
+    if (isHeader) {
+      checkHeader();
+    } else {
+      parseRecord(length);
     }
   }
-  if (fieldReader.hasField()) {
-    throw new MuroException(SqlState.BAD_COPY_FILE_FORMAT, "the header line has more than " + columnNames.size() + " fields");
+
+  private void checkHeader() {
+    for (String expected : columnNames) {
+      String actual = fieldReader.hasField() ? fieldReader.readField() : null;
+      if (!expected.equals(actual)) {
+        throw new MuroException(
+            SqlState.BAD_COPY_FILE_FORMAT,
+            "column name mismatch in header line: got %s, expected \"%s\""
+                .formatted(actual == null ? "none" : quoteExcerpt(actual), expected));
+      }
+    }
+    if (fieldReader.hasField()) {
+      throw new MuroException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "the header line has more than " + columnNames.size() + " fields");
+    }
   }
-}
 
-private static String quoteExcerpt(String field) {
-  return '"' + (field.length() > MAX_QUOTED_FIELD_LENGTH ? field.substring(0, MAX_QUOTED_FIELD_LENGTH) + "..." : field) + '"';
-}
-
-private @Nullable String readField(int index) {
-  String field = fieldReader.readField();
-  if (field == null) {
-    return forceNotNull.get(index) ? options.nullText() : null;
+  private static String quoteExcerpt(String field) {
+    return '"'
+        + (field.length() > MAX_QUOTED_FIELD_LENGTH
+            ? field.substring(0, MAX_QUOTED_FIELD_LENGTH) + "..."
+            : field)
+        + '"';
   }
-  return forceNull.get(index) && field.equals(options.nullText()) ? null : field;
-}
 
-private void parseRecord(int length) {
-int fieldCount = 0;
+  private @Nullable String readField(int index) {
+    String field = fieldReader.readField();
+    if (field == null) {
+      return forceNotNull.get(index) ? options.nullText() : null;
+    }
+    return forceNull.get(index) && field.equals(options.nullText()) ? null : field;
+  }
+
+  private void parseRecord(int length) {
+    int fieldCount = 0;
     while (fieldCount < fields.length && fieldReader.hasField()) {
-      fields[fieldCount] = readField(fieldCount); fieldCount++;
+      fields[fieldCount] = readField(fieldCount);
+      fieldCount++;
     }
     if (fieldReader.hasField() && length > 0) {
       throw new MuroException(

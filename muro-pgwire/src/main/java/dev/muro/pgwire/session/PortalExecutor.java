@@ -432,11 +432,14 @@ final class PortalExecutor {
 
   private long sendCopy(CopyOptions options, List<ResultColumn> columns, StatementResult rows) {
     List<String> names = columns.stream().map(ResultColumn::name).toList();
-CopyFormatter formatter = new CopyFormatter(options, options.forceQuote().resolveIndexes(names), transactions.getState().settings().getTimeZone());
+    CopyFormatter formatter =
+        new CopyFormatter(
+            options,
+            options.forceQuote().resolveIndexes(names),
+            transactions.getState().settings().getTimeZone());
     writer.writeCopyOutResponse(columns.size());
     if (options.header() != CopyOptions.Header.ABSENT) {
-      writer.writeCopyData(
-          formatter.formatHeader(names));
+      writer.writeCopyData(formatter.formatHeader(names));
     }
     long rowCount =
         writeRows(rows, 0, row -> writer.writeCopyData(formatter.formatLine(row, columns.size())));

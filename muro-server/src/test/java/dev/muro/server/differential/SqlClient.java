@@ -2,6 +2,7 @@ package dev.muro.server.differential;
 
 import static java.util.stream.Collectors.joining;
 
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringReader;
 import java.io.UncheckedIOException;
@@ -61,6 +62,12 @@ public final class SqlClient implements AutoCloseable {
       if (parts.length == 2) {
         String data = parts[1].replace("<LF>", "\n").replace("<TAB>", "\t");
         return "COPY " + connection.getCopyAPI().copyIn(parts[0], new StringReader(data));
+      }
+      if (request.startsWith("COPY") && request.contains(" TO STDOUT")) {
+        ByteArrayOutputStream output = new ByteArrayOutputStream();
+        return connection.getCopyAPI().copyOut(request, output)
+            + " "
+            + output.toString(StandardCharsets.ISO_8859_1);
       }
       executeQuery(request, answer);
     } catch (SQLException e) {

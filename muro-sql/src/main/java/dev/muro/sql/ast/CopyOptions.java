@@ -1,9 +1,10 @@
 package dev.muro.sql.ast;
+
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.types.format.TextEncoding;
 import java.util.BitSet;
 import java.util.List;
-import dev.muro.types.format.TextEncoding;
-import dev.muro.common.SqlState;
-import dev.muro.common.MuroException;
 
 /**
  * The options of COPY, validated, with the format's defaults filled in.
@@ -16,10 +17,23 @@ import dev.muro.common.MuroException;
  * @param forceNotNull the columns in which {@code nullText} is a string
  * @param forceNull the columns in which a quoted {@code nullText} is NULL too
  */
-public record CopyOptions(boolean csv, char delimiter, String nullText, Header header, char quote, char escape,
-    TextEncoding encoding, ColumnSelection forceQuote, ColumnSelection forceNotNull, ColumnSelection forceNull) {
+public record CopyOptions(
+    boolean csv,
+    char delimiter,
+    String nullText,
+    Header header,
+    char quote,
+    char escape,
+    TextEncoding encoding,
+    ColumnSelection forceQuote,
+    ColumnSelection forceNotNull,
+    ColumnSelection forceNull) {
   /** Whether the first line has the column names, and whether those are checked. */
-  public enum Header { ABSENT, PRESENT, MATCH }
+  public enum Header {
+    ABSENT,
+    PRESENT,
+    MATCH
+  }
 
   /** A list of column names, or {@code *}. */
   public record ColumnSelection(boolean isAll, List<String> names) {
@@ -32,10 +46,13 @@ public record CopyOptions(boolean csv, char delimiter, String nullText, Header h
       for (String name : names) {
         int index = columnNames.indexOf(name);
         if (index < 0) {
-          throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" is not among the columns of COPY");
+          throw new MuroException(
+              SqlState.UNDEFINED_COLUMN,
+              "column \"" + name + "\" is not among the columns of COPY");
         }
         if (indexes.get(index)) {
-          throw new MuroException(SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
+          throw new MuroException(
+              SqlState.DUPLICATE_COLUMN, "column \"" + name + "\" specified more than once");
         }
         indexes.set(index);
       }

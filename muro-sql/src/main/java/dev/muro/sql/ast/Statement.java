@@ -115,6 +115,18 @@ public sealed interface Statement {
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
       implements SchemaStatement {}
 
+  /** CREATE EXTENSION. */
+  record CreateExtension(
+      String name, boolean ifNotExists, @Nullable String schema, @Nullable String version)
+      implements SchemaStatement {}
+
+  /** DROP EXTENSION. */
+  record DropExtensions(List<String> names, boolean ifExists, boolean cascade)
+      implements SchemaStatement {}
+
+  /** COMMENT ON EXTENSION. */
+  record CommentOnExtension(String name, String text) implements SchemaStatement {}
+
   /** CREATE TYPE ... AS ENUM. */
   record CreateEnum(QualifiedName name, List<String> labels) implements SchemaStatement {}
 

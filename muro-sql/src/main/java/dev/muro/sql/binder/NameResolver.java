@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
+import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowRewrite;
@@ -28,6 +29,7 @@ import dev.muro.types.EnumType;
 import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.function.Extension;
 import dev.muro.types.function.SystemRelations;
 import java.util.Collection;
 import java.util.LinkedHashSet;
@@ -299,6 +301,17 @@ public final class NameResolver {
     return catalog.listRoutines(name.name()).stream()
         .filter(routine -> view == null || view.dependencies().contains(routine.getSignature()))
         .toList();
+  }
+
+  /** Returns the installed extension that has the function {@code name}. */
+  public Optional<Extension> findExtensionOfFunction(QualifiedName name) {
+    if (name.schema() == null
+        ? !searchPath.schemas().contains(SearchPath.USER_SCHEMA)
+        : !SearchPath.USER_SCHEMA.equals(name.schema())) {
+      return Optional.empty();
+    }
+    addDependency(new Dependency(Dependency.Kind.ROUTINE, name.name()));
+    return InstalledExtension.findByFunction(catalog, name.name());
   }
 
   /** Returns whether a built-in function hides a user's routine that fits a call equally well. */

@@ -1,31 +1,27 @@
 package dev.muro.sql.parser;
-import dev.muro.types.format.TextEncoding;
-import dev.muro.sql.ast.CopyOptions.Header;
-import dev.muro.sql.ast.CopyOptions.ColumnSelection;
+
 import static dev.muro.sql.parser.UtilityParser.addOption;
-import java.util.function.Supplier;
-import java.util.Set;
-import java.util.Map;
-import java.util.Locale;
-import java.util.List;
-import java.util.LinkedHashMap;
-import dev.muro.sql.parser.Token.Kind;
-import dev.muro.sql.ast.Statement;
-import dev.muro.sql.ast.SelectItem;
-import dev.muro.sql.ast.Query;
-import dev.muro.sql.ast.QualifiedName;
-import dev.muro.sql.ast.FromItem;
-import dev.muro.sql.ast.Expr;
-import dev.muro.sql.ast.CopyOptions;
-import dev.muro.sql.SqlErrors;
-import dev.muro.common.SqlState;
+
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.CopyOptions;
+import dev.muro.sql.ast.CopyOptions.ColumnSelection;
+import dev.muro.sql.ast.CopyOptions.Header;
+import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.format.TextEncoding;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Parses and validates the options of one COPY. */
 final class CopyOptionParser {
   private static final Set<String> COPY_OPTIONS =
       Set.of("format", "delimiter", "null", "header", "quote", "escape", "freeze", "encoding");
-  private static final Set<String> COLUMN_OPTIONS = Set.of("force_quote", "force_not_null", "force_null");
+  private static final Set<String> COLUMN_OPTIONS =
+      Set.of("force_quote", "force_not_null", "force_null");
 
   private final TokenStream tokens;
   private final Map<String, ColumnSelection> selections = new LinkedHashMap<>();
@@ -52,7 +48,6 @@ final class CopyOptionParser {
     return createCopyOptions(options, streamName.equals("stdin"));
   }
 
-
   private void parseOptionList(Map<String, String> options) {
     tokens.expect("(");
     do {
@@ -70,14 +65,16 @@ final class CopyOptionParser {
     boolean isAll = tokens.accept("*");
     List<String> names = isAll ? List.of() : listParser.get();
     if (!isAll && names.isEmpty()) {
-      throw createInvalidOption("argument to option \"" + name + "\" must be a list of column names");
+      throw createInvalidOption(
+          "argument to option \"" + name + "\" must be a list of column names");
     }
     addOption(selections, name, new ColumnSelection(isAll, names));
   }
 
   private ColumnSelection getSelection(String name, boolean isAllowed, String direction) {
     if (!isAllowed && selections.containsKey(name)) {
-      throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, name + " requires COPY " + direction + " in CSV mode");
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED, name + " requires COPY " + direction + " in CSV mode");
     }
     return selections.getOrDefault(name, ColumnSelection.NONE);
   }
@@ -94,13 +91,18 @@ final class CopyOptionParser {
 
   private void parseLegacyCopyOptions(Map<String, String> options) {
     while (!tokens.isAtStatementEnd() && !tokens.isAt("where")) {
-      
+
       String word = tokens.peek().text();
       if (tokens.accept("force")) {
-  String name = tokens.accept("quote") ? "force_quote" : tokens.accept("not") ? "force_not_null" : "force_null";
-  if (name.endsWith("null")) { tokens.expect("null"); }
-  parseSelection(name, () -> tokens.parseList(tokens::parseLabel));
-} else if (tokens.acceptAny("csv", "binary")) {
+        String name =
+            tokens.accept("quote")
+                ? "force_quote"
+                : tokens.accept("not") ? "force_not_null" : "force_null";
+        if (name.endsWith("null")) {
+          tokens.expect("null");
+        }
+        parseSelection(name, () -> tokens.parseList(tokens::parseLabel));
+      } else if (tokens.acceptAny("csv", "binary")) {
         addOption(options, "format", word);
       } else if (tokens.acceptAny("header", "freeze")) {
         addOption(options, word, "true");
@@ -141,9 +143,18 @@ final class CopyOptionParser {
     if (nullText.indexOf(delimiter) >= 0) {
       throw createInvalidOption("COPY delimiter must not appear in the NULL specification");
     }
-    return new CopyOptions(csv, delimiter, nullText, parseHeader(options.getOrDefault("header", "false"), isInput), quote, getCharacter(options, "escape", quote),
- TextEncoding.resolveName(options.getOrDefault("encoding", "utf8")), getSelection("force_quote", csv && !isInput, "TO"), getSelection("force_not_null", csv && isInput, "FROM"), getSelection("force_null", csv && isInput, "FROM"));
-}
+    return new CopyOptions(
+        csv,
+        delimiter,
+        nullText,
+        parseHeader(options.getOrDefault("header", "false"), isInput),
+        quote,
+        getCharacter(options, "escape", quote),
+        TextEncoding.resolveName(options.getOrDefault("encoding", "utf8")),
+        getSelection("force_quote", csv && !isInput, "TO"),
+        getSelection("force_not_null", csv && isInput, "FROM"),
+        getSelection("force_null", csv && isInput, "FROM"));
+  }
 
   private static char getCharacter(Map<String, String> options, String name, char defaultValue) {
     String value = options.getOrDefault(name, String.valueOf(defaultValue));

@@ -39,6 +39,10 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
   }
 
   private @Nullable Statement parseDefinition() {
+    Statement extension = new ExtensionParser(tokens).parseIfPresent();
+    if (extension != null) {
+      return extension;
+    }
     for (ObjectKind kind :
         List.of(ObjectKind.SEQUENCE, ObjectKind.FUNCTION, ObjectKind.PROCEDURE, ObjectKind.TYPE)) {
       if (tokens.accept("drop", kind.name().toLowerCase(Locale.ROOT))) {

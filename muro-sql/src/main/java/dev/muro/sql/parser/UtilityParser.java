@@ -1,21 +1,16 @@
 package dev.muro.sql.parser;
 
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
-import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
-import dev.muro.sql.parser.Token.Kind;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** Parses COPY and EXPLAIN, which share the syntax of their option lists. */
@@ -75,7 +70,8 @@ final class UtilityParser {
     QualifiedName table = tokens.parseQualifiedName();
     List<String> columns = tokens.parseOptionalColumnList();
     if (tokens.accept("from")) {
-      return new Statement.CopyFrom(table, columns, new CopyOptionParser(tokens).parseCopyOptions("stdin"));
+      return new Statement.CopyFrom(
+          table, columns, new CopyOptionParser(tokens).parseCopyOptions("stdin"));
     }
     tokens.expect("to");
     List<SelectItem> items =
@@ -96,7 +92,8 @@ final class UtilityParser {
                 false,
                 null,
                 Map.of()));
-    return new Statement.CopyTo(new Statement.Select(query), new CopyOptionParser(tokens).parseCopyOptions("stdout"));
+    return new Statement.CopyTo(
+        new Statement.Select(query), new CopyOptionParser(tokens).parseCopyOptions("stdout"));
   }
 
   private void parseOptionList(Map<String, String> options) {
@@ -104,14 +101,15 @@ final class UtilityParser {
     do {
       parseOptionValue(tokens, tokens.parseLabel(), options);
     } while (tokens.accept(","));
-    tokens.expect(")"); }
+    tokens.expect(")");
+  }
 
   static void parseOptionValue(TokenStream tokens, String name, Map<String, String> options) {
-      if (tokens.isAt("(")) {
-        throw SqlErrors.createUnsupported("option " + name);
-      }
-      boolean hasValue = !tokens.isAt(",") && !tokens.isAt(")");
-      addOption(options, name, hasValue ? tokens.next().text() : "true");
+    if (tokens.isAt("(")) {
+      throw SqlErrors.createUnsupported("option " + name);
+    }
+    boolean hasValue = !tokens.isAt(",") && !tokens.isAt(")");
+    addOption(options, name, hasValue ? tokens.next().text() : "true");
   }
 
   static <T> void addOption(Map<String, T> options, String name, T value) {
@@ -127,5 +125,4 @@ final class UtilityParser {
       default -> throw SqlErrors.createSyntaxError(name + " requires a Boolean value");
     };
   }
-
 }

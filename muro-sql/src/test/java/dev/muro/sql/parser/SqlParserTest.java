@@ -1,6 +1,4 @@
 package dev.muro.sql.parser;
-import dev.muro.sql.ast.CopyOptions.ColumnSelection;
-import dev.muro.types.format.TextEncoding;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
@@ -8,8 +6,10 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.CopyOptions;
+import dev.muro.sql.ast.CopyOptions.ColumnSelection;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.Statement.TransactionModes;
+import dev.muro.types.format.TextEncoding;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -63,7 +63,18 @@ class SqlParserTest {
                 COPY t (a, b) FROM STDIN WITH CSV HEADER DELIMITER AS ';' QUOTE '|'
                 """))
         .map(statement -> ((Statement.CopyFrom) statement).options())
-        .containsOnly(new CopyOptions(true, ';', "", CopyOptions.Header.PRESENT, '|', '|', TextEncoding.UTF8, ColumnSelection.NONE, ColumnSelection.NONE, ColumnSelection.NONE));
+        .containsOnly(
+            new CopyOptions(
+                true,
+                ';',
+                "",
+                CopyOptions.Header.PRESENT,
+                '|',
+                '|',
+                TextEncoding.UTF8,
+                ColumnSelection.NONE,
+                ColumnSelection.NONE,
+                ColumnSelection.NONE));
   }
 
   @ParameterizedTest

@@ -113,7 +113,13 @@ public final class AggregateBuilder {
     }
     Optional<AggregateFunction> function = AggregateFunction.findByName(name);
     if (function.isPresent()) {
-      AggregateCall call = builder.buildAggregate(function.get(), arguments, distinct, filter);
+      boolean isCidr = arguments.size() == 1 && arguments.getFirst().type().kind() == TypeKind.CIDR;
+      AggregateCall call =
+          builder.buildAggregate(
+              function.get(),
+              isCidr ? coerceArguments(arguments, SqlType.of(TypeKind.INET)) : arguments,
+              distinct,
+              filter);
       Aggregate aggregate = new Aggregate(call, UnaryOperator.identity());
       return call.type().kind().isFloat() && (name.equals("sum") || name.equals("avg"))
           ? applyInputOrder(aggregate, arguments, order)

@@ -422,6 +422,8 @@ public final class ExpressionBuilder {
         && kinds.stream()
             .allMatch(operand -> Casts.canCast(operand, TypeKind.OID, CastContext.IMPLICIT))) {
       kind = TypeKind.OID;
+    } else if (kinds.containsAll(List.of(TypeKind.CIDR, TypeKind.UNKNOWN))) {
+      kind = TypeKind.INET;
     } else if (kinds.contains(TypeKind.FLOAT4)
         && left.kind() != right.kind()
         && kinds.stream().allMatch(TypeKind::isNumber)) {

@@ -1,5 +1,4 @@
 package dev.muro.types.format;
-import dev.muro.types.NetworkAddress;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -8,6 +7,7 @@ import dev.muro.types.DateTimes;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Interval;
 import dev.muro.types.NamedOid;
+import dev.muro.types.NetworkAddress;
 import dev.muro.types.Numerics;
 import dev.muro.types.PaddedString;
 import dev.muro.types.SqlArray;
@@ -75,7 +75,7 @@ public final class BinaryFormat {
       case TEXT, VARCHAR, UNKNOWN, CHAR, NAME, VOID ->
           value.toString().getBytes(StandardCharsets.UTF_8);
       case INET, CIDR -> ((NetworkAddress) value).encodeBinary();
-case BYTEA -> ((Bytes) value).toByteArray();
+      case BYTEA -> ((Bytes) value).toByteArray();
       case ENUM -> ((NamedOid) value).name().getBytes(StandardCharsets.UTF_8);
       case NUMERIC -> encodeNumeric((BigDecimal) value);
       case BOOLEAN -> encodeInteger((Boolean) value ? 1 : 0, kind);
@@ -133,7 +133,7 @@ case BYTEA -> ((Bytes) value).toByteArray();
       case TEXT, VARCHAR, UNKNOWN -> Utf8.decode(bytes, offset, length);
       case CHAR -> PaddedString.of(Utf8.decode(bytes, offset, length));
       case INET, CIDR -> decodeAddress(Arrays.copyOfRange(bytes, offset, offset + length), kind);
-case BYTEA -> Bytes.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
+      case BYTEA -> Bytes.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
       case NUMERIC -> decodeNumeric(buffer);
       case BOOLEAN -> buffer.get() != 0;
       case INT2 -> (long) buffer.getShort();
@@ -183,11 +183,14 @@ case BYTEA -> Bytes.wrap(Arrays.copyOfRange(bytes, offset, offset + length));
   }
 
   private static NetworkAddress decodeAddress(byte[] bytes, TypeKind kind) {
-NetworkAddress address = NetworkAddress.decodeBinary(bytes);
-if (kind == TypeKind.CIDR && address.hasHostBits()) { throw createFormatError(kind); }
-return kind == TypeKind.CIDR ? address.toCidr() : address.toInet(); }
+    NetworkAddress address = NetworkAddress.decodeBinary(bytes);
+    if (kind == TypeKind.CIDR && address.hasHostBits()) {
+      throw createFormatError(kind);
+    }
+    return kind == TypeKind.CIDR ? address.toCidr() : address.toInet();
+  }
 
-private static LocalDate decodeDate(int days) {
+  private static LocalDate decodeDate(int days) {
     if (days == Integer.MAX_VALUE || days == Integer.MIN_VALUE) {
       return days > 0 ? LocalDate.MAX : LocalDate.MIN;
     }

@@ -1,12 +1,13 @@
 package dev.muro.types.format;
-import java.nio.ByteBuffer;
-import java.nio.charset.Charset;
-import java.util.Locale;
-import java.util.List;
-import java.nio.charset.CharacterCodingException;
-import java.nio.charset.StandardCharsets;
-import dev.muro.common.SqlState;
+
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.List;
+import java.util.Locale;
 
 /** UTF-8 or a single-byte encoding. In these, a byte below 128 is always an ASCII character. */
 public record TextEncoding(Charset charset) {
@@ -25,7 +26,8 @@ public record TextEncoding(Charset charset) {
       return UTF8;
     }
     if (key.matches(UNSUPPORTED_NAMES)) {
-      throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "encoding " + name + " is not supported");
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED, "encoding " + name + " is not supported");
     }
     String digits = key.replaceAll("[a-z]", "");
     String charsetName;
@@ -38,7 +40,8 @@ public record TextEncoding(Charset charset) {
     } else if (key.matches("koi8[ru]?")) {
       charsetName = key.endsWith("u") ? "KOI8-U" : "KOI8-R";
     } else {
-      throw new MuroException(SqlState.INVALID_PARAMETER_VALUE, "\"" + name + "\" is not a valid encoding name");
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE, "\"" + name + "\" is not a valid encoding name");
     }
     return new TextEncoding(Charset.forName(charsetName));
   }
@@ -46,16 +49,23 @@ public record TextEncoding(Charset charset) {
   /** Converts the first {@code length} of {@code bytes} to UTF-8, or fails with 22P05. */
   public byte[] convertToUtf8(byte[] bytes, int length) {
     try {
-      return charset.newDecoder().decode(ByteBuffer.wrap(bytes, 0, length)).toString().getBytes(StandardCharsets.UTF_8);
+      return charset
+          .newDecoder()
+          .decode(ByteBuffer.wrap(bytes, 0, length))
+          .toString()
+          .getBytes(StandardCharsets.UTF_8);
     } catch (CharacterCodingException _) {
-      throw new MuroException(SqlState.UNTRANSLATABLE_CHARACTER, "a byte is not a character of encoding " + charset);
+      throw new MuroException(
+          SqlState.UNTRANSLATABLE_CHARACTER, "a byte is not a character of encoding " + charset);
     }
   }
 
   /** Encodes {@code text}, or fails with 22P05. */
   public byte[] encodeText(String text) {
     if (!equals(UTF8) && !charset.newEncoder().canEncode(text)) {
-      throw new MuroException(SqlState.UNTRANSLATABLE_CHARACTER, "a character has no equivalent in encoding " + charset);
+      throw new MuroException(
+          SqlState.UNTRANSLATABLE_CHARACTER,
+          "a character has no equivalent in encoding " + charset);
     }
     return text.getBytes(charset);
   }

@@ -1,5 +1,4 @@
 package dev.muro.types.format;
-import dev.muro.types.NetworkAddress;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
@@ -7,6 +6,7 @@ import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Interval;
 import dev.muro.types.NamedOid;
+import dev.muro.types.NetworkAddress;
 import dev.muro.types.PaddedString;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -60,7 +60,7 @@ public final class TextFormat {
       case LocalTime time -> DateTimeText.formatTime(time);
       case NamedOid named -> named.name();
       case NetworkAddress address -> NetworkText.formatAddress(address);
-case Json json -> json.text();
+      case Json json -> json.text();
       case SqlArray array -> ArrayText.format(array, timeZone);
       default -> throw Values.createUnsupportedClassError(value);
     };
@@ -86,7 +86,7 @@ case Json json -> json.text();
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, kind, context);
           case INTERVAL -> IntervalText.parse(text);
           case INET, CIDR -> NetworkText.parseAddress(text, kind);
-case UUID -> parseUuid(text);
+          case UUID -> parseUuid(text);
           case BYTEA -> parseBytea(text);
           case NAME -> truncateUtf8(text, MAX_NAME_BYTES);
           case BYTE_CHAR -> parseByteChar(text);

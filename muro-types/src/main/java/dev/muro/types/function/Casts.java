@@ -1,6 +1,4 @@
 package dev.muro.types.function;
-import dev.muro.types.format.NetworkText;
-import dev.muro.types.NetworkAddress;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -9,6 +7,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.Infinities;
 import dev.muro.types.Interval;
 import dev.muro.types.NamedOid;
+import dev.muro.types.NetworkAddress;
 import dev.muro.types.Numerics;
 import dev.muro.types.PaddedString;
 import dev.muro.types.SqlArray;
@@ -16,6 +15,7 @@ import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.TypeModifiers;
 import dev.muro.types.Values;
+import dev.muro.types.format.NetworkText;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.json.Json;
 import dev.muro.types.json.JsonNode;
@@ -113,7 +113,7 @@ public final class Casts {
         ((source == TypeKind.OID || source.isNamedOid())
                 && (target == TypeKind.INT4 || target == TypeKind.INT8))
             || (source == TypeKind.INET && target == TypeKind.CIDR)
-|| (source.isJson() && target.isJson())
+            || (source.isJson() && target.isJson())
             || (target == TypeKind.TIME
                 && (source == TypeKind.TIMESTAMP
                     || source == TypeKind.TIMESTAMPTZ
@@ -122,7 +122,8 @@ public final class Casts {
     if (isAssignment) {
       return CastContext.ASSIGNMENT;
     }
-    if ((source == TypeKind.TIME && target == TypeKind.INTERVAL) || (source == TypeKind.CIDR && target == TypeKind.INET)) {
+    if ((source == TypeKind.TIME && target == TypeKind.INTERVAL)
+        || (source == TypeKind.CIDR && target == TypeKind.INET)) {
       return CastContext.IMPLICIT;
     }
     if ((source.isNumber() && target.isNumber()) || (source.isDateTime() && target.isDateTime())) {
@@ -153,8 +154,14 @@ public final class Casts {
     if (value instanceof NamedOid named && !target.isCharacter()) {
       return convert(named.oid(), target, context);
     }
-    if (value instanceof NetworkAddress address) { return switch (target) { case INET -> address.toInet(); case CIDR -> address.toCidr(); default -> convert(NetworkText.formatWithPrefixLength(address), target, context); }; }
-if (value instanceof Json json) {
+    if (value instanceof NetworkAddress address) {
+      return switch (target) {
+        case INET -> address.toInet();
+        case CIDR -> address.toCidr();
+        default -> convert(NetworkText.formatWithPrefixLength(address), target, context);
+      };
+    }
+    if (value instanceof Json json) {
       return convert(
           target.isNumber() || target == TypeKind.BOOLEAN ? readScalar(json, target) : json.text(),
           target,

@@ -147,7 +147,10 @@ public final class FunctionRegistry {
 
   /** Returns whether {@code kind} is the preferred type of its category. */
   public static boolean isPreferred(TypeKind kind) {
-    return kind == TypeKind.FLOAT8 || kind == TypeKind.TEXT || kind == TypeKind.TIMESTAMPTZ || kind == TypeKind.INET;
+    return kind == TypeKind.FLOAT8
+        || kind == TypeKind.TEXT
+        || kind == TypeKind.TIMESTAMPTZ
+        || kind == TypeKind.INET;
   }
 
   /** Keeps the candidates for which {@code criterion} holds at the most argument positions. */
@@ -195,7 +198,9 @@ public final class FunctionRegistry {
     TextConversionFunctions.register(functions);
     CalendarFunctions.register(functions);
     MathFunctions.register(functions);
-    TemplateFunctions.register(functions);NetworkFunctions.register(functions);
+    TemplateFunctions.register(functions);
+    NetworkFunctions.register(functions);
+    Extension.register(functions);
     return functions.getDefinitions();
   }
 }

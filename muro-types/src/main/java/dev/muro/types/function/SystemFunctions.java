@@ -96,7 +96,7 @@ final class SystemFunctions {
     return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context));
   }
 
-  private static @Nullable String findSetting(String name, EvaluationContext context) {
+  static @Nullable String findSetting(String name, EvaluationContext context) {
     RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
     if (routinePath != null && name.equalsIgnoreCase(SearchPath.SETTING_NAME)) {
       return routinePath.getText();

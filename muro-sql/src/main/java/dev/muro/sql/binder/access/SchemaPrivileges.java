@@ -44,6 +44,9 @@ public record SchemaPrivileges(AccessContext context) {
         checkOwningTable(create.options());
       }
       case Statement.CreateEnum _ -> checkCreate();
+      case Statement.CreateExtension _ -> checkCreate();
+      case Statement.DropExtensions _, Statement.CommentOnExtension _ ->
+          checkOwner(SecuredObject.PUBLIC_SCHEMA);
       case Statement.CreateRoutine _ -> checkRoutineCreation((BoundStatement.ObjectChange) change);
       case Statement.CreateView create -> {
         checkCreate();

@@ -94,6 +94,10 @@ public final class SchemaBinder {
       case Statement.CreateSequence create -> new ObjectBinder(context).bindCreateSequence(create);
       case Statement.AlterSequence alter -> new ObjectBinder(context).bindAlterSequence(alter);
       case Statement.CreateRoutine create -> new ObjectBinder(context).bindCreateRoutine(create);
+      case Statement.CreateExtension create -> new ExtensionBinder(context).bindCreation(create);
+      case Statement.DropExtensions drop -> new ExtensionBinder(context).bindDrop(drop);
+      case Statement.CommentOnExtension comment ->
+          new ExtensionBinder(context).bindComment(comment);
       case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
       case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);
       case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);

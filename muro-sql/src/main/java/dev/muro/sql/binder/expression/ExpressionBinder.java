@@ -15,6 +15,7 @@ import dev.muro.sql.binder.query.QueryBinder;
 import dev.muro.sql.binder.query.QueryBlock;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.sql.binder.query.WindowBinder;
+import dev.muro.sql.binder.routine.ExtensionCallBinder;
 import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.types.SqlType;
@@ -342,7 +343,10 @@ public final class ExpressionBinder {
       return countNodes(
           new RowComparisons(builder, this).bindComparison(operator.symbol(), left, right));
     }
-    return builder.buildOperator(operator.symbol(), bindAll(operands));
+    List<Expression> values = bindAll(operands);
+    Expression extensionCall =
+        new ExtensionCallBinder(context).bindOperator(operator.symbol(), values);
+    return extensionCall != null ? extensionCall : builder.buildOperator(operator.symbol(), values);
   }
 
   private Expression bindInList(Expr.InList in) {
@@ -430,6 +434,10 @@ public final class ExpressionBinder {
     RoutineCallBinder.BoundCall routineCall = routines.bindCall(call, this, false);
     if (routineCall != null) {
       return routines.toValue(routineCall, windows != null);
+    }
+    Expression extensionCall = new ExtensionCallBinder(context).bindCall(call, this);
+    if (extensionCall != null) {
+      return extensionCall;
     }
     if (call.window() != null) {
       if (windows == null) {

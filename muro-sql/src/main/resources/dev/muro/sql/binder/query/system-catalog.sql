@@ -102,7 +102,8 @@ CREATE VIEW pg_catalog.pg_indexes AS
 
 CREATE VIEW pg_catalog.pg_extension AS
   SELECT 13003::oid oid, 'plpgsql'::name extname, 10::oid extowner, 11::oid extnamespace, false extrelocatable, '1.0' extversion,
-    NULL::oid[] extconfig, NULL::text[] extcondition;
+    NULL::oid[] extconfig, NULL::text[] extcondition
+  UNION ALL SELECT oid, extname, 10, 2200, true, extversion, NULL, NULL FROM muro_catalog.extensions;
 
 -- The catalogs of features that Muro lacks are empty.
 
