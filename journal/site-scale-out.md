@@ -55,3 +55,24 @@ local nodes, one per option and site, in one run: a load, then three minutes at 
 | The quick compiler only | 5, 5, 5 |
 
 The nodes had between 0 and 14 replicas, so their costs per operation are not comparable, and the default is unchanged.
+
+## Third question
+
+What does a packet cost on these machines without Muro, and what changes that cost: the rate, the number of connections, the receiver's scheduling policy, or
+a thread that keeps the core from halting? An echo server on one core and a client on four answer that. Loopback has no such tunnel.
+
+| Requests/s | Connections | The server | Its machine's CPU, without steal | Packets received; sent |
+|---|---|---|---|---|
+| 2,000 | 8 | Normal, real-time or batch policy | 39, 41, 36% | 2,400; 2,000 |
+| 2,000 | 8 | Sleeps 2 ms after each poll | 27% | 2,300; 1,900 |
+| 2,000 | 200 | Real-time | 51% | 3,800; 2,000 |
+| 6,000 | 64 | Any of these | 54 to 57% | 7,000; 5,900 |
+| 20,000 | 200 | Real-time; sleeping | 77; 71% | 25,000; 20,000 |
+
+Each row is one run of 4 s. **My model of 90 µs per packet was wrong.** That is the price of a packet that travels alone. The tunnel batches the packets of one pair of machines, and a
+packet in a batch costs about 5 µs. So a busy flow is cheap, and traffic spread thinly over many peers is dear. A rarely used connection adds a bare acknowledgement to each answer.
+
+## Fourth question
+
+With the allocator's later fixes and the warm-up of the code, what limits a site of 24 one-core machines, and which messages does a node send per operation? Does a quiet site of five
+carry 830/s? The setup has sites of 24, 12, 12 and 5 machines, and a generator each.
