@@ -76,3 +76,19 @@ packet in a batch costs about 5 µs. So a busy flow is cheap, and traffic spread
 
 With the allocator's later fixes and the warm-up of the code, what limits a site of 24 one-core machines, and which messages does a node send per operation? Does a quiet site of five
 carry 830/s? The setup has sites of 24, 12, 12 and 5 machines, and a generator each.
+
+The site of 24 still collapsed, at 9,800/s. This run's answers were not checked. All 24 machines were saturated now, so the first node is no longer the limit.
+
+| A machine of that site | Tunnel and kernel | Steal | Compilers | Node loop | Session loop | Packets received/s |
+|---|---|---|---|---|---|---|
+| Idle | 8% | 0 to 7% | | 4% | | 300 |
+| At 35 operations/s | 14% | 0 to 15% | 5 to 10% | 6% | 2% | 600 |
+| Overloaded, answering 250/s | 30% | 20% | 17% | 15% | 8% | 2,200 |
+
+Steal of 20% at saturation suggests that the host's own work for a machine counts against its one core. Eight minutes after the start, the compilers had still not finished.
+The site of five carried 830/s, with misses in its first 45 s. An emulator's host received 7,500 packets a second from an idle cluster, and 13,000 at 830/s.
+
+## Fifth question
+
+Which collector and compiler options suit one core? The 48 equal machines of one site get four sets of options, in one run. And which shape of a site carries 20,400/s:
+48 × 1, 12 × 2 or 6 × 4 cores? They are three sites of one cluster, and hot in turn.
