@@ -19,7 +19,13 @@ import java.util.concurrent.TimeUnit;
 /** Asks the other nodes of this site for hints, which is cheaper than a trip to the index. */
 record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> rpc) {
   /** About one wide-area round trip, which a hint could save. */
-  private static final long TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+  private static final long HOLDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
+
+  /**
+   * An owner is late when the site is busy, and a timeout then adds twelve messages: to the holders,
+   * to the index and to the owners again.
+   */
+  private static final long OWNER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
   private static final int MAX_KEY_COUNT = 1024;
   private static final int MAX_ASKED_HOLDER_COUNT = 4;
@@ -53,7 +59,7 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
             .add(key);
       }
     }
-    askNodes(index, keysByNode);
+    askNodes(index, keysByNode, OWNER_TIMEOUT_NANOS);
     missingKeys.removeIf(key -> index.findSuffix(key) != null);
     if (missingKeys.isEmpty()) {
       return;
@@ -69,7 +75,7 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
         .distinct()
         .limit(MAX_ASKED_HOLDER_COUNT)
         .forEach(node -> keysByNode.put(node, missingKeys));
-    askNodes(index, keysByNode);
+    askNodes(index, keysByNode, HOLDER_TIMEOUT_NANOS);
   }
 
   /**
@@ -85,12 +91,12 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
     }
   }
 
-  private void askNodes(IndexHints index, Map<NodeId, List<Bytes>> keysByNode) {
+  private void askNodes(IndexHints index, Map<NodeId, List<Bytes>> keysByNode, long timeoutNanos) {
     List<CompletableFuture<List<KeyValue>>> calls = new ArrayList<>();
     keysByNode.forEach(
         (node, keys) ->
             calls.add(
-                rpc.call(node, new HintRequest.Lookup(keys), TrafficClass.FOREGROUND, TIMEOUT_NANOS)
+                rpc.call(node, new HintRequest.Lookup(keys), TrafficClass.FOREGROUND, timeoutNanos)
                     .handle(
                         (response, failure) -> failure == null ? response.hints() : List.of())));
     for (CompletableFuture<List<KeyValue>> call : calls) {
