@@ -92,3 +92,31 @@ The site of five carried 830/s, with misses in its first 45 s. An emulator's hos
 
 Which collector and compiler options suit one core? The 48 equal machines of one site get four sets of options, in one run. And which shape of a site carries 20,400/s:
 48 × 1, 12 × 2 or 6 × 4 cores? They are three sites of one cluster, and hot in turn.
+
+| Options, twelve machines each, at about 200 operations/s per machine | Both loops, share of a core | Compilers |
+|---|---|---|
+| ZGC and early compilation, the default | 17 to 21% | 5 to 14% |
+| The serial collector | 16 to 20% | 6 to 14% |
+| The same with the JVM's own thresholds | 18 to 28% | 8 to 14% |
+| The same with the quick compiler only | 28 to 33% | 0 |
+
+The defaults stay: the quick compiler's code costs what it saves, and for good, and the serial collector paused for up to 450 ms.
+
+| Site | Offered | Answered | Missed |
+|---|---|---|---|
+| 48 × 1 | 9,600/s | 9,100 to 10,000/s, saturated | 15%, mostly in one stall of 30 s |
+| 12 × 2 | 20,400/s | 13,000 to 17,000/s, saturated | 15% |
+| 6 × 4 | 20,400/s | All, with half of the cores idle; 27,400/s from a backlog | 1.3%, after a dip of 15 s |
+
+Every answer was right. Idle polling was off. **48 one-core machines serve no more than 24.** With 47 peers no two packets share a batch, and the tunnel takes 35% of the core at 200 operations/s.
+On 6 × 4, mirrors answered 84% of the rounds. Two other causes showed:
+
+| Cause | Evidence | Change |
+|---|---|---|
+| A thread at idle priority delays a safepoint while a compiler or a compaction has the core | 0.5 to 0.9 s many times, and once 4.5 s, which cost the node its leases | Such threads get batch priority while there is a competitor |
+| A lookup of a hint timed out after 40 ms, and then asked four more nodes and the index | 2,900 lookups/s at 9,600 operations/s | Its owner gets 250 ms |
+
+## Sixth question
+
+With those changes, does throughput grow from 3 to 8 machines of four cores, and from 12 to 24 of two, and does one of them carry the peak without a miss? And which requests did
+the site of 48 send during its stall, 2,400 a second from each node? A cut of 4 s should show them; it did not on two local nodes.
