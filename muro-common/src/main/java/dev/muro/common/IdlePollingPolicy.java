@@ -15,7 +15,7 @@ final class IdlePollingPolicy {
   static final int MAX_USELESS_SECONDS = 10;
 
   /** With this much steal while no CPU halts, the host is short of CPU time or enforces a quota. */
-  private static final double MAX_POLLING_STEAL_SHARE = 0.1;
+  private static final double MAX_POLLING_STEAL_SHARE = 0.05;
 
   private int remainingSeconds;
   private int suspendedSeconds;

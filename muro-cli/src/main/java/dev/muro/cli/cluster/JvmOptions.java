@@ -110,11 +110,12 @@ public final class JvmOptions {
     boolean isSmall =
         Files.exists(directory.getSmallNodesFile())
             || (!isPinned && nodeCount > 1 && nodeCount * CORES_PER_NODE > machineCores);
+    // A node that has a host to itself needs memory for its data, however few cores it has.
+    long maxMib = Math.max(coreCount, nodeCount == 1 ? CORES_PER_NODE : 1) * MIB_PER_CORE;
     long memoryMib =
         isSmall
             ? SMALL_NODE_MIB
-            : Math.clamp(
-                getMachineMib() * 3 / 4 / nodeCount, SMALL_NODE_MIB, coreCount * MIB_PER_CORE);
+            : Math.clamp(getMachineMib() * 3 / 4 / nodeCount, SMALL_NODE_MIB, maxMib);
     List<String> options = new ArrayList<>();
     // Sizes the collector's, the compiler's and the virtual threads' pools.
     options.add("-XX:ActiveProcessorCount=" + coreCount);

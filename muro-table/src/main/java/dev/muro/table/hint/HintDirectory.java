@@ -251,7 +251,10 @@ public final class HintDirectory implements KeyHints, StoreListener {
           loadedIndexes.remove(index);
         }
       }
-      double remainingEntryCount = (double) maxSegmentBytes / BYTES_PER_PRELOADED_ENTRY;
+      double remainingEntryCount =
+          maxSegmentBytes
+              / (BYTES_PER_PRELOADED_ENTRY
+                  * HintOwners.computeOwnedShare(services.listSiteNodes()));
       for (IndexHints index : current.indexes().values()) {
         double rowCount =
             rowCounts.applyAsDouble(current.tablesByIndex().get(index.getKeySpaceId()));

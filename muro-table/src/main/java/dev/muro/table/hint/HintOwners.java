@@ -31,6 +31,11 @@ final class HintOwners {
         .toList();
   }
 
+  /** Returns the mean share of an index's hints that one of {@code siteNodes} stores. */
+  static double computeOwnedShare(List<NodeId> siteNodes) {
+    return Math.min(1, (double) OWNERS_PER_SITE / siteNodes.size());
+  }
+
   /** Returns the part of the index that one group owns and that contains {@code indexKey}. */
   static Layout.Segment locateRange(Layout layout, Bytes indexKey) {
     Layout.Segment whole = layout.locateSegment(indexKey);

@@ -22,8 +22,8 @@ record SiteLookup(HintServices services, Rpc<HintRequest, HintRequest.Response> 
   private static final long HOLDER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(40);
 
   /**
-   * An owner is late when the site is busy, and a timeout then adds twelve messages: to the holders,
-   * to the index and to the owners again.
+   * An owner is late when the site is busy, and a timeout then adds twelve messages: to the
+   * holders, to the index and to the owners again.
    */
   private static final long OWNER_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(250);
 
