@@ -10,6 +10,9 @@
 | Dropped tables | Reading with the snapshot's schema version: every rewrite would restart the backup. | Clearing is not versioned, so a key in the system group postpones it until the archive has passed the drop. |
 | Restoring | Installing the catalog first: clients and rewrites would see partial tables. | Ordinary commits, with the catalog last. A fence between stages rejects the delayed writes of an earlier stage or owner. |
 
+One table is restored as rows, not keys. Rewriting key prefixes would be faster, but a table's keys embed its parents' keys, and the copy has no foreign keys. `ArchivedState` extracts the
+table's spans to a local store in one pass, and the ordinary `TableReader` reads that. Merging files per key range instead would reread every round for each range.
+
 A restore does not use the file transfer of moves: its files are compressed, encrypted and independent of the store's format, and must fit a cluster of another shape.
 
 ## Two losses that a review found

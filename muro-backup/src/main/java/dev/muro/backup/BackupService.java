@@ -2,6 +2,7 @@ package dev.muro.backup;
 
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
+import dev.muro.backup.repository.RestoreChain;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -12,7 +13,6 @@ import dev.muro.schema.lease.CatalogLease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Starts backups and restores, and waits for them. Thread-safe; every method blocks. */
@@ -84,13 +84,7 @@ public final class BackupService {
   public Instant restoreBackup(BackupLocation location, @Nullable Instant time) {
     long timestamp;
     try (BackupRepository repository = new BackupRepository(location)) {
-      timestamp =
-          time != null
-              ? TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))
-              : repository.listChains().stream()
-                  .mapToLong(chain -> chain.getLast().timestamp())
-                  .max()
-                  .orElse(0);
+      timestamp = RestoreChain.resolveTimestamp(repository.listChains(), time);
     }
     jobs.awaitJob(
         startOwnJob(

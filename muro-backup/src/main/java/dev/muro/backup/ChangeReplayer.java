@@ -9,9 +9,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Writes the net effect of archived versions. */
-record ChangeReplayer(BackupRepository repository, VersionWriter writer) {
+record ChangeReplayer(BackupRepository repository, Consumer<KeyVersion> sink) {
   /**
    * Writes each key's newest version above {@code afterTimestamp}, up to {@code timestamp}. Only
    * overlapping files are in memory together, so a round that contains a large load needs no more
@@ -22,7 +23,7 @@ record ChangeReplayer(BackupRepository repository, VersionWriter writer) {
     for (DataFile file :
         files.stream().sorted(Comparator.comparing(each -> each.span().start())).toList()) {
       Map<Bytes, KeyVersion> finalVersions = newestVersions.headMap(file.span().start());
-      finalVersions.values().forEach(writer::addVersion);
+      finalVersions.values().forEach(sink);
       finalVersions.clear();
       repository.readVersions(
           file,
@@ -35,7 +36,6 @@ record ChangeReplayer(BackupRepository repository, VersionWriter writer) {
             }
           });
     }
-    newestVersions.values().forEach(writer::addVersion);
-    writer.awaitCommits();
+    newestVersions.values().forEach(sink);
   }
 }

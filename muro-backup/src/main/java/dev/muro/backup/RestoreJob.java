@@ -87,9 +87,10 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
           if (change.timestamp() >= request.timestamp()
               || window.stream().mapToLong(DataFile::byteCount).sum() >= WINDOW_BYTES) {
             long endTimestamp = Math.min(change.timestamp(), request.timestamp());
-            new ChangeReplayer(
-                    repository, new VersionWriter(node.getClient(), fenceEarlierWrites()))
+            VersionWriter writer = new VersionWriter(node.getClient(), fenceEarlierWrites());
+            new ChangeReplayer(repository, writer::addVersion)
                 .replayFiles(window, writtenTimestamp, endTimestamp);
+            writer.awaitCommits();
             window.clear();
             writtenTimestamp = endTimestamp;
             job.saveCheckpoint(

@@ -1,7 +1,10 @@
 package dev.muro.cli;
 
+import dev.muro.cli.cluster.SqlProbe;
 import java.io.IOException;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Instant;
 import java.time.OffsetDateTime;
 import java.util.concurrent.Callable;
 import org.jspecify.annotations.Nullable;
@@ -11,7 +14,9 @@ import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-@Command(name = "restore", description = "Restore a backup into an empty cluster of any shape.")
+@Command(
+    name = "restore",
+    description = "Restore a backup into an empty cluster, or one table into a running one.")
 final class RestoreCommand implements Callable<Integer> {
   @Mixin HelpOption help = new HelpOption();
   @Mixin BackupSecrets secrets = new BackupSecrets();
@@ -33,12 +38,44 @@ final class RestoreCommand implements Callable<Integer> {
           "ISO 8601 with an offset, such as 2027-01-31T18:00:00Z. Default: the newest state.")
   @Nullable OffsetDateTime time;
 
+  @ArgGroup(exclusive = false)
+  @Nullable TableOptions table;
+
+  static final class TableOptions {
+    @Option(
+        names = "--table",
+        required = true,
+        paramLabel = "NAME",
+        description = "Restore only this table.")
+    String name = "";
+
+    @Option(
+        names = "--as",
+        required = true,
+        paramLabel = "NEW_NAME",
+        description = "The name of the table to create.")
+    String newName = "";
+  }
+
   @Override
   public Integer call() throws IOException, SQLException {
     System.out.println(
         "Restored the state as of "
-            + secrets.callProcedure(cluster.readDescription(), "restore", path, time)
+            + (table == null
+                ? secrets.callProcedure(cluster.readDescription(), "restore", path, time)
+                : restoreTable(table))
             + ".");
     return ExitCode.OK;
+  }
+
+  private Instant restoreTable(TableOptions options) throws IOException, SQLException {
+    try (Connection connection = SqlProbe.openAnyConnection(cluster.readDescription())) {
+      return new TableRestore(
+              secrets.resolveLocation(path),
+              time == null ? null : time.toInstant(),
+              options.name,
+              options.newName)
+          .restoreTable(connection);
+    }
   }
 }

@@ -2,9 +2,12 @@ package dev.muro.backup.repository;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** A snapshot, and the manifests of the changes that follow it without a gap. */
 public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
@@ -41,6 +44,13 @@ public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
                         ? "the location has no complete backup"
                         : "no backup covers %s; the newest covers %s"
                             .formatted(Instant.EPOCH.plusNanos(timestamp), chains.getLast())));
+  }
+
+  /** Returns the timestamp of {@code time}, or the newest one of {@code chains} if that is null. */
+  public static long resolveTimestamp(List<RestoreChain> chains, @Nullable Instant time) {
+    return time != null
+        ? TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))
+        : chains.stream().mapToLong(chain -> chain.getLast().timestamp()).max().orElse(0);
   }
 
   public ManifestName getLast() {

@@ -42,6 +42,19 @@ public final class SqlProbe {
     return DriverManager.getConnection(url, properties);
   }
 
+  /** Connects to the first node of {@code cluster} that accepts, without a read timeout. */
+  public static Connection openAnyConnection(ClusterDescription cluster) throws SQLException {
+    SQLException lastFailure = new SQLException("the cluster has no nodes");
+    for (ClusterDescription.Node node : cluster.listNodes()) {
+      try {
+        return openConnection(cluster, node, Duration.ZERO);
+      } catch (SQLException e) {
+        lastFailure = e;
+      }
+    }
+    throw lastFailure;
+  }
+
   /** Returns the reason why {@code node} does not answer, or nothing if it does. */
   static Optional<String> findFailure(ClusterDescription cluster, ClusterDescription.Node node) {
     try (Connection connection = openConnection(cluster, node, TIMEOUT);

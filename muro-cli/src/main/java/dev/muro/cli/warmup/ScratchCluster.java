@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * A cluster in this process, on loopback ports, with its own certificates and password. It shares
  * only its code with the process's real node.
  */
-final class ScratchCluster implements AutoCloseable {
+public final class ScratchCluster implements AutoCloseable {
   /** The site of each node. The first has two, so that one of them reads through the other. */
   static final List<String> SITES = List.of("a", "a", "b", "c");
 
@@ -41,7 +41,7 @@ final class ScratchCluster implements AutoCloseable {
   private volatile @Nullable Throwable fatalError;
 
   /** Creates and starts the nodes in {@code directory}. Close this cluster even if that fails. */
-  void startNodes(Path directory) throws IOException {
+  public void startNodes(Path directory) throws IOException {
     Files.createDirectories(directory);
     Iterator<Integer> ports = findFreePorts(3 * SITES.size()).iterator();
     List<NodeConfig.Member> members =
@@ -80,7 +80,7 @@ final class ScratchCluster implements AutoCloseable {
     }
   }
 
-  Connection openConnection(int nodeIndex) throws SQLException {
+  public Connection openConnection(int nodeIndex) throws SQLException {
     return DriverManager.getConnection(
         "jdbc:postgresql://%s:%d/%s?socketTimeout=20"
             .formatted(HOST, configs.get(nodeIndex).sqlPort(), NAME),

@@ -28,6 +28,20 @@ public record CopyOptions(
     ColumnSelection forceQuote,
     ColumnSelection forceNotNull,
     ColumnSelection forceNull) {
+  /** The text format with its defaults. */
+  public static final CopyOptions TEXT =
+      new CopyOptions(
+          false,
+          '\t',
+          "\\N",
+          Header.ABSENT,
+          '"',
+          '"',
+          TextEncoding.UTF8,
+          ColumnSelection.NONE,
+          ColumnSelection.NONE,
+          ColumnSelection.NONE);
+
   /** Whether the first line has the column names, and whether those are checked. */
   public enum Header {
     ABSENT,

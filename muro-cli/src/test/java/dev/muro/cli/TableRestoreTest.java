@@ -1,0 +1,99 @@
+package dev.muro.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.backup.repository.BackupLocation;
+import dev.muro.backup.repository.BackupRepository;
+import dev.muro.cli.warmup.ScratchCluster;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class TableRestoreTest {
+  @TempDir Path directory;
+  private Connection session;
+
+  @Test
+  void restoresTablesAsOfAnEarlierTime() throws Exception {
+    try (ScratchCluster cluster = new ScratchCluster()) {
+      cluster.startNodes(directory.resolve("cluster"));
+      session = cluster.openConnection(0);
+      BackupLocation location =
+          new BackupLocation(directory.resolve("archive").toString(), Map.of());
+      executeSql(
+          "CREATE TYPE side AS ENUM ('debit', 'credit'); CREATE TABLE owners (id int PRIMARY KEY)",
+          "CREATE TABLE postings (id int PRIMARY KEY, owner int NOT NULL REFERENCES owners, old int, side side, amount numeric(9, 2), \"No te\" text)",
+          "INSERT INTO owners SELECT generate_series(0, 9)",
+          "INSERT INTO postings SELECT n, n % 10, 0, 'debit', n / 2.0, repeat(md5(n::text), 40) || E'\\t\\\\' FROM generate_series(1, 3000) n",
+          "ALTER TABLE postings DROP COLUMN old",
+          "ALTER TABLE postings SET (column_groups = 'amount', slice_column = 'id', slice_bounds = '1500')",
+          "CALL muro.backup('" + location.path() + "', true)",
+          "CREATE TABLE notes (body text); INSERT INTO notes VALUES ('a'), ('a'), (NULL)",
+          "UPDATE postings SET side = 'credit', amount = NULL WHERE id % 7 = 0; DELETE FROM postings WHERE id % 11 = 0");
+      List<String> postings = executeSql("SELECT * FROM postings ORDER BY id");
+      Thread.sleep(10);
+      Instant time = Instant.now();
+      Thread.sleep(10);
+      executeSql("DELETE FROM postings", "DROP TABLE notes");
+      try (BackupRepository repository = new BackupRepository(location)) {
+        for (Instant end = Instant.now();
+            repository.listChains().getFirst().getLast().getTime().isBefore(end); ) {
+          Thread.sleep(100);
+        }
+      }
+
+      try (Connection connection = cluster.openConnection(2)) {
+        assertThat(
+                new TableRestore(location, time, "postings", "Old; postings")
+                    .restoreTable(connection))
+            .isEqualTo(time);
+        assertThat(executeSql("SELECT * FROM \"Old; postings\" ORDER BY id"))
+            .hasSize(2728)
+            .isEqualTo(postings);
+        new TableRestore(location, time, "notes", "notes").restoreTable(connection);
+        assertThat(executeSql("SELECT * FROM notes ORDER BY 1"))
+            .containsExactly("[a]", "[a]", "[null]");
+        assertThatThrownBy(
+                () -> new TableRestore(location, null, "notes", "other").restoreTable(connection))
+            .hasMessageContaining("does not exist");
+        assertThatThrownBy(
+                () ->
+                    new TableRestore(location, time.plusSeconds(600), "owners", "other")
+                        .restoreTable(connection))
+            .hasMessageContaining("no backup covers");
+        assertThatThrownBy(
+                () -> new TableRestore(location, time, "notes", "owners").restoreTable(connection))
+            .hasMessageContaining("already exists");
+      }
+    }
+  }
+
+  /** Returns the rows of the last statement. */
+  private List<String> executeSql(String... statements) throws SQLException {
+    try (Statement statement = session.createStatement()) {
+      for (String sql : statements) {
+        statement.execute(sql);
+      }
+      List<String> rows = new ArrayList<>();
+      for (ResultSet result = statement.getResultSet(); result != null && result.next(); ) {
+        List<String> values = new ArrayList<>();
+        while (values.size() < result.getMetaData().getColumnCount()) {
+          values.add(result.getString(values.size() + 1));
+        }
+        rows.add(values.toString());
+      }
+      return rows;
+    }
+  }
+}
