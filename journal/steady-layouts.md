@@ -38,6 +38,42 @@ The old rules were mostly worse than never moving: they followed a long spike, a
 I guessed that its first move, to a copy between the two sites, did not count as a spike; counting it changed nothing, and the cause is open. The price is a leader transfer per
 spike and up to one more copy per competing site.
 
+## Three copies under spikes
+
+A copy at each competing site is what the objective asks for, but it is also the over-replication that the bank rules out: six copies of a written group make five remote steps per
+commit instead of two, and the home site's commits wait for its third-nearest follower. No policy can have both few copies and the score of 1.5, because the best schedule itself uses a copy per site.
+`SpikeScoreTest` with all eight patterns, against that schedule:
+
+| Policy | Twice the home rate | Six times | Copies | Copied in 30 minutes |
+|---|---|---|---|---|
+| Never moving | 1.66 to 1.74 | 3.51 to 3.89 | 3 | 0 |
+| **The first spike relocates the farthest follower; later ones move only the leader** | 1.45 to 1.50 | 2.39 to 2.74 | 3 | 146 MB |
+| A copy per site, now the mode `follow-spikes` | 1.14 to 1.26 | 1.39 to 1.49 | 5 or 6 | 292 to 438 MB |
+
+Freedom from over-replication is a requirement and the score only a target, so the second is the default. Demand that really stays must still get a copy: it does once it has lasted
+twice as long as any earlier spike, so ever longer spikes cause a logarithmic number of copies.
+
+## After a load
+
+Two of three paydays on `region` had not "converged" after 70 s. The benchmark judges that by latency. In two further runs the regions were all at home before the first request, and
+the reference table had its leases 11 s later in the one that I timed. But the allocator then halved one region in the first run and two in the second, and copied 174 MB off a busy node in the first.
+
+| Share of a core on the first run's halved leader, just before its split | |
+|---|---|
+| Node loop and session loop | 0.71 |
+| Optimizing compiler | 0.45 |
+| Compaction | 0.31 |
+
+So it was "over 75% busy beside an idle node", at a third of its peak rate, for reasons that end by themselves.
+
+| Option | Verdict |
+|---|---|
+| Report the node loop's CPU time | Exact, but a new message format, and it hides a node that has too little CPU for another reason. |
+| Ignore saturation that the model does not explain | The unit costs are not calibrated, and a saturated leader once stayed so for ten minutes. |
+| **Confirm such saturation for 180 s instead of 10** | Chosen. |
+
+A part that is split off also waited for a second confirmation of the gain that had caused the split. It now inherits the first, which saves a round of 2 s.
+
 ## Large groups
 
 | Change | Gain |

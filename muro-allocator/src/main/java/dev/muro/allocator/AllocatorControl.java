@@ -71,7 +71,7 @@ public final class AllocatorControl {
   public CompletableFuture<Boolean> allowsLayoutChanges() {
     return store
         .readPolicy()
-        .thenApply(policy -> !policy.paused() && policy.mode() == AllocatorPolicy.Mode.JOINT);
+        .thenApply(policy -> !policy.paused() && policy.mode().isJoint());
   }
 
   /** Changes the policy, and completes once the allocator follows it. */

@@ -151,7 +151,7 @@ public final class DesignSearch {
   }
 
   private static boolean isJoint(Input input) {
-    return input.cluster().policy().mode() == AllocatorPolicy.Mode.JOINT;
+    return input.cluster().policy().mode().isJoint();
   }
 
   private static CopyGains findCopyGains(Input input, AnalyticWorkload analytics) {
@@ -291,30 +291,30 @@ public final class DesignSearch {
   }
 
   /**
-   * Returns whether most nodes are saturated, or one at a site with a peak of requests. Queries
-   * alone keep some node busy.
+   * Returns whether most nodes are busy, or one at a site with a peak of requests. Queries alone
+   * keep some node busy.
    */
   private static boolean isAtPeak(Input input) {
     ClusterState cluster = input.cluster();
-    List<NodeId> saturated =
-        cluster.topology().getNodeIds().stream()
-            .filter(
-                node ->
-                    !cluster.deadNodes().contains(node)
-                        && cluster
-                            .resources()
-                            .getOrDefault(node, NodeResources.DEFAULT)
-                            .isSaturated())
-            .toList();
     double peakRate =
         NodeResources.PEAK_RATE_FACTOR
             * input.workload().computeOperationsPerSecond(_ -> true)
             / cluster.topology().getSites().size();
-    return 2 * saturated.size() > cluster.topology().getNodeIds().size()
-        || saturated.stream()
-            .map(cluster.topology()::getSiteOf)
-            .distinct()
-            .anyMatch(site -> input.workload().computeOperationsPerSecond(site::equals) > peakRate);
+    long busyCount = 0;
+    for (SiteId site : cluster.topology().getSites()) {
+      boolean hasPeak = input.workload().computeOperationsPerSecond(site::equals) > peakRate;
+      long siteBusyCount =
+          cluster.topology().getNodesOf(site).stream()
+              .filter(node -> !cluster.deadNodes().contains(node))
+              .map(node -> cluster.resources().getOrDefault(node, NodeResources.DEFAULT))
+              .filter(resources -> !resources.acceptsOptionalWork(hasPeak))
+              .count();
+      if (hasPeak && siteBusyCount > 0) {
+        return true;
+      }
+      busyCount += siteBusyCount;
+    }
+    return 2 * busyCount > cluster.topology().getNodeIds().size();
   }
 
   /** Returns the size of the table's last slice, divided among the sites that have clients. */

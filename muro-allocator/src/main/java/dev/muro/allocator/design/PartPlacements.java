@@ -39,7 +39,7 @@ final class PartPlacements {
     this.input = input;
     this.table = table;
     boolean isShared =
-        input.cluster().policy().mode() == AllocatorPolicy.Mode.JOINT
+        input.cluster().policy().mode().isJoint()
             && sharedFraction >= MIN_SHARED_FRACTION
             && table.parentKey() == null
             && !table.layout().isSliced();

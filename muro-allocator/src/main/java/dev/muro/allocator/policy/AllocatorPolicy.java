@@ -34,7 +34,7 @@ public record AllocatorPolicy(
   /** Long enough to copy a 200 GB group over a 100 Mbit/s link before a peak. */
   private static final long PREPARATION_NANOS = TimeUnit.HOURS.toNanos(12);
 
-  /** How the allocator decides. All but {@code JOINT} exist to be compared with it. */
+  /** How the allocator decides. */
   public enum Mode {
     JOINT,
     /**
@@ -47,7 +47,18 @@ public record AllocatorPolicy(
      * Gives up to ten sites that read a group a copy with a read lease, whatever the writes cost.
      * Off, because every commit then waits for ten sites; see journal/joint-search.md.
      */
-    REPLICATE_HOT;
+    REPLICATE_HOT,
+    /**
+     * As {@code JOINT}, and gives each site with recurring spikes a copy, up to six in all. Off,
+     * because each commit then reaches up to five followers instead of two. Turn it on if most
+     * requests come in such spikes, whose score it halves; see journal/steady-layouts.md.
+     */
+    FOLLOW_SPIKES;
+
+    /** Returns whether fragmentation, placement and plans are chosen together. */
+    public boolean isJoint() {
+      return this == JOINT || this == FOLLOW_SPIKES;
+    }
 
     /** Returns the name that SQL uses. */
     public String getSqlName() {

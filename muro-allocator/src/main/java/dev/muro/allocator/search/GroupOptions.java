@@ -195,7 +195,7 @@ final class GroupOptions {
   }
 
   private boolean isDivisible() {
-    return cluster.policy().mode() == AllocatorPolicy.Mode.JOINT;
+    return cluster.policy().mode().isJoint();
   }
 
   /**

@@ -427,6 +427,12 @@ final class MoveHistory {
     }
   }
 
+  /** Begins with an opportunity that was confirmed before the group was split off. */
+  void inheritOpportunity(Shape shape, double gain, RoundContext.Times times) {
+    recordOpportunity(Set.of(shape), gain, times);
+    opportunitySeconds = MIN_CONFIRMATION_SECONDS;
+  }
+
   void clearOpportunity() {
     opportunityShapes.clear();
     opportunitySeconds = 0;

@@ -28,4 +28,12 @@ public record NodeResources(
   public boolean isSaturated() {
     return utilization > 0.75;
   }
+
+  /**
+   * Returns whether a copy or a rewrite that no client waits for may use the node. It must be half
+   * idle if its site {@code isAtPeak}, whose requests may rise further.
+   */
+  public boolean acceptsOptionalWork(boolean isAtPeak) {
+    return isAtPeak ? utilization <= 0.5 : !isSaturated();
+  }
 }

@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import java.util.ArrayList;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.common.SiteId;
@@ -23,7 +24,7 @@ final class PlacementPlanner {
   private static final double NEW_COMPETITOR_SECONDS = 2;
 
   /**
-   * Bounds the replication of a group that sites compete for. Further sites use the nearest copy.
+   * Bounds the copies in the mode {@code FOLLOW_SPIKES}. Further sites use the nearest one.
    */
   private static final int MAX_COMPETING_COPY_COUNT = 6;
 
@@ -161,7 +162,7 @@ final class PlacementPlanner {
                   .distinct()
                   .toList()));
     }
-    return isSpike(target) ? options.evaluateTarget(addLeader(target.leader())) : option;
+    return isSpike(target) ? options.evaluateTarget(moveLeaderTo(target.leader())) : option;
   }
 
   /** Returns whether {@code target} takes the leader from a site whose clients have not left. */
@@ -190,14 +191,36 @@ final class PlacementPlanner {
     return true;
   }
 
-  private Placement addLeader(SiteId site) {
-    return new Placement(
-        site, PlacementSearch.addLeases(current, List.of(site)).copies(), List.of());
+  /**
+   * Returns the placement that is led at the spike's {@code site}. A new copy replaces the one
+   * farthest from the home site, so that commits take no further remote step.
+   */
+  private Placement moveLeaderTo(SiteId site) {
+    List<SiteId> copies = new ArrayList<>(current.copies());
+    if (!copies.contains(site)) {
+      if (!addsCopiesForSpikes()) {
+        SiteId home =
+            copies.stream()
+                .filter(_ -> history.competingSites.hasSeveralSites(nowSeconds))
+                .filter(history.competingSites::isHomeSite)
+                .findFirst()
+                .orElse(current.leader());
+        search.listByDistance(home).reversed().stream()
+            .filter(copies::contains)
+            .findFirst()
+            .ifPresent(copies::remove);
+      }
+      copies.add(site);
+    }
+    return new Placement(site, copies, List.of());
+  }
+
+  private boolean addsCopiesForSpikes() {
+    return round.cluster.policy().mode() == AllocatorPolicy.Mode.FOLLOW_SPIKES;
   }
 
   /**
-   * Returns whether sites compete for the group. Its leader then follows the newest samples, and no
-   * copy is dropped.
+   * Returns whether sites compete for the group. Its leader then follows the newest samples.
    */
   private boolean followCompetingSites(GroupWorkload recent) {
     if (!history.competingSites.hasSeveralSites(nowSeconds)
@@ -207,12 +230,15 @@ final class PlacementPlanner {
     }
     GroupOptions recentOptions = round.createOptions(recent);
     SiteId busiest = recentOptions.findBestForWhole().target().leader();
-    MoveOption option =
-        addLeader(busiest).copies().size() > MAX_COMPETING_COPY_COUNT
-            ? recentOptions.findBestWithoutCopying()
-            : recentOptions.evaluateTarget(addLeader(busiest));
     if (recent.traffic().findHomeSite().equals(Optional.of(busiest))) {
       history.competingSites.recordBusiestSite(busiest, nowSeconds);
+      Placement target = moveLeaderTo(busiest);
+      boolean isAllowed =
+          addsCopiesForSpikes()
+              ? target.copies().size() <= MAX_COMPETING_COPY_COUNT
+              : current.copies().contains(busiest) || history.competingSites.mayCopy(nowSeconds);
+      MoveOption option =
+          isAllowed ? recentOptions.evaluateTarget(target) : recentOptions.findBestWithoutCopying();
       if (!new LoadBalancer(round).balanceGroup(state, option)) {
         considerOption(
             recentOptions,
@@ -359,6 +385,9 @@ final class PlacementPlanner {
         round.times);
     if (history.isConfirmed(current, nowSeconds)) {
       history.clearOpportunity();
+      for (Fragmenter.Part part : parts) {
+        round.histories.createPartHistory(part.spans()).inheritOpportunity(MoveHistory.Shape.of(part.target()), part.gain(), round.times);
+      }
       String reason =
           parts.stream()
               .map(Fragmenter.Part::description)
@@ -455,6 +484,9 @@ final class PlacementPlanner {
       if (isSpike(option.target())) {
         history.competingSites.recordBusiestSite(current.leader(), nowSeconds);
         history.competingSites.recordBusiestSite(option.target().leader(), nowSeconds);
+      }
+      if (!current.copies().containsAll(option.target().copies())) {
+        history.competingSites.recordCopy();
       }
       if (isInterimMove(source, option.target())) {
         history.recordInterimMove();

@@ -134,7 +134,7 @@ final class RoundContext {
   }
 
   /**
-   * Returns whether the copies for {@code target}, which no client waits for, avoid all saturated
+   * Returns whether the copies for {@code target}, which no client waits for, avoid all busy
    * nodes.
    */
   boolean mayStartOptionalCopy(GroupState group, Assignment target) {
@@ -142,7 +142,7 @@ final class RoundContext {
         || target.voters().stream()
             .filter(
                 node -> node.equals(target.leader()) || !group.assignment().voters().contains(node))
-            .noneMatch(node -> cluster.getResources(node).isSaturated());
+            .allMatch(node -> cluster.getResources(node).acceptsOptionalWork(histories.pressure.isAtPeak(topology.getSiteOf(node))));
   }
 
   List<Decision> listDecisions() {

@@ -26,6 +26,15 @@ final class SitePressure {
 
   private static final double BOTTLENECK_CONFIRMATION_SECONDS = 10;
 
+  /** Below this fraction of its CPU cap, a node's replicas do not explain its saturation. */
+  private static final double MIN_BOTTLENECK_LOAD = 0.4;
+
+  /**
+   * The confirmation of such a saturation. It outlasts the compilation, compaction and cache loads
+   * that follow a start or a bulk load, which a split and its copy would only prolong.
+   */
+  private static final double UNEXPLAINED_CONFIRMATION_SECONDS = 180;
+
   /** The integral of the planned load above the cap that the noise of one window does not reach. */
   private static final double MAX_EXCESS_LOAD_SECONDS = 2;
 
@@ -37,6 +46,7 @@ final class SitePressure {
   private static final class Site {
     private double recentUtilization;
     private double peakUtilization;
+    private boolean isAtPeak;
     private double bottleneckSeconds;
     private double excessLoadSeconds;
     private double secondsSinceSpreading = Double.POSITIVE_INFINITY;
@@ -61,6 +71,7 @@ final class SitePressure {
           (mean - site.recentUtilization) * Math.min(1, elapsedSeconds / RISE_SECONDS);
       site.peakUtilization *= Math.exp(-elapsedSeconds / DECAY_SECONDS);
       site.secondsSinceSpreading += elapsedSeconds;
+      site.isAtPeak = false;
     }
   }
 
@@ -71,14 +82,19 @@ final class SitePressure {
   void recordPeak(SiteId id) {
     Site site = getSite(id);
     site.peakUtilization = Math.max(site.peakUtilization, site.recentUtilization);
+    site.isAtPeak = true;
+  }
+
+  boolean isAtPeak(SiteId id) {
+    return getSite(id).isAtPeak;
   }
 
   /**
    * Records whether {@code leader}, which leads most of its site's load, is saturated beside an
-   * idle node.
+   * idle node. {@code load} is its modelled load, as a fraction of its CPU cap.
    */
   void recordBusiestLeader(
-      ClusterState cluster, NodeId leader, boolean hasClients, double elapsedSeconds) {
+      ClusterState cluster, NodeId leader, boolean hasClients, double load, double elapsedSeconds) {
     SiteId id = cluster.topology().getSiteOf(leader);
     boolean isBottleneck =
         hasClients
@@ -86,7 +102,11 @@ final class SitePressure {
             && cluster.listResponsiveNodes(id).stream()
                 .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
     Site site = getSite(id);
-    site.bottleneckSeconds = isBottleneck ? site.bottleneckSeconds + elapsedSeconds : 0;
+    double weight =
+        load < MIN_BOTTLENECK_LOAD && cluster.isOneLeaderEnough(leader)
+            ? BOTTLENECK_CONFIRMATION_SECONDS / UNEXPLAINED_CONFIRMATION_SECONDS
+            : 1;
+    site.bottleneckSeconds = isBottleneck ? site.bottleneckSeconds + weight * elapsedSeconds : 0;
     if (hasBottleneck(id)) {
       requireSpreading(id);
     }

@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.search.SyntheticCluster.Move;
@@ -98,6 +99,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   @CsvSource({"60, 3", "70, 4"})
   void rotatingSpikesCopyTheRegionOncePerSiteAndThenMoveOnlyItsLeader(
       int spikeSeconds, int siteCount) {
+    cluster.policy = cluster.policy.withMode(AllocatorPolicy.Mode.FOLLOW_SPIKES);
     List<Move> moves = runRotatingSpikes(spikeSeconds, siteCount);
 
     assertThat(moves)
@@ -113,18 +115,35 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
 
   @ParameterizedTest(name = "{0} s at {1} sites")
   @CsvSource({"60, 3", "70, 4"})
-  @ExpectedFailure(bug = "rotating-spikes-add-copies", message = "moves that copy data")
   void rotatingSpikesCopyTheRegionOnceAtMost(int spikeSeconds, int siteCount) {
     assertThat(runRotatingSpikes(spikeSeconds, siteCount))
         .filteredOn(move -> move.copiedBytes() > 0)
         .as("moves that copy data")
         .hasSizeLessThanOrEqualTo(GROUPS_PER_REGION);
+    assertThat(getRegionPlacement(3).copies()).hasSize(3).contains(toSites(3, findNearestSite(3)));
+    assertThat(cluster.run(8, createEvenLoad(OPERATIONS_PER_SECOND)))
+        .allMatch(move -> move.copiedBytes() == 0);
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
+  }
+
+  @Test
+  void demandThatOutlastsTheRotatingSpikesGetsTheLeader() {
+    runRotatingSpikes(60, 3);
+    assertThat(getRegionPlacement(3).copies()).doesNotContain(new SiteId(2));
+    List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
+    sources.add(createTellers(2, 3, 9_000));
+
+    assertThat(cluster.run(180, sources)).filteredOn(move -> move.copiedBytes() > 0).hasSize(1);
+
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(2));
+    assertThat(getRegionPlacement(3).copies()).hasSize(3).contains(new SiteId(3));
   }
 
   @Test
   void spikesAtManySitesAtMostDoubleTheCopies() {
     cluster = new SyntheticCluster(12, 1, 50_000_000);
     bank = new SyntheticBank(1, 12, true);
+    cluster.policy = cluster.policy.withMode(AllocatorPolicy.Mode.FOLLOW_SPIKES);
     cluster.run(70, createEvenLoad(OPERATIONS_PER_SECOND));
 
     List<Move> moves =
@@ -214,8 +233,8 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   }
 
   @ParameterizedTest(name = "{0} nodes of {1} cores")
-  @CsvSource({"2, 1", "4, 1"})
-  void everyNodeOfASiteLeadsAPartOfItsRegionBeforeThePeak(int nodesPerSite, int coreCount) {
+  @CsvSource({"2, 1, 34000", "4, 1, 34000", "2, 2, 102000"})
+  void everyNodeOfASiteLeadsAPartOfItsRegionBeforeThePeak(int nodesPerSite, int coreCount, int operationsPerSecond) {
     cluster = new SyntheticCluster(6, nodesPerSite, 400_000_000);
     bank = new SyntheticBank(1, 6, true);
     cluster
@@ -223,7 +242,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
         .getNodeIds()
         .forEach(node -> cluster.resources.put(node, new NodeResources(coreCount, 1L << 40, 0)));
 
-    cluster.run(120, createEvenLoad(34_000));
+    cluster.run(120, createEvenLoad(operationsPerSecond));
 
     assertRegionalLayout();
     // Site 0 also leads the shared tables.
@@ -232,7 +251,7 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
       assertThat(listRegionLeaders(site.value()))
           .containsExactlyInAnyOrderElementsOf(cluster.topology.getNodesOf(site));
     }
-    assertThat(cluster.run(100, createPaydayLoad(34_000, 4))).isEmpty();
+    assertThat(cluster.run(100, createPaydayLoad(operationsPerSecond, 4))).isEmpty();
   }
 
   @Test
@@ -241,11 +260,12 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
     assertThat(listRegionLeaders(3)).hasSize(1);
   }
 
-  @Test
-  void growingLoadSplitsASettledRegion() {
-    cluster.setCoreCount(1);
+  @ParameterizedTest(name = "{0} cores, {1} operations/s")
+  @CsvSource({"1, 34000", "2, 102000"})
+  void growingLoadSplitsASettledRegion(int coreCount, int operationsPerSecond) {
+    cluster.setCoreCount(coreCount);
     cluster.run(90, createEvenLoad(2_000));
-    List<Move> moves = cluster.run(20, createPaydayLoad(34_000, 3));
+    List<Move> moves = cluster.run(20, createPaydayLoad(operationsPerSecond, 3));
 
     assertThat(listRegionLeaders(3)).as("leaders after %s", moves).hasSize(2);
   }

@@ -54,6 +54,30 @@ class HotSiteTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void leaderThatIsSaturatedByOtherWorkKeepsItsRegionForMinutes() {
+    saturateLeaderOfRegion(3);
+
+    cluster.run(150, createEvenLoad(PEAK_RATE));
+    assertThat(listRegionLeaders(3)).hasSize(1);
+
+    cluster.run(90, createEvenLoad(PEAK_RATE));
+    assertThat(listRegionLeaders(3)).hasSize(2);
+  }
+
+  @Test
+  void leaderThatIsSaturatedByItsRequestsSharesItsRegion() {
+    saturateLeaderOfRegion(3);
+    cluster.run(60, createPaydayLoad(PEAK_RATE, 3));
+    assertThat(listRegionLeaders(3)).hasSize(2);
+  }
+
+  private void saturateLeaderOfRegion(int region) {
+    loadThroughTheSites();
+    cluster.setUtilization(region, 0.35);
+    cluster.resources.put(listRegionLeaders(region).getFirst(), new NodeResources(2, 1L << 40, 0.9));
+  }
+
+  @Test
   void saturatedSiteHandsOverTheGlobalIndexAndKeepsItsRegion() {
     loadThroughTheSites();
     int hotSite = listIndexLeaderSites().getLast().value();
@@ -98,6 +122,10 @@ class HotSiteTest extends SyntheticClusterTestBase {
     cluster.run(200, createPaydayLoad(OPERATIONS_PER_SECOND, 3));
     Bytes historyKey = SyntheticBank.createKey(SyntheticBank.HISTORY, 3L, 0L);
     assertThat(cluster.getPlacement(historyKey).copies()).doesNotContain(querySite);
+
+    cluster.setUtilization(3, 0.65);
+    assertThat(cluster.run(60, createPaydayLoad(OPERATIONS_PER_SECOND, 3)))
+        .noneMatch(move -> move.copiedBytes() > 0);
 
     cluster.setUtilization(3, 0.4);
     cluster.run(60, createPaydayLoad(OPERATIONS_PER_SECOND, 3));

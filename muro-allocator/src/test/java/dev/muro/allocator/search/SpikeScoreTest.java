@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.AllocatorPolicy.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.policy.PlacementConstraint;
@@ -26,24 +27,35 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   private static final long REGION_BYTES = 14_000_000_000L;
   private static final long HOT_BYTES = 146_000_000;
 
+  private record ScoreRatios(double actual, double neverMoving) {}
+
   @ParameterizedTest
   @CsvSource({"2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 1"})
   void spikesScoreNearTheBestSchedule(int guestCount, double spikeFactor, int pauseFactor) {
-    assertThat(computeScoreRatio(guestCount, spikeFactor, pauseFactor))
+    assertThat(computeScoreRatios(Mode.FOLLOW_SPIKES, guestCount, spikeFactor, pauseFactor).actual())
         .isLessThanOrEqualTo(MAX_SCORE_RATIO);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"5, 2, 1", "5, 6, 0"})
+  void threeCopiesScoreBetterThanNeverMoving(int guestCount, double spikeFactor, int pauseFactor) {
+    ScoreRatios ratios = computeScoreRatios(Mode.JOINT, guestCount, spikeFactor, pauseFactor);
+    assertThat(ratios.actual()).isLessThan(ratios.neverMoving());
+    assertThat(getRegionPlacement(REGION).copies()).hasSize(3).contains(new SiteId(REGION));
   }
 
   @Test
   void firstMoveBetweenTwoSpikesKeepsTheHomeCopy() {
-    double scoreRatio = computeScoreRatio(5, 6, 0);
+    double scoreRatio = computeScoreRatios(Mode.FOLLOW_SPIKES, 5, 6, 0).actual();
     assertThat(getRegionPlacement(REGION).copies()).contains(new SiteId(REGION));
     assertThat(scoreRatio).as("score ratio").isLessThanOrEqualTo(MAX_SCORE_RATIO);
   }
 
   /** Also checks that no history moves. */
-  private double computeScoreRatio(int guestCount, double spikeFactor, int pauseFactor) {
+  private ScoreRatios computeScoreRatios(Mode mode, int guestCount, double spikeFactor, int pauseFactor) {
     cluster =
         new SyntheticCluster(SITE_COUNT, 1, REGION_BYTES, 1 - (double) HOT_BYTES / REGION_BYTES);
+    cluster.policy = cluster.policy.withMode(mode);
     cluster.run(200, createEvenLoad(OPERATIONS_PER_SECOND));
     PlacementSearch search =
         new PlacementSearch(cluster.describeCluster(), PlacementConstraint.NONE, Margins.DEFAULT);
@@ -81,8 +93,8 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
       best.addPhase(placement -> phaseSeconds * search.computeScore(placement, demand));
     }
     System.out.printf(
-        "%d sites, %.0f times the home rate, %d pauses per spike: %.2f, never moving %.2f; %d moves, %d MB%n",
-        guestCount,
+        "%s, %d sites, %.0f times the home rate, %d pauses per spike: %.2f, never moving %.2f; %d moves, %d MB%n",
+        mode, guestCount,
         spikeFactor,
         pauseFactor,
         score / best.getScore(),
@@ -91,7 +103,7 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
         moves.stream().mapToLong(Move::copiedBytes).sum() / 1_000_000);
 
     assertThat(moves).allMatch(move -> move.copiedBytes() <= SITE_COUNT * HOT_BYTES);
-    return score / best.getScore();
+    return new ScoreRatios(score / best.getScore(), frozenScore / best.getScore());
   }
 
   private static Demand toDemand(Source source) {

@@ -1,5 +1,7 @@
 package dev.muro.allocator.search;
 
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.search.SyntheticCluster.Move;
@@ -55,12 +57,20 @@ class SteadyLoadTest extends SyntheticClusterTestBase {
   }
 
   @Test
-  void lightLoadKeepsTheHalvesOfARegionApart() {
-    cluster.setCoreCount(1);
-    cluster.run(90, createEvenLoad(PEAK_RATE));
+  void lightLoadAndItsEndMoveNothing() {
+    convergeUnderEvenLoad();
+    assertThat(cluster.run(400, createEvenLoad(100))).isEmpty();
+    assertThat(cluster.run(30, createEvenLoad(OPERATIONS_PER_SECOND))).isEmpty();
+  }
+
+  @ParameterizedTest(name = "{0} cores, {1} operations/s")
+  @CsvSource({"1, 34000", "2, 102000"})
+  void lightLoadKeepsTheHalvesOfARegionApart(int coreCount, int operationsPerSecond) {
+    cluster.setCoreCount(coreCount);
+    cluster.run(90, createEvenLoad(operationsPerSecond));
     assertThat(listRegionLeaders(3)).hasSize(2);
     assertThat(cluster.run(400, createEvenLoad(100))).isEmpty();
-    assertThat(cluster.run(30, createEvenLoad(PEAK_RATE))).isEmpty();
+    assertThat(cluster.run(30, createEvenLoad(operationsPerSecond))).isEmpty();
   }
 
   @Test

@@ -87,7 +87,7 @@ final class PolicyProcedures {
         .orElseThrow(
             () ->
                 createInvalidArgument(
-                    "mode \"" + value + "\" is not joint, sequential or replicate-hot"));
+                    "mode \"" + value + "\" is not joint, follow-spikes, sequential or replicate-hot"));
   }
 
   private static double parseNumber(String value) {
