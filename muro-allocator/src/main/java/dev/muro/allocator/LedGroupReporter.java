@@ -1,5 +1,6 @@
 package dev.muro.allocator;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.allocator.search.Families;
 import dev.muro.allocator.search.GroupState;
 import dev.muro.allocator.search.SizeSample;
@@ -28,7 +29,10 @@ final class LedGroupReporter {
   /** A group that has grown by this factor is estimated, and its keys are sampled, again. */
   private static final double GROWTH_FACTOR = 1.2;
 
-  private static final int SIZE_SAMPLE_COUNT = 64;
+  private static final int MIN_SIZE_SAMPLE_COUNT = 64;
+
+  /** Enough to cut a part for each node of the site from a table with a tenth of the bytes. */
+  private static final int SIZE_SAMPLES_PER_NODE = 8;
 
   /** Spans with under about 1% of the bytes are not sampled. */
   private static final int MIN_SPAN_SAMPLE_COUNT = 3;
@@ -57,11 +61,13 @@ final class LedGroupReporter {
   }
 
   private final NodeId self;
+  private final ClusterTopology topology;
   private final AllocatorDependencies dependencies;
   private Map<GroupId, Estimate> estimates = Map.of();
   private long reportIndex;
 
-  LedGroupReporter(NodeId self, AllocatorDependencies dependencies) {
+  LedGroupReporter(NodeId self, ClusterTopology topology, AllocatorDependencies dependencies) {
+    this.topology = topology;
     this.self = self;
     this.dependencies = dependencies;
   }
@@ -147,8 +153,9 @@ final class LedGroupReporter {
 
   private CompletableFuture<List<SizeSample>> sampleSpan(
       Span span, long spanBytes, long totalBytes) {
+    int groupSampleCount = Math.max(MIN_SIZE_SAMPLE_COUNT, SIZE_SAMPLES_PER_NODE * topology.getNodesOf(topology.getSiteOf(self)).size());
     // The square root resolves the small tables too, by which a family that is being loaded is cut.
-    int count = (int) Math.round(SIZE_SAMPLE_COUNT * Math.sqrt((double) spanBytes / totalBytes));
+    int count = (int) Math.round(groupSampleCount * Math.sqrt((double) spanBytes / totalBytes));
     return count < MIN_SPAN_SAMPLE_COUNT
         ? CompletableFuture.completedFuture(List.of())
         : dependencies

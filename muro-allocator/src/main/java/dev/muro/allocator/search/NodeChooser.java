@@ -28,6 +28,12 @@ final class NodeChooser {
   /** A failover leaves no time to copy, so the load that it would bring outweighs any other. */
   private static final double STANDBY_WEIGHT = 4;
 
+  /** A node follows at most this multiple of its site's mean of a widely spread site's load. */
+  private static final double MAX_STANDBY_SHARES = 1.5;
+
+  /** A node above {@code maxLoad} gives up a copy that relieves it by {@code minRelief}. */
+  private record Limit(ToDoubleFunction<NodeId> loadOf, double maxLoad, double minRelief) {}
+
   /** The {@code target} that takes load off {@code busyNode}. */
   record Rebalancing(NodeId busyNode, Assignment target) {}
 
@@ -114,16 +120,29 @@ final class NodeChooser {
   }
 
   private Optional<Rebalancing> findRelief(GroupState group, NodeId busyNode, boolean settling) {
+    NodeId leader = group.assignment().leader();
+    if (busyNode.equals(leader)) {
+      return findRelief(group, busyNode, new Limit(loads::countLeaderShares, LoadBalancer.MAX_NODE_SHARES, MIN_RELIEF));
+    }
+    SiteId leaderSite = topology.getSiteOf(leader);
+    // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
+    Limit limit =
+        settling
+            ? new Limit(node -> loads.getStandbyLoad(node, leaderSite), 1, MIN_RELIEF)
+            : new Limit(loads::getObservedLoad, 1, MIN_URGENT_RELIEF);
+    Optional<Rebalancing> relief = findRelief(group, busyNode, limit);
+    // A region's many parts inherit the same followers, and each is too light for those limits.
+    return relief.isEmpty() && loads.isSpreadWidely(leaderSite) && group.sizeBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
+        ? findRelief(group, busyNode, new Limit(node -> loads.countStandbyShares(node, leaderSite), MAX_STANDBY_SHARES, 0))
+        : relief;
+  }
+
+  private Optional<Rebalancing> findRelief(GroupState group, NodeId busyNode, Limit limit) {
     Assignment current = group.assignment();
     boolean leads = busyNode.equals(current.leader());
-    // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
-    ToDoubleFunction<NodeId> followerLoadOf =
-        settling
-            ? node -> loads.getStandbyLoad(node, topology.getSiteOf(current.leader()))
-            : loads::getObservedLoad;
-    ToDoubleFunction<NodeId> loadOf = leads ? loads::countLeaderShares : followerLoadOf;
+    ToDoubleFunction<NodeId> loadOf = limit.loadOf();
     double loadBefore = loadOf.applyAsDouble(busyNode);
-    if (loadBefore <= (leads ? LoadBalancer.MAX_NODE_SHARES : 1)) {
+    if (loadBefore <= limit.maxLoad()) {
       return Optional.empty();
     }
     Optional<NodeId> sibling =
@@ -147,7 +166,7 @@ final class NodeChooser {
     return relief
             > Math.max(
                 MIN_RELIEF_PER_MOVED_LOAD * movedLoad,
-                leads || settling ? MIN_RELIEF : MIN_URGENT_RELIEF)
+                limit.minRelief())
         ? Optional.of(new Rebalancing(busyNode, target))
         : Optional.empty();
   }

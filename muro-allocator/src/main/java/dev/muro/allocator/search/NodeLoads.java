@@ -277,6 +277,23 @@ final class NodeLoads {
     return getNodeLoad(node).standbyCores.getOrDefault(leaderSite, 0.0) / getCapCores(node);
   }
 
+  /** Returns {@link #getStandbyLoad} as a multiple of its mean in the site of {@code node}. */
+  double countStandbyShares(NodeId node, SiteId leaderSite) {
+    double load = getStandbyLoad(node, leaderSite);
+    return load <= 0
+        ? 0
+        : load
+            / cluster.topology().getNodesOf(cluster.topology().getSiteOf(node)).stream()
+                .mapToDouble(other -> getStandbyLoad(other, leaderSite))
+                .average()
+                .orElse(load);
+  }
+
+  /** Returns whether the groups of {@code site} are cut into many parts for its nodes. */
+  boolean isSpreadWidely(SiteId site) {
+    return cluster.isLargeSite(site) && pressure.needsSpreading(site);
+  }
+
   /** Returns how many shares of a node the leader of {@code group} needs at its home site. */
   double countLeaderShares(GroupState group) {
     GroupLoad load = getGroupLoad(group);
@@ -290,7 +307,7 @@ final class NodeLoads {
   double countLeaderShares(NodeId node) {
     SiteId site = cluster.topology().getSiteOf(node);
     return countOwnLeaderShares(node)
-        + (cluster.isLargeSite(site) && pressure.needsSpreading(site)
+        + (isSpreadWidely(site)
             ? Math.max(
                     0,
                     getNodeLoad(node).otherCores / getShareCores(site)

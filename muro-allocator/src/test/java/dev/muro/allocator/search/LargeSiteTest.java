@@ -9,7 +9,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** Three sites of twelve one-core nodes. */
+/** Three sites of many one-core nodes. */
 class LargeSiteTest extends SyntheticClusterTestBase {
   private static final int RATE = 34_000;
 
@@ -43,6 +43,28 @@ class LargeSiteTest extends SyntheticClusterTestBase {
     cluster.setCoreCount(1);
     cluster.run(100, createEvenLoad(RATE));
     assertThat(listRegionLeaders(1)).doesNotContain(node).hasSizeGreaterThanOrEqualTo(9);
+  }
+
+  @Test
+  void followersOfARegionThatRequestsSplitAreSpreadToo() {
+    cluster = new SyntheticCluster(3, 24, 200_000_000);
+    bank = new SyntheticBank(1, 3, true);
+    cluster.setCoreCount(1);
+
+    cluster.run(90, createEvenLoad(12_000));
+
+    List<GroupState> parts =
+        cluster.getGroups().stream()
+            .filter(group -> cluster.topology.getSiteOf(group.assignment().leader()).value() == 1)
+            .toList();
+    assertThat(parts).hasSizeGreaterThan(20);
+    System.out.println("PARTS " + parts.size() + " moves " + cluster.moves.size() + " last " + cluster.moves.getLast());
+    for (NodeId node : cluster.topology.getNodeIds()) {
+      assertThat(parts.stream().filter(part -> part.assignment().voters().contains(node)).count())
+          .as("copies on %s", node)
+          .isLessThanOrEqualTo(4);
+    }
+    assertThat(cluster.run(60, createEvenLoad(12_000))).isEmpty();
   }
 
   private void loadThroughTheSites() {
