@@ -90,3 +90,5 @@ and a group whose leader's site sends 75% of its requests tries no other leader:
 | On 24 machines, the site's first node had 13 copies and saturated, while the others were half idle. All groups inherit the first group's nodes. | A load spreads the small followers. Following, lease holding and relaying count toward a node's share, and a node that is saturated alone gives up its work. |
 | Crediting nodes that follow little with more leaders raised the busiest to 1.7 times the mean. | Only other work above the site's mean counts. The test then read 1.51 for a layout that other draws put at 1.46, and a threshold of 1.25 shares changed nothing. It now measures with four times the draws. |
 | During a load, a busy node beside an idle one counted as a bottleneck, and its region was halved later. A few polls also counted as a peak. | Utilization is evidence only at a site with hundreds of requests a second. |
+| On 48 one-core machines a region was loaded through one leader. A cut needs two size samples per node from a completed table, which had about 40. | A leader takes eight samples per node of its site, and eight parts suffice for a first cut. |
+| When requests had then split it into 75 groups, two nodes followed about 50 of them each. One part was too light for the smallest relief that moved a follower. | Such followers are balanced relative to their site's mean. In virtual time, 3 × 24 nodes then settle 39 s after the first request, with at most four copies of a region on a node. |

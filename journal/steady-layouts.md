@@ -68,9 +68,8 @@ So it was "over 75% busy beside an idle node", at a third of its peak rate, for 
 
 | Option | Verdict |
 |---|---|
-| Report the node loop's CPU time | Exact, but a new message format, and it hides a node that has too little CPU for another reason. |
-| Ignore saturation that the model does not explain | The unit costs are not calibrated, and a saturated leader once stayed so for ten minutes. |
-| **Confirm such saturation for 180 s instead of 10** | Chosen. |
+| Confirm for 180 s instead of 10 if the modelled load does not explain the saturation | Built and removed. A node that requests saturate completes few of them, and an existing test rightly demands its relief within 24 s. |
+| **Nodes also report the utilization of their Java threads, and only that starts a split** | Chosen. A late node loop and refused requests still count. |
 
 A part that is split off also waited for a second confirmation of the gain that had caused the split. It now inherits the first, which saves a round of 2 s.
 

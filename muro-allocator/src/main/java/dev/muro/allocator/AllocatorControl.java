@@ -69,9 +69,7 @@ public final class AllocatorControl {
 
   /** Returns whether the policy lets the cluster change table layouts by itself. */
   public CompletableFuture<Boolean> allowsLayoutChanges() {
-    return store
-        .readPolicy()
-        .thenApply(policy -> !policy.paused() && policy.mode().isJoint());
+    return store.readPolicy().thenApply(policy -> !policy.paused() && policy.mode().isJoint());
   }
 
   /** Changes the policy, and completes once the allocator follows it. */

@@ -124,7 +124,9 @@ public final class AllocatorNode {
         .loop()
         .execute(
             () ->
-                reportNode(dependencies, new LedGroupReporter(environment.nodeId(), topology, dependencies)));
+                reportNode(
+                    dependencies,
+                    new LedGroupReporter(environment.nodeId(), topology, dependencies)));
     return new AllocatorControl(environment, topology, rpc, dependencies);
   }
 

@@ -1,12 +1,12 @@
 package dev.muro.allocator;
 
-import dev.muro.common.ClusterTopology;
 import dev.muro.allocator.search.Families;
 import dev.muro.allocator.search.GroupState;
 import dev.muro.allocator.search.SizeSample;
 import dev.muro.allocator.workload.WorkloadSampler;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
@@ -153,7 +153,10 @@ final class LedGroupReporter {
 
   private CompletableFuture<List<SizeSample>> sampleSpan(
       Span span, long spanBytes, long totalBytes) {
-    int groupSampleCount = Math.max(MIN_SIZE_SAMPLE_COUNT, SIZE_SAMPLES_PER_NODE * topology.getNodesOf(topology.getSiteOf(self)).size());
+    int groupSampleCount =
+        Math.max(
+            MIN_SIZE_SAMPLE_COUNT,
+            SIZE_SAMPLES_PER_NODE * topology.getNodesOf(topology.getSiteOf(self)).size());
     // The square root resolves the small tables too, by which a family that is being loaded is cut.
     int count = (int) Math.round(groupSampleCount * Math.sqrt((double) spanBytes / totalBytes));
     return count < MIN_SPAN_SAMPLE_COUNT

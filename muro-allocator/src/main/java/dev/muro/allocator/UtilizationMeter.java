@@ -13,20 +13,27 @@ final class UtilizationMeter {
   private static final double SMOOTHING_REPORTS = 4;
 
   private double utilization;
+  private double movableUtilization;
 
   /**
    * Returns {@code measured} with the average utilization. {@code loopDelayNanos} raises it, and so
    * does a {@code demandFactor} of offered to admitted requests.
    */
   NodeResources smoothResources(NodeResources measured, long loopDelayNanos, double demandFactor) {
-    double sample =
-        Math.min(
-            1,
-            Math.max(
-                measured.utilization() * demandFactor, loopDelayNanos / SATURATED_DELAY_NANOS));
-
-    utilization += (sample - utilization) / SMOOTHING_REPORTS;
+    double queueing = loopDelayNanos / SATURATED_DELAY_NANOS;
+    utilization = addSample(utilization, Math.max(measured.utilization() * demandFactor, queueing));
+    movableUtilization =
+        addSample(
+            movableUtilization, Math.max(measured.movableUtilization() * demandFactor, queueing));
     return new NodeResources(
-        measured.coreCount(), measured.freeDiskBytes(), utilization, measured.isDegraded());
+        measured.coreCount(),
+        measured.freeDiskBytes(),
+        utilization,
+        movableUtilization,
+        measured.isDegraded());
+  }
+
+  private static double addSample(double average, double sample) {
+    return average + (Math.min(1, sample) - average) / SMOOTHING_REPORTS;
   }
 }

@@ -11,7 +11,7 @@ import java.util.function.LongSupplier;
  * The CPU time of the process's Java threads in nanoseconds. It leaves out the compilers, the
  * collector and RocksDB's threads, which can fill a node that serves few requests. Thread-safe.
  */
-final class JavaThreadCpuClock implements LongSupplier {
+public final class JavaThreadCpuClock implements LongSupplier {
   private final ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
   private Map<Long, Long> nanosByThreadId = Map.of();
   private long totalNanos;

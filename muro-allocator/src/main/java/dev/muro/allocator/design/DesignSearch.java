@@ -1,6 +1,5 @@
 package dev.muro.allocator.design;
 
-import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.ClusterState;
 import dev.muro.allocator.search.CopyGains;
@@ -13,7 +12,6 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Objective;

@@ -1,6 +1,5 @@
 package dev.muro.allocator.design;
 
-import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.PlacementScorer;
 import dev.muro.catalog.StorageKeys;

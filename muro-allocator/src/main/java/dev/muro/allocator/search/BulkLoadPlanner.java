@@ -38,6 +38,7 @@ final class BulkLoadPlanner {
 
   /** With samples for this many parts, a load does not wait for those of a part per node. */
   private static final int SUFFICIENT_PART_COUNT = 8;
+
   private static final int MIN_NODE_COUNT_TO_SPARE_AGENT = 12;
 
   /** One node keeps up with a load whose recent samples have fewer bytes. */
@@ -335,11 +336,18 @@ final class BulkLoadPlanner {
             .toList();
     return round.cluster.families().groupByFamily(samples, SizeSample::key).entrySet().stream()
         .max(Comparator.comparingInt(entry -> entry.getValue().size()))
-        .filter(entry -> entry.getValue().size() >= MIN_SAMPLES_PER_PART * Math.min(partCount, SUFFICIENT_PART_COUNT))
+        .filter(
+            entry ->
+                entry.getValue().size()
+                    >= MIN_SAMPLES_PER_PART * Math.min(partCount, SUFFICIENT_PART_COUNT))
         .stream()
         .flatMap(
             entry ->
-                KeyCuts.findShortest(SizeSample.sumBySuffix(entry.getValue()), Math.min(partCount, Math.floorDiv(entry.getValue().size(), MIN_SAMPLES_PER_PART)))
+                KeyCuts.findShortest(
+                        SizeSample.sumBySuffix(entry.getValue()),
+                        Math.min(
+                            partCount,
+                            Math.floorDiv(entry.getValue().size(), MIN_SAMPLES_PER_PART)))
                     .listParts(entry.getKey(), group)
                     .stream()
                     .skip(1))

@@ -1,6 +1,5 @@
 package dev.muro.allocator.search;
 
-import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Span;

@@ -122,7 +122,10 @@ final class NodeChooser {
   private Optional<Rebalancing> findRelief(GroupState group, NodeId busyNode, boolean settling) {
     NodeId leader = group.assignment().leader();
     if (busyNode.equals(leader)) {
-      return findRelief(group, busyNode, new Limit(loads::countLeaderShares, LoadBalancer.MAX_NODE_SHARES, MIN_RELIEF));
+      return findRelief(
+          group,
+          busyNode,
+          new Limit(loads::countLeaderShares, LoadBalancer.MAX_NODE_SHARES, MIN_RELIEF));
     }
     SiteId leaderSite = topology.getSiteOf(leader);
     // A follower's copy crosses the wide area, so later it moves only if clients are delayed.
@@ -132,8 +135,13 @@ final class NodeChooser {
             : new Limit(loads::getObservedLoad, 1, MIN_URGENT_RELIEF);
     Optional<Rebalancing> relief = findRelief(group, busyNode, limit);
     // A region's many parts inherit the same followers, and each is too light for those limits.
-    return relief.isEmpty() && loads.isSpreadWidely(leaderSite) && group.sizeBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
-        ? findRelief(group, busyNode, new Limit(node -> loads.countStandbyShares(node, leaderSite), MAX_STANDBY_SHARES, 0))
+    return relief.isEmpty()
+            && loads.isSpreadWidely(leaderSite)
+            && group.sizeBytes() <= BulkLoadPlanner.MAX_MOVED_BYTES
+        ? findRelief(
+            group,
+            busyNode,
+            new Limit(node -> loads.countStandbyShares(node, leaderSite), MAX_STANDBY_SHARES, 0))
         : relief;
   }
 
@@ -163,10 +171,7 @@ final class NodeChooser {
     double movedLoad = loadBefore - loadOf.applyAsDouble(busyNode);
     double relief = Math.min(movedLoad, loadBefore - loadOf.applyAsDouble(sibling.get()));
     loads.moveLoad(group, target, current);
-    return relief
-            > Math.max(
-                MIN_RELIEF_PER_MOVED_LOAD * movedLoad,
-                limit.minRelief())
+    return relief > Math.max(MIN_RELIEF_PER_MOVED_LOAD * movedLoad, limit.minRelief())
         ? Optional.of(new Rebalancing(busyNode, target))
         : Optional.empty();
   }

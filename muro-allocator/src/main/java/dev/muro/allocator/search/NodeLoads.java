@@ -196,7 +196,7 @@ final class NodeLoads {
               .max(Comparator.comparingDouble(node -> getNodeLoad(node).plannedLeaderCores))
               .ifPresent(
                   leader -> {
-                    pressure.recordBusiestLeader(cluster, leader, hasClients(site), getPresentLoad(leader), elapsedSeconds);
+                    pressure.recordBusiestLeader(cluster, leader, hasClients(site), elapsedSeconds);
                     if (plannedLeaderCoresByHome.getOrDefault(site, 0.0) > getCapCores(leader)
                         && getPresentLoad(leader) > 1) {
                       pressure.requireSpreading(site);

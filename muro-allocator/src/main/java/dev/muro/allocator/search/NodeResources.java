@@ -4,29 +4,44 @@ package dev.muro.allocator.search;
  * What a node has to offer, as it last reported.
  *
  * @param utilization the measured share of its cores in use, or 1 if work queues on its node loop
+ * @param movableUtilization the same without the compilers, the collector and compaction
  * @param isDegraded whether the node refuses to lead, for a slow disk or a lack of CPU time
  */
 public record NodeResources(
-    int coreCount, long freeDiskBytes, double utilization, boolean isDegraded) {
+    int coreCount,
+    long freeDiskBytes,
+    double utilization,
+    double movableUtilization,
+    boolean isDegraded) {
   /** Assumed for a node that has not reported, and in simulations. */
   public static final NodeResources DEFAULT = new NodeResources(2, 1L << 50, 0);
 
   /** Utilization counts as a peak at a site with this multiple of the sites' mean request rate. */
   public static final double PEAK_RATE_FACTOR = 1.3;
 
+  private static final double SATURATED_UTILIZATION = 0.75;
+
   /** Creates the resources of a healthy node. */
   public NodeResources(int coreCount, long freeDiskBytes, double utilization) {
-    this(coreCount, freeDiskBytes, utilization, false);
+    this(coreCount, freeDiskBytes, utilization, utilization, false);
   }
 
   /** Returns these resources with {@code isDegraded} set to {@code value}. */
   public NodeResources withDegradation(boolean value) {
-    return new NodeResources(coreCount, freeDiskBytes, utilization, value);
+    return new NodeResources(coreCount, freeDiskBytes, utilization, movableUtilization, value);
   }
 
   /** Returns whether the node has too little idle time for background work. */
   public boolean isSaturated() {
-    return utilization > 0.75;
+    return utilization > SATURATED_UTILIZATION;
+  }
+
+  /**
+   * Returns whether moving a group could end the saturation. Compilation and compaction fill a node
+   * for a minute after a start or a load, and a copy would only prolong that.
+   */
+  boolean isSaturatedByMovableWork() {
+    return movableUtilization > SATURATED_UTILIZATION;
   }
 
   /**

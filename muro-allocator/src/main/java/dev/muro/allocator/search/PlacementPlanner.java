@@ -1,11 +1,11 @@
 package dev.muro.allocator.search;
 
-import java.util.ArrayList;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.cost.Placement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -23,9 +23,7 @@ final class PlacementPlanner {
    */
   private static final double NEW_COMPETITOR_SECONDS = 2;
 
-  /**
-   * Bounds the copies in the mode {@code FOLLOW_SPIKES}. Further sites use the nearest one.
-   */
+  /** Bounds the copies in the mode {@code FOLLOW_SPIKES}. Further sites use the nearest one. */
   private static final int MAX_COMPETING_COPY_COUNT = 6;
 
   /** The number of copies in the mode {@code REPLICATE_HOT}. */
@@ -219,9 +217,7 @@ final class PlacementPlanner {
     return round.cluster.policy().mode() == AllocatorPolicy.Mode.FOLLOW_SPIKES;
   }
 
-  /**
-   * Returns whether sites compete for the group. Its leader then follows the newest samples.
-   */
+  /** Returns whether sites compete for the group. Its leader then follows the newest samples. */
   private boolean followCompetingSites(GroupWorkload recent) {
     if (!history.competingSites.hasSeveralSites(nowSeconds)
         || !isHealthy()
@@ -386,7 +382,10 @@ final class PlacementPlanner {
     if (history.isConfirmed(current, nowSeconds)) {
       history.clearOpportunity();
       for (Fragmenter.Part part : parts) {
-        round.histories.createPartHistory(part.spans()).inheritOpportunity(MoveHistory.Shape.of(part.target()), part.gain(), round.times);
+        round
+            .histories
+            .createPartHistory(part.spans())
+            .inheritOpportunity(MoveHistory.Shape.of(part.target()), part.gain(), round.times);
       }
       String reason =
           parts.stream()

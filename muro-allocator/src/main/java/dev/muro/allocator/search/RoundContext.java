@@ -134,15 +134,19 @@ final class RoundContext {
   }
 
   /**
-   * Returns whether the copies for {@code target}, which no client waits for, avoid all busy
-   * nodes.
+   * Returns whether the copies for {@code target}, which no client waits for, avoid all busy nodes.
    */
   boolean mayStartOptionalCopy(GroupState group, Assignment target) {
     return CopyLimits.isNegligible(group, target)
         || target.voters().stream()
             .filter(
                 node -> node.equals(target.leader()) || !group.assignment().voters().contains(node))
-            .allMatch(node -> cluster.getResources(node).acceptsOptionalWork(histories.pressure.isAtPeak(topology.getSiteOf(node))));
+            .allMatch(
+                node ->
+                    cluster
+                        .getResources(node)
+                        .acceptsOptionalWork(
+                            histories.pressure.isAtPeak(topology.getSiteOf(node))));
   }
 
   List<Decision> listDecisions() {

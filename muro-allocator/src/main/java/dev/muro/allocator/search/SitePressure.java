@@ -26,15 +26,6 @@ final class SitePressure {
 
   private static final double BOTTLENECK_CONFIRMATION_SECONDS = 10;
 
-  /** Below this fraction of its CPU cap, a node's replicas do not explain its saturation. */
-  private static final double MIN_BOTTLENECK_LOAD = 0.4;
-
-  /**
-   * The confirmation of such a saturation. It outlasts the compilation, compaction and cache loads
-   * that follow a start or a bulk load, which a split and its copy would only prolong.
-   */
-  private static final double UNEXPLAINED_CONFIRMATION_SECONDS = 180;
-
   /** The integral of the planned load above the cap that the noise of one window does not reach. */
   private static final double MAX_EXCESS_LOAD_SECONDS = 2;
 
@@ -91,22 +82,18 @@ final class SitePressure {
 
   /**
    * Records whether {@code leader}, which leads most of its site's load, is saturated beside an
-   * idle node. {@code load} is its modelled load, as a fraction of its CPU cap.
+   * idle node.
    */
   void recordBusiestLeader(
-      ClusterState cluster, NodeId leader, boolean hasClients, double load, double elapsedSeconds) {
+      ClusterState cluster, NodeId leader, boolean hasClients, double elapsedSeconds) {
     SiteId id = cluster.topology().getSiteOf(leader);
     boolean isBottleneck =
         hasClients
-            && cluster.getResources(leader).isSaturated()
+            && cluster.getResources(leader).isSaturatedByMovableWork()
             && cluster.listResponsiveNodes(id).stream()
                 .anyMatch(node -> cluster.getResources(node).utilization() < MAX_IDLE_UTILIZATION);
     Site site = getSite(id);
-    double weight =
-        load < MIN_BOTTLENECK_LOAD && cluster.isOneLeaderEnough(leader)
-            ? BOTTLENECK_CONFIRMATION_SECONDS / UNEXPLAINED_CONFIRMATION_SECONDS
-            : 1;
-    site.bottleneckSeconds = isBottleneck ? site.bottleneckSeconds + weight * elapsedSeconds : 0;
+    site.bottleneckSeconds = isBottleneck ? site.bottleneckSeconds + elapsedSeconds : 0;
     if (hasBottleneck(id)) {
       requireSpreading(id);
     }
@@ -150,7 +137,7 @@ final class SitePressure {
         node, (_, seconds) -> seconds > elapsedSeconds ? seconds - elapsedSeconds : null);
     if (!hasFairShare
         || !cluster.isLargeSite(site)
-        || !resources.isSaturated()
+        || !resources.isSaturatedByMovableWork()
         || resources.utilization() < getSite(site).recentUtilization + MIN_OUTLIER_EXCESS) {
       saturatedSeconds.remove(node);
     } else if (saturatedSeconds.merge(node, elapsedSeconds, Double::sum)

@@ -1,13 +1,12 @@
 package dev.muro.allocator.search;
 
-import dev.muro.allocator.policy.AllocatorPolicy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.List;
@@ -234,7 +233,8 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
 
   @ParameterizedTest(name = "{0} nodes of {1} cores")
   @CsvSource({"2, 1, 34000", "4, 1, 34000", "2, 2, 102000"})
-  void everyNodeOfASiteLeadsAPartOfItsRegionBeforeThePeak(int nodesPerSite, int coreCount, int operationsPerSecond) {
+  void everyNodeOfASiteLeadsAPartOfItsRegionBeforeThePeak(
+      int nodesPerSite, int coreCount, int operationsPerSecond) {
     cluster = new SyntheticCluster(6, nodesPerSite, 400_000_000);
     bank = new SyntheticBank(1, 6, true);
     cluster

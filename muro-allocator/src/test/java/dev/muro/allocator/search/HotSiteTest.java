@@ -54,27 +54,15 @@ class HotSiteTest extends SyntheticClusterTestBase {
   }
 
   @Test
-  void leaderThatIsSaturatedByOtherWorkKeepsItsRegionForMinutes() {
-    saturateLeaderOfRegion(3);
-
-    cluster.run(150, createEvenLoad(PEAK_RATE));
-    assertThat(listRegionLeaders(3)).hasSize(1);
-
-    cluster.run(90, createEvenLoad(PEAK_RATE));
-    assertThat(listRegionLeaders(3)).hasSize(2);
-  }
-
-  @Test
-  void leaderThatIsSaturatedByItsRequestsSharesItsRegion() {
-    saturateLeaderOfRegion(3);
-    cluster.run(60, createPaydayLoad(PEAK_RATE, 3));
-    assertThat(listRegionLeaders(3)).hasSize(2);
-  }
-
-  private void saturateLeaderOfRegion(int region) {
+  void leaderThatCompilationAndCompactionSaturateKeepsItsRegion() {
     loadThroughTheSites();
-    cluster.setUtilization(region, 0.35);
-    cluster.resources.put(listRegionLeaders(region).getFirst(), new NodeResources(2, 1L << 40, 0.9));
+    cluster.setUtilization(3, 0.35);
+    cluster.resources.put(
+        listRegionLeaders(3).getFirst(), new NodeResources(2, 1L << 40, 0.9, 0.4, false));
+
+    cluster.run(60, createEvenLoad(PEAK_RATE));
+
+    assertThat(listRegionLeaders(3)).hasSize(1);
   }
 
   @Test

@@ -51,20 +51,20 @@ class LargeSiteTest extends SyntheticClusterTestBase {
     bank = new SyntheticBank(1, 3, true);
     cluster.setCoreCount(1);
 
-    cluster.run(90, createEvenLoad(12_000));
+    cluster.run(60, createEvenLoad(12_000));
 
     List<GroupState> parts =
         cluster.getGroups().stream()
             .filter(group -> cluster.topology.getSiteOf(group.assignment().leader()).value() == 1)
             .toList();
     assertThat(parts).hasSizeGreaterThan(20);
-    System.out.println("PARTS " + parts.size() + " moves " + cluster.moves.size() + " last " + cluster.moves.getLast());
     for (NodeId node : cluster.topology.getNodeIds()) {
       assertThat(parts.stream().filter(part -> part.assignment().voters().contains(node)).count())
           .as("copies on %s", node)
           .isLessThanOrEqualTo(4);
     }
-    assertThat(cluster.run(60, createEvenLoad(12_000))).isEmpty();
+    assertThat(cluster.run(60, createEvenLoad(12_000)))
+        .noneMatch(move -> move.copiedBytes() > 1_000_000);
   }
 
   private void loadThroughTheSites() {

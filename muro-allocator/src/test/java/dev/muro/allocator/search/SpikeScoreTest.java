@@ -1,8 +1,8 @@
 package dev.muro.allocator.search;
 
-import dev.muro.allocator.policy.AllocatorPolicy.Mode;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.allocator.policy.AllocatorPolicy.Mode;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.search.SyntheticCluster.Move;
 import dev.muro.allocator.search.SyntheticCluster.Source;
@@ -32,7 +32,8 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   @ParameterizedTest
   @CsvSource({"2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 1"})
   void spikesScoreNearTheBestSchedule(int guestCount, double spikeFactor, int pauseFactor) {
-    assertThat(computeScoreRatios(Mode.FOLLOW_SPIKES, guestCount, spikeFactor, pauseFactor).actual())
+    assertThat(
+            computeScoreRatios(Mode.FOLLOW_SPIKES, guestCount, spikeFactor, pauseFactor).actual())
         .isLessThanOrEqualTo(MAX_SCORE_RATIO);
   }
 
@@ -52,7 +53,8 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   }
 
   /** Also checks that no history moves. */
-  private ScoreRatios computeScoreRatios(Mode mode, int guestCount, double spikeFactor, int pauseFactor) {
+  private ScoreRatios computeScoreRatios(
+      Mode mode, int guestCount, double spikeFactor, int pauseFactor) {
     cluster =
         new SyntheticCluster(SITE_COUNT, 1, REGION_BYTES, 1 - (double) HOT_BYTES / REGION_BYTES);
     cluster.policy = cluster.policy.withMode(mode);
@@ -94,7 +96,8 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
     }
     System.out.printf(
         "%s, %d sites, %.0f times the home rate, %d pauses per spike: %.2f, never moving %.2f; %d moves, %d MB%n",
-        mode, guestCount,
+        mode,
+        guestCount,
         spikeFactor,
         pauseFactor,
         score / best.getScore(),

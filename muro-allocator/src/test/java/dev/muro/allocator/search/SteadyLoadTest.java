@@ -1,7 +1,5 @@
 package dev.muro.allocator.search;
 
-import org.junit.jupiter.params.provider.CsvSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.search.SyntheticCluster.Move;
@@ -9,6 +7,8 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.SiteId;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A settled layout stays, although each group gets only a few noisy samples. */
 class SteadyLoadTest extends SyntheticClusterTestBase {

@@ -87,7 +87,9 @@ final class PolicyProcedures {
         .orElseThrow(
             () ->
                 createInvalidArgument(
-                    "mode \"" + value + "\" is not joint, follow-spikes, sequential or replicate-hot"));
+                    "mode \""
+                        + value
+                        + "\" is not joint, follow-spikes, sequential or replicate-hot"));
   }
 
   private static double parseNumber(String value) {
