@@ -38,7 +38,17 @@ public final class IdlePolling {
 
   private static volatile boolean isPolling;
 
+  private static volatile long suspensionEndNanos = System.nanoTime();
+
   private IdlePolling() {}
+
+  /**
+   * Stops polling for {@code durationNanos}. Linux moves no waiting thread to a CPU that polls, so
+   * polling starves the background threads of a busy process.
+   */
+  public static void suspendPolling(long durationNanos) {
+    suspensionEndNanos = System.nanoTime() + durationNanos;
+  }
 
   /** Returns the CPU time of this process's polling. */
   public static long readPollingNanos() {
@@ -80,7 +90,8 @@ public final class IdlePolling {
       double stealSeconds = StealClock.readStealSeconds(cpus::contains);
       long workNanos = readWorkNanos();
       isPolling =
-          policy.recordSecond(stealSeconds - lastStealSeconds, (workNanos - lastWorkNanos) / 1e9);
+          policy.recordSecond(stealSeconds - lastStealSeconds, (workNanos - lastWorkNanos) / 1e9)
+              && System.nanoTime() - suspensionEndNanos >= 0;
       if (isPolling) {
         POLLERS.values().forEach(LockSupport::unpark);
       }

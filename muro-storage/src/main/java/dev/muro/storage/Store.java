@@ -52,6 +52,11 @@ public interface Store extends StoreReader, AutoCloseable {
     return false;
   }
 
+  /** Returns whether large batches have arrived in the last seconds, as those of a load do. */
+  default boolean isLoading() {
+    return false;
+  }
+
   /** Returns the cache through which this store reads, or null if it has none. */
   default @Nullable RowCache getRowCache() {
     return null;

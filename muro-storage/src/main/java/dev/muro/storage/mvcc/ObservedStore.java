@@ -84,6 +84,11 @@ public final class ObservedStore implements Store {
   }
 
   @Override
+  public boolean isLoading() {
+    return store.isLoading();
+  }
+
+  @Override
   public List<Long> listImports() {
     return store.listImports();
   }

@@ -8,7 +8,13 @@ import org.rocksdb.RocksDBException;
 /** Tells whether writes have outrun compaction, which costs disk space and slows reads down. */
 final class CompactionBacklog {
   /** Each compaction of level 0 rewrites the next level, so a lower limit adds work to a load. */
-  static final int MAX_LEVEL_0_FILE_COUNT = 128;
+  static final int MAX_LEVEL_0_FILE_COUNT = 256;
+
+  /** A compaction of level 0 needs as much free disk space as that level has bytes. */
+  private static final long MAX_LEVEL_0_BYTES = 5L << 29;
+
+  /** Fewer files cannot reach {@link #MAX_LEVEL_0_BYTES}. */
+  private static final int MIN_MEASURED_FILE_COUNT = 64;
 
   /** RocksDB counts each excess byte about eleven times, for the bytes that it is merged with. */
   private static final long MAX_PENDING_BYTES = 8L << 30;
@@ -30,6 +36,9 @@ final class CompactionBacklog {
       int fileCount = Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
       isExcessive =
           fileCount > MAX_LEVEL_0_FILE_COUNT
+              || (fileCount >= MIN_MEASURED_FILE_COUNT
+                  && database.getColumnFamilyMetaData().levels().getFirst().size()
+                      > MAX_LEVEL_0_BYTES)
               || database.getLongProperty("rocksdb.estimate-pending-compaction-bytes")
                   > MAX_PENDING_BYTES;
     }

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.IdlePolling;
 import dev.muro.storage.WriteBatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,7 +27,7 @@ final class LoadMode {
   private final RocksOptions tuning;
   private final AtomicLong loadedBytes = new AtomicLong();
   private long countStartNanos = System.nanoTime();
-  private boolean isActive;
+  private volatile boolean isActive;
 
   LoadMode(RocksDB database, RocksOptions tuning) {
     this.database = database;
@@ -40,6 +41,11 @@ final class LoadMode {
     }
   }
 
+  /** Thread-safe. */
+  boolean isActive() {
+    return isActive;
+  }
+
   /** Starts or ends the mode. Blocking; one thread at a time. */
   void updateOptions(long nowNanos) throws RocksDBException {
     boolean isLoading = loadedBytes.get() >= MIN_LOADED_BYTES;
@@ -48,6 +54,9 @@ final class LoadMode {
     }
     loadedBytes.set(0);
     countStartNanos = nowNanos;
+    if (isLoading) {
+      IdlePolling.suspendPolling(TIMEOUT_NANOS);
+    }
     if (isLoading != isActive) {
       database.setOptions(
           tuning.createLevelOptions(

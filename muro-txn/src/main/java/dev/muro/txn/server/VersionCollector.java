@@ -33,6 +33,9 @@ final class VersionCollector {
   /** Limits the sweep of the newest versions to 1.3 MB and 640 trimmed keys per second. */
   private static final long SWEEP_STEP_PAUSE_NANOS = 100 * Timeouts.MILLISECOND;
 
+  /** Lengthens the pause after a step that found nothing, while the store receives a load. */
+  private static final int LOAD_PAUSE_FACTOR = 8;
+
   /** A longer step has mostly waited for a core. */
   private static final long MAX_CHARGED_NANOS = Timeouts.MILLISECOND;
 
@@ -116,7 +119,10 @@ final class VersionCollector {
           long workNanos = Math.min(node.getMonotonicNanos() - startNanos, MAX_CHARGED_NANOS);
           long pauseNanos =
               node.getControls().background().chargeWork(BackgroundClass.COMPACTION, workNanos);
-          node.schedule(Math.max(stepPauseNanos, pauseNanos), this::runStep);
+          boolean isIdleInLoad =
+              store.isLoading() && garbage != null && garbage.getVersionCount() == 0;
+          long minPauseNanos = (isIdleInLoad ? LOAD_PAUSE_FACTOR : 1) * stepPauseNanos;
+          node.schedule(Math.max(minPauseNanos, pauseNanos), this::runStep);
         });
   }
 

@@ -174,8 +174,11 @@ public final class CacheLoads {
   }
 
   public void loadForStandby(CacheLoadRequest request) {
+    // The foreign key checks of a load would make its followers scan and update the parent tables.
     ResidencyCandidate candidate =
-        localTarget == null ? null : findOrAddCandidate(localTarget, request.key());
+        localTarget == null || store.isLoading()
+            ? null
+            : findOrAddCandidate(localTarget, request.key());
     if (candidate != null) {
       candidate.standbyWeight = request.weight() * STANDBY_DISCOUNT;
       continueLoad(candidate.target);
