@@ -31,3 +31,13 @@ A client-side record of transfers, loads and batches was compared with restores,
 | A restore lacked 2 acknowledged transfers of 461. | The first bug above |
 | Four of five minutes could not be restored, because the job twice began a new snapshot. | The owner's snapshot pinned its versions only from its first read, and it never read. So any round or snapshot that took over the 60 s of retention failed. `openSnapshotAt` now pins at once (`OpenSnapshotTest`). |
 | With that fix, the same faults left one gap, after a pause had changed the job's owner. | A node's newer pin replaced its older one at once, while the new owner needs 10 to 20 s to announce its own. Each pin now lasts its 40 s. |
+
+## Where a restore's time goes
+
+One node restored 2 GB of wide rows in 51 CPU seconds: compaction 11, the JIT compiler 9, the node loop 8, flushes 5.
+
+| Tried | Result |
+|---|---|
+| Importing files in key order instead of digest order | 55 s, of which compaction took 14. Not kept. |
+| Warming AES-GCM with small messages | From 300 to 700 MB/s in a microbenchmark, which would save 4 s. Not kept. |
+| For one table: the optimizing compiler in the command, and `COPY` text written in runs | From 157 to 49 s together |

@@ -38,14 +38,20 @@ public record CopyFormatter(CopyOptions options, BitSet quotedColumns, ZoneId ti
   }
 
   private void appendTextField(StringBuilder line, String text) {
+    int start = 0;
+    char delimiter = options.delimiter();
     for (int offset = 0; offset < text.length(); offset++) {
       char character = text.charAt(offset);
-      int escapeIndex = ESCAPED_CHARACTERS.indexOf(character);
-      if (escapeIndex >= 0 || character == options.delimiter()) {
-        line.append('\\');
+      int escapeIndex =
+          character < ' ' || character == '\\' ? ESCAPED_CHARACTERS.indexOf(character) : -1;
+      if (escapeIndex >= 0 || character == delimiter) {
+        line.append(text, start, offset)
+            .append('\\')
+            .append(escapeIndex >= 0 ? ESCAPE_LETTERS.charAt(escapeIndex) : character);
+        start = offset + 1;
       }
-      line.append(escapeIndex >= 0 ? ESCAPE_LETTERS.charAt(escapeIndex) : character);
     }
+    line.append(text.substring(start));
   }
 
   private void appendCsvField(
