@@ -143,9 +143,10 @@ final class PredicatePushdown {
           .forEach(rightConjuncts::add);
       condition.removeIf(isPushable);
     }
-    return addFilter(
-        new Relation.Join(type, left, pushDown(join.right(), rightConjuncts), condition),
-        conjuncts);
+    Relation right = pushDown(join.right(), rightConjuncts);
+    List<Expression> joinConjuncts =
+        type == JoinType.ANTI ? AntiJoinKeys.extractKeys(condition, left, right) : condition;
+    return addFilter(new Relation.Join(type, left, right, joinConjuncts), conjuncts);
   }
 
   private static Relation pushIntoUnion(Relation.Union union, List<Expression> conjuncts) {

@@ -79,10 +79,12 @@ final class JoinPlanner {
     this.rows = rows;
     this.inputVariables = Variables.addReferences(required, conjuncts);
     for (Expression conjunct : conjuncts) {
-      if (!(conjunct instanceof Comparison(var operator, var left, var right)
-          && operator == ComparisonOperator.EQUAL
-          && (addKeys(left, right) || addKeys(right, left)))) {
+      if (!addKeys(conjunct)) {
         residual.add(conjunct);
+        Comparison implied = NullSafeKeys.deriveEquality(conjunct);
+        if (implied != null && kind != JoinKind.NULL_AWARE_ANTI) {
+          var _ = addKeys(implied);
+        }
       }
     }
     this.kind = kind;
@@ -121,6 +123,12 @@ final class JoinPlanner {
       }
     }
     return candidates;
+  }
+
+  private boolean addKeys(Expression conjunct) {
+    return conjunct instanceof Comparison(var operator, var left, var right)
+        && operator == ComparisonOperator.EQUAL
+        && (addKeys(left, right) || addKeys(right, left));
   }
 
   private boolean addKeys(Expression probeKey, Expression buildKey) {
