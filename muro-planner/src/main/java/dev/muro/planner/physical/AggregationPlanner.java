@@ -60,6 +60,10 @@ final class AggregationPlanner {
     PartialAggregation forced = search.options.partialAggregation();
     boolean needsPartial =
         forced == PartialAggregation.ON || forced == PartialAggregation.BELOW_JOINS;
+    boolean needsRepartition =
+        forced == PartialAggregation.OFF
+            && !groupKeys.isEmpty()
+            && search.options.joinSite().equals(PlannerOptions.DATA);
     List<Expression> distinctArguments =
         calls.stream()
             .filter(AggregateCall::distinct)
@@ -70,7 +74,7 @@ final class AggregationPlanner {
     for (Candidate input : inputs) {
       candidates.add(
           aggregate(search.gather(input, inputVariables), AggregationStep.SINGLE, groups)
-              .addViolationIf(needsPartial));
+              .addViolationIf(needsPartial || needsRepartition));
       if (!input.isDistributed()
           || (forced == PartialAggregation.OFF
               && search.options.joinSite().equals(PlannerOptions.GATEWAY))) {
