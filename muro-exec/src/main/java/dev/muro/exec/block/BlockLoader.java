@@ -62,17 +62,21 @@ final class BlockLoader implements AutoCloseable {
 
   /** Reads the first rows of {@code span} from the store. */
   ColumnBlock buildBlock(Span span, int[] columns, SourceView view) {
-    ColumnBatch rows = reader.startBase(columns.length + 1);
+    ColumnBatch rows = reader.startBase(ColumnBlock.computeWidth(columns));
     startReading(0);
     Bytes end = span.end();
+    long deletionTimestamp = 0;
     try (VersionCursor cursor = new VersionCursor(view.store(), span, view.timestamp())) {
       while (cursor.next()) {
         if (recordVersion(cursor.getNewestTimestamp(), view)) {
           newerKeys.add(new Change(cursor.copyKey(), null, view.requestSequence() - 1));
         }
         BytesReader values = cursor.openValue();
+        long timestamp = getRowTimestamp(cursor.getNewestTimestamp(), view);
         if (values != null) {
-          appendRow(rows, columns, cursor.openKey(), values);
+          appendRow(rows, columns, timestamp, cursor.openKey(), values);
+        } else {
+          deletionTimestamp = Math.max(deletionTimestamp, timestamp);
         }
         if (Math.max(rows.getRowCount(), newerKeys.size()) >= store.limits.blockRowCount()
             || rowBytes >= MAX_BLOCK_BYTES) {
@@ -93,6 +97,7 @@ final class BlockLoader implements AutoCloseable {
             columns,
             file == null ? BlockFile.describeUnwritten(rows.getRowCount()) : file,
             maxTimestamp,
+            deletionTimestamp,
             BlockPatch.EMPTY,
             view.openedSequence());
     reader.finishBase(block.base);
@@ -104,17 +109,22 @@ final class BlockLoader implements AutoCloseable {
 
   /**
    * Returns {@code block} with the {@link Change#selectLatest latest} {@code changes} applied, or
-   * null if its file is unreadable or their rows are too large.
+   * null if its file is unreadable or the rows to patch are too many or too large. Rows above the
+   * timestamp of {@code view} are replaced by their older versions, for this reader only.
    */
   @Nullable ColumnBlock openBlock(ColumnBlock block, List<Change> changes, SourceView view) {
-    reader.openBase(block.base, block.columns.length + 1);
-    boolean isPatchTooNew = block.patch.timestamp() > view.timestamp();
-    if (changes.isEmpty() && !isPatchTooNew) {
+    reader.openBase(block.base, ColumnBlock.computeWidth(block.columns));
+    boolean hasNewerRows = Math.max(block.baseTimestamp, block.patch.timestamp()) > view.timestamp();
+    if (changes.isEmpty() && !hasNewerRows) {
       reader.setPatch(block.patch);
       return block;
     }
     try {
-      BlockPatch patch = buildPatch(block, changes, view, isPatchTooNew);
+      List<Change> patchedKeys = hasNewerRows ? addNewerRows(block, changes, view) : changes;
+      if (isTooManyToPatch(patchedKeys.size())) {
+        return null;
+      }
+      BlockPatch patch = buildPatch(block, patchedKeys, view);
       if (patch == null) {
         store.index.dropBlock(block);
         return null;
@@ -126,9 +136,10 @@ final class BlockLoader implements AutoCloseable {
               block.columns,
               block.base,
               block.baseTimestamp,
+              block.deletionTimestamp,
               patch,
               view.openedSequence());
-      if (!isPatchTooNew) {
+      if (!hasNewerRows) {
         installPatch(block, patched, view);
       }
       return patched;
@@ -145,12 +156,12 @@ final class BlockLoader implements AutoCloseable {
    * @throws IllegalStateException if they differ, after all blocks were dropped
    */
   boolean verifyBlock(ColumnBlock block, SourceView view) {
-    ColumnBatch expected = new ColumnBatch(block.columns.length + 1);
+    ColumnBatch expected = new ColumnBatch(ColumnBlock.computeWidth(block.columns));
     try (VersionCursor cursor = new VersionCursor(view.store(), block.span, view.timestamp())) {
       while (cursor.next()) {
         BytesReader values = cursor.openValue();
         if (values != null) {
-          appendRow(expected, block.columns, cursor.openKey(), values);
+          appendRow(expected, block.columns, 0, cursor.openKey(), values);
         }
       }
     }
@@ -171,6 +182,10 @@ final class BlockLoader implements AutoCloseable {
     int rowCount = reader.listRows(block.span, 0, block.base.rowCount(), block.base.rowCount());
     boolean isEqual = rowCount == expected.getRowCount();
     for (int column = 0; isEqual && column < expected.getWidth(); column++) {
+      if (column == block.columns.length) {
+        // The timestamps differ for keys that were written above the view's timestamp.
+        continue;
+      }
       Vector actual = reader.getColumn(column);
       for (int row = 0; isEqual && row < rowCount; row++) {
         isEqual =
@@ -204,8 +219,37 @@ final class BlockLoader implements AutoCloseable {
     return isNewer;
   }
 
+  /** A key with a version above the view's timestamp stays changed, and so needs no timestamp. */
+  private static long getRowTimestamp(long newestTimestamp, SourceView view) {
+    return newestTimestamp > view.timestamp() ? 0 : newestTimestamp;
+  }
+
+  /** Returns {@code changes} and the keys of the open block's rows above the view's timestamp. */
+  private List<Change> addNewerRows(ColumnBlock block, List<Change> changes, SourceView view) {
+    List<Change> keys = new ArrayList<>();
+    int timestampColumn = block.columns.length;
+    if (block.baseTimestamp > view.timestamp()) {
+      collectNewerKeys(reader.decodeColumn(timestampColumn), reader.getBaseKeys(), view, keys);
+    }
+    if (block.patch.timestamp() > view.timestamp()) {
+      collectNewerKeys(
+          block.patch.rows().getColumn(timestampColumn), block.patch.getKeys(), view, keys);
+    }
+    keys.addAll(changes);
+    return Change.selectLatest(keys, view);
+  }
+
+  private static void collectNewerKeys(
+      Vector timestamps, Vector keys, SourceView view, List<Change> output) {
+    for (int row = 0; row < timestamps.size(); row++) {
+      if (timestamps.getLongs()[row] > view.timestamp()) {
+        output.add(new Change((Bytes) Objects.requireNonNull(keys.getValue(row)), null, 0));
+      }
+    }
+  }
+
   /** Appends the {@code columns} of an encoded row, which are NULL if it is too short. */
-  private void appendRow(ColumnBatch rows, int[] columns, BytesReader key, BytesReader values) {
+  private void appendRow(ColumnBatch rows, int[] columns, long timestamp, BytesReader key, BytesReader values) {
     int valueCount = RowCodec.readValueCount(values);
     int nextColumn = 0;
     for (int index = 0; index < columns.length; index++) {
@@ -220,22 +264,23 @@ final class BlockLoader implements AutoCloseable {
       }
       rowBytes += Math.max(Long.BYTES, values.position() - start);
     }
-    rows.getColumn(columns.length)
+    rows.getColumn(columns.length).appendInteger(timestamp);
+    rows.getColumn(columns.length + 1)
         .appendSlice(VectorKind.BINARY, key.unwrap(), key.position(), key.remaining());
     rowBytes += key.remaining();
     rows.setRowCount(rows.getRowCount() + 1);
   }
 
   /**
-   * Merges the old patch with the changed keys; {@code rereadsAll} also reads its keys again.
+   * Merges the old patch with the changed keys.
    * Returns null once the rows exceed {@link #MAX_BLOCK_BYTES}.
    */
   private @Nullable BlockPatch buildPatch(
-      ColumnBlock block, List<Change> changes, SourceView view, boolean rereadsAll) {
+      ColumnBlock block, List<Change> changes, SourceView view) {
     BlockPatch old = block.patch;
     int oldCount = old.entries().size();
     IntList entries = new IntArrayList(oldCount + changes.size());
-    ColumnBatch rows = new ColumnBatch(block.columns.length + 1);
+    ColumnBatch rows = new ColumnBatch(ColumnBlock.computeWidth(block.columns));
     startReading(old.timestamp());
     int oldIndex = 0;
     int changeIndex = 0;
@@ -246,32 +291,40 @@ final class BlockLoader implements AutoCloseable {
               : changeIndex == changes.size()
                   ? -1
                   : BlockReader.compareKey(old.getKeys(), oldIndex, changes.get(changeIndex).key());
-      if (order < 0 && !rereadsAll) {
+      if (order < 0) {
         entries.add(old.entries().getInt(oldIndex));
         rows.appendFrom(old.rows(), oldIndex++);
         continue;
       }
-      Change change =
-          order < 0
-              ? new Change(
-                  (Bytes) Objects.requireNonNull(old.getKeys().getValue(oldIndex)), null, 0)
-              : changes.get(changeIndex++);
+      Change change = changes.get(changeIndex++);
       Bytes key = change.key();
       GetResult version = change.readVersion(view);
       if (recordVersion(version.newestTimestamp(), view)) {
         newerKeys.add(change);
       }
       Bytes row = Objects.requireNonNullElse(version.value(), EMPTY_ROW);
-      appendRow(rows, block.columns, new BytesReader(key), new BytesReader(row));
+      appendRow(rows, block.columns, getRowTimestamp(version.newestTimestamp(), view), new BytesReader(key), new BytesReader(row));
       if (rowBytes > MAX_BLOCK_BYTES) {
         return null;
       }
-      int position = order <= 0 ? old.getBasePosition(oldIndex) : reader.findBaseRow(key);
+      int position = order == 0 ? old.getBasePosition(oldIndex) : reader.findBaseRow(key);
       boolean replacesBaseRow =
-          order <= 0 ? old.replacesBaseRow(oldIndex++) : reader.hasBaseKey(position, key);
+          order == 0 ? old.replacesBaseRow(oldIndex++) : reader.hasBaseKey(position, key);
       entries.add(BlockPatch.encodeEntry(position, replacesBaseRow, version.value() == null));
     }
     return new BlockPatch(entries, rows, maxTimestamp);
+  }
+
+  /** Returns the deletion timestamp of the base that merging the patch of {@code block} gives. */
+  private static long computeDeletionTimestamp(ColumnBlock block) {
+    long timestamp = block.deletionTimestamp;
+    long[] timestamps = block.patch.rows().getColumn(block.columns.length).getLongs();
+    for (int index = 0; index < block.patch.entries().size(); index++) {
+      if (block.patch.isDeleted(index)) {
+        timestamp = Math.max(timestamp, timestamps[index]);
+      }
+    }
+    return timestamp;
   }
 
   private void installPatch(ColumnBlock original, ColumnBlock patched, SourceView view) {
@@ -283,7 +336,7 @@ final class BlockLoader implements AutoCloseable {
     }
     int baseRowCount = patched.base.rowCount();
     int count = reader.listRows(patched.span, 0, baseRowCount, baseRowCount);
-    int width = patched.columns.length + 1;
+    int width = ColumnBlock.computeWidth(patched.columns);
     mergedRows = mergedRows.getWidth() == width ? mergedRows : new ColumnBatch(width);
     for (int index = 0; index < width; index++) {
       mergedRows.getColumn(index).gather(reader.getColumn(index), reader.getOrderedRows(), count);
@@ -302,6 +355,7 @@ final class BlockLoader implements AutoCloseable {
               patched.columns,
               file,
               timestamp,
+              computeDeletionTimestamp(patched),
               BlockPatch.EMPTY,
               view.openedSequence());
       if (store.index.installBlock(merged, original, view, newerKeys)) {

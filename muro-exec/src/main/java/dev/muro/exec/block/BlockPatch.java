@@ -8,8 +8,8 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * The rows of a block that changed after its base was written, in key order. Immutable.
  *
  * @param entries the result of {@link #encodeEntry} for each changed key
- * @param rows one row per entry, in the block's columns and the key
- * @param timestamp a reader below this timestamp must not see the rows
+ * @param rows one row per entry, in the block's columns, the timestamp and the key
+ * @param timestamp the highest timestamp of {@code rows}
  */
 record BlockPatch(IntList entries, ColumnBatch rows, long timestamp) {
   static final BlockPatch EMPTY = new BlockPatch(IntList.of(), new ColumnBatch(1), 0);

@@ -60,7 +60,7 @@ final class BlockReader implements AutoCloseable {
     base = builtBase;
   }
 
-  /** Sets the patch. Only {@link #findBaseRow} and {@link #hasBaseKey} may precede it. */
+  /** Sets the patch. Only reads of the base may precede it. */
   void setPatch(BlockPatch newPatch) {
     patch = newPatch;
   }
@@ -127,7 +127,7 @@ final class BlockReader implements AutoCloseable {
     }
   }
 
-  private Vector getBaseKeys() {
+  Vector getBaseKeys() {
     return decodeColumn(columns.getWidth() - 1);
   }
 
@@ -153,7 +153,8 @@ final class BlockReader implements AutoCloseable {
     return Arrays.compareUnsigned(keys.getBytes(), start, end, key.unwrap(), 0, key.length());
   }
 
-  private Vector decodeColumn(int index) {
+  /** Returns a column whose first rows are those of the base. */
+  Vector decodeColumn(int index) {
     Vector column = columns.getColumn(index);
     if (!decodedColumns.get(index)) {
       codec.readVector(readPage(base.pages().get(index)), column, base.rowCount());

@@ -160,7 +160,7 @@ public final class BlockScan implements AutoCloseable {
   private boolean canServe(ColumnBlock candidate, SourceView current) {
     return current.isAtOrAfter(candidate)
         && current.span().contains(candidate.span)
-        && candidate.baseTimestamp <= current.timestamp()
+        && candidate.deletionTimestamp <= current.timestamp()
         && readColumns.stream()
             .allMatch(column -> Arrays.binarySearch(candidate.columns, column) >= 0);
   }
@@ -228,7 +228,7 @@ public final class BlockScan implements AutoCloseable {
   private Vector getColumn(ColumnBlock current, int tableColumn, boolean skipsBase) {
     int stored =
         tableColumn == request.columnCount()
-            ? current.columns.length
+            ? ColumnBlock.computeWidth(current.columns) - 1
             : Arrays.binarySearch(current.columns, tableColumn);
     return skipsBase
         ? current.patch.rows().getColumn(stored)

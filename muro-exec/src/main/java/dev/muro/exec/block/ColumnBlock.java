@@ -12,13 +12,16 @@ import java.util.BitSet;
 final class ColumnBlock {
   final Span span;
 
-  /** The indexes of the stored table columns, ascending. The key is stored after them. */
+  /** The indexes of the stored table columns, ascending. The timestamp and the key follow. */
   final int[] columns;
 
   final BlockFile base;
 
-  /** A reader below this timestamp must not see the base. */
+  /** The highest timestamp of a row of the base. */
   final long baseTimestamp;
+
+  /** The base may lack rows that a reader below this timestamp must see. */
+  final long deletionTimestamp;
 
   final BlockPatch patch;
 
@@ -36,14 +39,21 @@ final class ColumnBlock {
       int[] columns,
       BlockFile base,
       long baseTimestamp,
+      long deletionTimestamp,
       BlockPatch patch,
       long viewSequence) {
     this.span = span;
     this.columns = columns;
     this.base = base;
     this.baseTimestamp = baseTimestamp;
+    this.deletionTimestamp = deletionTimestamp;
     this.patch = patch;
     this.viewSequence = viewSequence;
+  }
+
+  /** Returns the width of a row with {@code columns}, its version's timestamp and its key. */
+  static int computeWidth(int[] columns) {
+    return columns.length + 2;
   }
 
   BitSet getColumnSet() {

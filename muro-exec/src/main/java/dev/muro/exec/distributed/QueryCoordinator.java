@@ -204,13 +204,16 @@ final class QueryCoordinator {
       return false;
     }
     ChunkBalancer probeChunks = getStage(join.getExchangeId(JoinSide.PROBE)).findUnfinishedChunks();
+    double elapsedSeconds = (nowNanos - startedAtNanos) / 1e9;
     NodeId owner =
         getStage(stageId)
             .findOwnerToAvoid(
                 probeChunks == null ? 1 : probeChunks.computeStartedShare(),
-                (nowNanos - startedAtNanos) / 1e9);
+elapsedSeconds);
+    // Most stalls end soon, so the query first waits as long as the restart would build blocks.
     return owner != null
         && !owner.equals(query.getSelf())
+        && stages.values().stream().allMatch(stage -> stage.estimateRebuildSeconds(owner) < elapsedSeconds)
         && tryRestart(new SlowNodeException(owner));
   }
 

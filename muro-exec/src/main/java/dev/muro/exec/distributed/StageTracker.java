@@ -72,6 +72,11 @@ final class StageTracker {
     return unfinishedUnits.isEmpty() ? null : chunks;
   }
 
+  /** See {@link ChunkBalancer#estimateRebuildSeconds}. */
+  double estimateRebuildSeconds(NodeId node) {
+    return chunks == null ? 0 : chunks.estimateRebuildSeconds(node);
+  }
+
   /** Returns null unless the stage's pages are held back. */
   @Nullable RunGate getGate() {
     return gate;

@@ -16,6 +16,7 @@ import dev.muro.exec.operator.memory.MemoryPool;
 import dev.muro.exec.schedule.ChunkCutter;
 import dev.muro.exec.schedule.CopySource;
 import dev.muro.exec.schedule.NodeLoads;
+import dev.muro.exec.schedule.ScanHistory;
 import dev.muro.exec.schedule.Schedule;
 import dev.muro.exec.schedule.SchedulingContext;
 import dev.muro.exec.schedule.SpanSampler;
@@ -77,6 +78,7 @@ public final class TaskService implements AutoCloseable {
   private final LoadMeter loadMeter;
   private final ChunkCutter cutter;
   private final NodeLoads loads = new NodeLoads();
+  private final ScanHistory history = new ScanHistory(System::nanoTime);
   private final ThreadPoolExecutor taskThreads;
   private final ScheduledThreadPoolExecutor control;
   private final Map<QueryId, LocalQuery> queries = new ConcurrentHashMap<>();
@@ -155,7 +157,7 @@ public final class TaskService implements AutoCloseable {
     Set<NodeId> allExcluded = new HashSet<>(excludedNodes);
     allExcluded.addAll(suspectedNodes);
     return new SchedulingContext(
-        node.nodeId(), node.topology(), copies, cutter, loads, allExcluded, isLocal);
+        node.nodeId(), node.topology(), copies, cutter, loads, history, allExcluded, isLocal);
   }
 
   /** Cancels all tasks and stops the threads. */

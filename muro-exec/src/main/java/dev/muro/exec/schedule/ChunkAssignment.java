@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -25,8 +26,9 @@ import java.util.stream.Collectors;
  *
  * @param owners the node of each chunk
  * @param nodes all nodes of the stage, including copies that only take over chunks later
+ * @param readers the earlier readers of each chunk
  */
-public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<NodeId> nodes) {
+public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<NodeId> nodes, List<ScanHistory.Readers> readers) {
   /** A copy that costs more than this many times the cheapest only takes over chunks. */
   private static final double MAX_RELATIVE_COST = 2;
 
@@ -36,14 +38,23 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
   private static final double MIN_SPEED = 0.1;
   private static final double LOAD_STEP = 0.2;
 
+  /**
+   * In one query, a node builds blocks for at most this part of its share, if other copies have
+   * them. That takes about as long as scanning its whole share.
+   */
+  private static final int HANDOVER_DIVISOR = 16;
+
+  /** The blocks of this much take about one wide-area round trip to build. */
+  private static final long MIN_HANDOVER_BYTES = 2 << 20;
+
   /** The chunks of one group, and how many of them each copy has been given. */
   private record GroupShare(
-      List<SizedChunk> chunks, Map<NodeId, Double> slowdowns, Map<NodeId, Integer> chunkCounts) {}
+      List<SizedChunk> chunks, List<NodeId> chosenCopies, Map<NodeId, Double> slowdowns, Map<NodeId, Integer> chunkCounts) {}
 
   /** Returns the assignment of all suffixes to {@code node}. */
   static ChunkAssignment createLocal(NodeId node) {
     SizedChunk chunk = new SizedChunk(new Chunk(0, StorageKeys.ALL_SUFFIXES), Span.USER.start(), 1);
-    return new ChunkAssignment(List.of(chunk), List.of(node), Set.of(node));
+    return new ChunkAssignment(List.of(chunk), List.of(node), Set.of(node), List.of(new ScanHistory.Readers(System::nanoTime)));
   }
 
   /**
@@ -52,6 +63,7 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
    */
   static ChunkAssignment create(
       List<SizedChunk> chunks,
+      List<ScanHistory.Readers> readers,
       StagePlacement.AtData placement,
       Layout layout,
       boolean hasInputs,
@@ -66,17 +78,18 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
     Set<NodeId> standbyNodes = new TreeSet<>();
     List<GroupShare> shares = new ArrayList<>();
     for (List<SizedChunk> groupChunks : chunksByGroup.values()) {
-      List<CopySource.Copy> copies =
-          removeBusyCopies(
-              context.listCopies(
-                  placement,
-                  layout.locateKey(groupChunks.getFirst().locator()),
-                  (double) groupChunks.size() / chunks.size()),
-              context);
+      List<CopySource.Copy> allCopies =
+          context.listCopies(
+              placement,
+              layout.locateKey(groupChunks.getFirst().locator()),
+              (double) groupChunks.size() / chunks.size());
+      List<NodeId> chosenCopies =
+          allCopies.stream().filter(copy -> !copy.isStandby()).map(CopySource.Copy::node).toList();
+      List<CopySource.Copy> copies = removeBusyCopies(allCopies, context);
       if (groupChunks.size() > 1) {
         copies.forEach(copy -> (copy.isStandby() ? standbyNodes : nodes).add(copy.node()));
       }
-      shares.add(new GroupShare(groupChunks, computeSlowdowns(copies, context), new TreeMap<>()));
+      shares.add(new GroupShare(groupChunks, chosenCopies, computeSlowdowns(copies, context), new TreeMap<>()));
     }
     countChunks(shares);
     NodeId[] owners = new NodeId[chunks.size()];
@@ -93,11 +106,13 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
                 }
               });
     }
+    limitHandovers(shares, readers, owners, context);
+    nodes.addAll(List.of(owners));
     Set<SiteId> sites =
         nodes.stream().map(context.topology()::getSiteOf).collect(Collectors.toSet());
     standbyNodes.removeIf(node -> hasInputs && !sites.contains(context.topology().getSiteOf(node)));
     nodes.addAll(standbyNodes);
-    return new ChunkAssignment(chunks, List.of(owners), nodes);
+    return new ChunkAssignment(chunks, List.of(owners), nodes, readers);
   }
 
   /** Returns the chunks of each node that has any. */
@@ -109,6 +124,46 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
           .add(sized.chunk());
     }
     return chunksByNode;
+  }
+
+  /**
+   * Returns chunks to the copies that have their blocks, as far as their new {@code owners} would
+   * have to build too many. So a change of the loads takes effect over several queries.
+   */
+  private static void limitHandovers(
+      List<GroupShare> shares,
+      List<ScanHistory.Readers> readers,
+      NodeId[] owners,
+      SchedulingContext context) {
+    record Handover(SizedChunk sized, NodeId reader, double readerLoad) {}
+    Map<NodeId, Double> loads = new HashMap<>();
+    ToDoubleFunction<NodeId> loadOf = node -> loads.computeIfAbsent(node, context::getLoad);
+    Map<NodeId, Long> allowedBytes = new HashMap<>();
+    List<Handover> handovers = new ArrayList<>();
+    for (GroupShare share : shares) {
+      for (SizedChunk sized : share.chunks()) {
+        NodeId owner = owners[sized.chunk().id()];
+        allowedBytes.merge(owner, sized.sizeBytes() / HANDOVER_DIVISOR, Long::sum);
+        List<NodeId> cachingNodes = readers.get(sized.chunk().id()).listNodes();
+        if (!cachingNodes.contains(owner)) {
+          cachingNodes.stream()
+              .filter(share.chosenCopies()::contains)
+              .min(Comparator.comparingDouble(loadOf))
+              .ifPresent(
+                  reader -> handovers.add(new Handover(sized, reader, loadOf.applyAsDouble(reader))));
+        }
+      }
+    }
+    allowedBytes.replaceAll((_, bytes) -> Math.max(MIN_HANDOVER_BYTES, bytes));
+    handovers.sort(Comparator.comparingDouble(Handover::readerLoad).reversed());
+    for (Handover handover : handovers) {
+      int chunkId = handover.sized().chunk().id();
+      if (allowedBytes.getOrDefault(owners[chunkId], 0L) > 0) {
+        allowedBytes.merge(owners[chunkId], -handover.sized().sizeBytes(), Long::sum);
+      } else {
+        owners[chunkId] = handover.reader();
+      }
+    }
   }
 
   /** A busy node does not stand by either, since it would then receive the stage's broadcasts. */

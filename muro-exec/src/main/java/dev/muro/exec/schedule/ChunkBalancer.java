@@ -48,8 +48,16 @@ public final class ChunkBalancer {
   /** A node that has begun this many chunks has a rate, however soon it did so. */
   private static final int MIN_FAST_CHUNK_COUNT = 3;
 
+  /** A build of blocks depresses a node's measured rate for this many rounds after its end. */
+  private static final int BUILD_ROUND_COUNT = 5;
+
   private static final class Entry {
     final SizedChunk sized;
+    final ScanHistory.Readers readers;
+
+    /** The nodes that had read the chunk before this query. */
+    final List<NodeId> cachingNodes;
+
     NodeId owner;
     boolean isStarted;
     boolean isFinished;
@@ -65,9 +73,16 @@ public final class ChunkBalancer {
 
     boolean hasCopyOutsideStage;
 
-    Entry(SizedChunk sized, NodeId owner) {
+    Entry(SizedChunk sized, NodeId owner, ScanHistory.Readers readers) {
       this.sized = sized;
       this.owner = owner;
+      this.readers = readers;
+      cachingNodes = readers.listNodes();
+    }
+
+    /** Returns whether {@code node} would have to build blocks that the owner has. */
+    boolean needsRebuildAt(NodeId node) {
+      return cachingNodes.contains(owner) && !cachingNodes.contains(node);
     }
   }
 
@@ -77,6 +92,11 @@ public final class ChunkBalancer {
     double setupSeconds;
     int slowRoundCount;
     boolean isSlow;
+
+    /** Whether one of the chunks that it began last has no blocks there. */
+    boolean isBuilding;
+
+    int roundCountSinceBuild = BUILD_ROUND_COUNT;
     double bytesPerSecond;
     double remainingSeconds;
   }
@@ -97,7 +117,8 @@ public final class ChunkBalancer {
     this.context = context;
     assignment.nodes().forEach(node -> workers.put(node, new Worker()));
     for (SizedChunk sized : assignment.chunks()) {
-      entries.add(new Entry(sized, assignment.owners().get(sized.chunk().id())));
+      int chunkId = sized.chunk().id();
+      entries.add(new Entry(sized, assignment.owners().get(chunkId), assignment.readers().get(chunkId)));
     }
     totalBytes = assignment.chunks().stream().mapToLong(SizedChunk::sizeBytes).sum();
   }
@@ -121,6 +142,10 @@ public final class ChunkBalancer {
       entries.get(chunkId).isStarted = true;
       worker.startedBytes += entries.get(chunkId).sized.sizeBytes();
     }
+    if (!chunkIds.isEmpty()) {
+      worker.isBuilding =
+          chunkIds.stream().anyMatch(chunkId -> !entries.get(chunkId).cachingNodes.contains(node));
+    }
     worker.rate.recordProgress(workNanos, (double) worker.startedBytes);
   }
 
@@ -131,6 +156,18 @@ public final class ChunkBalancer {
         entry.owner.equals(node), "%s read chunk %d of %s", node, chunkId, entry.owner);
     entry.isStarted = true;
     entry.isFinished = true;
+    entry.readers.recordRead(node);
+  }
+
+  /** Returns how long the other copies would take to build the blocks that only {@code node} has. */
+  public double estimateRebuildSeconds(NodeId node) {
+    refreshCopies();
+    return entries.stream()
+        .filter(entry -> entry.cachingNodes.equals(List.of(node)))
+        .mapToDouble(
+            entry ->
+                ScanHistory.estimateBuildSeconds(entry.sized) / Math.max(1, entry.copies.size() - 1))
+        .sum();
   }
 
   /**
@@ -169,8 +206,12 @@ public final class ChunkBalancer {
           owner.isSlow || entry.chosenCopies.isEmpty() ? entry.copies : entry.chosenCopies;
       NodeId target = findEarliestNode(context.removeBusyNodes(candidates), entry);
       double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
+      // The rate of a build says nothing about the chunks whose blocks the owner has.
+      boolean isRateMisleading =
+          owner.roundCountSinceBuild < BUILD_ROUND_COUNT && entry.needsRebuildAt(target);
       boolean isFaster =
           hasRates
+              && !isRateMisleading
               && imbalance * Math.max(HANDOVER_SECONDS, estimateEndSeconds(target, entry))
                       + MOVE_SECONDS
                       + getWorker(target).setupSeconds
@@ -248,7 +289,8 @@ public final class ChunkBalancer {
   /** Returns when {@code node} would end if it also read {@code entry}. */
   private double estimateEndSeconds(NodeId node, Entry entry) {
     Worker worker = getWorker(node);
-    return worker.remainingSeconds + entry.sized.sizeBytes() / worker.bytesPerSecond;
+    return worker.remainingSeconds + entry.sized.sizeBytes() / worker.bytesPerSecond
+ + (entry.needsRebuildAt(node) ? ScanHistory.estimateBuildSeconds(entry.sized) : 0);
   }
 
   /** Returns false if no node's rate is known yet; all are then taken to be equal. */
@@ -273,6 +315,7 @@ public final class ChunkBalancer {
         worker.bytesPerSecond =
             medianRate * (medianSetupSeconds + MOVE_SECONDS) / (worker.setupSeconds + MOVE_SECONDS);
       }
+      worker.roundCountSinceBuild = worker.isBuilding ? 0 : worker.roundCountSinceBuild + 1;
       boolean hasLowRate = worker.bytesPerSecond < medianRate / SLOW_NODE_RATIO;
       worker.slowRoundCount = hasLowRate ? worker.slowRoundCount + 1 : 0;
       worker.isSlow = worker.slowRoundCount >= MIN_SLOW_ROUND_COUNT;

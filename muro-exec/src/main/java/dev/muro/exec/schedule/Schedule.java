@@ -42,7 +42,7 @@ public record Schedule(
             case StagePlacement.AtSite(var site) -> listSiteNodes(site, context);
             case StagePlacement.AtData _ -> {
               ChunkAssignment assignment =
-                  assignChunks(stage.getScanPlacement(), stage.hasInputs(), context);
+                  assignChunks(stage, context);
               schedule.chunksByStage.put(stage.id(), assignment);
               yield assignment.nodes();
             }
@@ -78,18 +78,17 @@ public record Schedule(
   }
 
   private static ChunkAssignment assignChunks(
-      StagePlacement.AtData placement, boolean hasInputs, SchedulingContext context) {
+      Stage stage, SchedulingContext context) {
     if (context.isLocal()) {
       return ChunkAssignment.createLocal(context.gateway());
     }
+    StagePlacement.AtData placement = stage.getScanPlacement();
     Layout layout = context.copies().getLayout();
     double tableBytes = context.copies().estimateStoredBytes(placement.table());
+    List<SizedChunk> chunks =
+        context.cutter().cutTable(placement.keySpaceId(), placement.cutDepth(), layout, tableBytes);
     return ChunkAssignment.create(
-        context.cutter().cutTable(placement.keySpaceId(), placement.cutDepth(), layout, tableBytes),
-        placement,
-        layout,
-        hasInputs,
-        context);
+        chunks, context.history().findReaders(stage.getScanKey(), chunks), placement, layout, stage.hasInputs(), context);
   }
 
   private static List<NodeId> listSiteNodes(SiteId site, SchedulingContext context) {

@@ -19,6 +19,7 @@ public record SchedulingContext(
     CopySource copies,
     ChunkCutter cutter,
     NodeLoads loads,
+    ScanHistory history,
     Set<NodeId> excludedNodes,
     boolean isLocal) {
   List<CopySource.Copy> listCopies(

@@ -44,6 +44,16 @@ public record Stage(int id, PlanNode.Exchange exchange, int consumerStageId) {
         List.copyOf(parts));
   }
 
+  ScanHistory.ScanKey getScanKey() {
+    Set<Integer> tableIds = new TreeSet<>();
+    for (Member member : listMembers(exchange.input())) {
+      if (member.stageId() == ROOT_ID && member.node() instanceof PlanNode.RangeScan scan) {
+        tableIds.add(scan.read().table().id());
+      }
+    }
+    return new ScanHistory.ScanKey(getScanPlacement().keySpaceId(), tableIds);
+  }
+
   /** Returns the scans of whole tables that each run of this stage repeats. */
   public List<PlanNode.ReplicaScan> listReplicaScans() {
     List<PlanNode.ReplicaScan> scans = new ArrayList<>();

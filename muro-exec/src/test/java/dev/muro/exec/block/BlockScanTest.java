@@ -179,6 +179,32 @@ class BlockScanTest {
   }
 
   @Test
+  void scanBelowMergedWritesDoesNotCauseRebuilds() throws IOException {
+    openStore(new BlockLimits(8 << 20, 8 << 20, 128, 1));
+    Random random = new Random(1);
+    List<Span> spans = List.of(StorageKeys.ALL_SUFFIXES);
+    List<Integer> outputColumns = List.of(0, 1, COLUMN_COUNT);
+    long builtRowCount = 0;
+    for (int round = 0; round < 50; round++) {
+      long timestamp = lastTimestamp;
+      List<String> expected = scanBlocks(spans, 0, outputColumns, timestamp, ALL_KEYS.end());
+      builtRowCount = round == 0 ? columns.getBuiltRowCount() : builtRowCount;
+      for (int index = 0; index < 40; index++) {
+        WriteBatch batch = store.createBatch();
+        Bytes key = StorageKeys.createKey(KEY_SPACE, createSuffix(random.nextInt(KEY_COUNT)));
+        lastTimestamp++;
+        Mvcc.put(batch, key, lastTimestamp, RowCodec.encode(new Object[] {lastTimestamp}));
+        store.write(batch);
+      }
+      scanBlocks(spans, 0, outputColumns, lastTimestamp, ALL_KEYS.end());
+
+      assertThat(scanBlocks(spans, 0, outputColumns, timestamp, ALL_KEYS.end()))
+          .isEqualTo(expected);
+    }
+    assertThat(columns.getBuiltRowCount()).isEqualTo(builtRowCount);
+  }
+
+  @Test
   void wideRowsAreRebuiltInBoundedBlocksAndNotPatched() throws IOException {
     openStore(new BlockLimits(8 << 20, 64 << 20, 128, 3));
     List<Span> spans = List.of(StorageKeys.ALL_SUFFIXES);

@@ -1,0 +1,26 @@
+# Keeping audits on cached column blocks
+
+## Problem
+
+On `region`, the slowest audit of a payday run took 10 to 67 s, against about a second on an idle cluster. Building a block costs about 4 µs per row, so all blocks of
+11 million rows cost 44 core-seconds. Reading the code gave four ways in which a query built blocks although a copy had them. None was traced in those runs themselves.
+
+| Cause | Why it grows | Change |
+|---|---|---|
+| Upkeep or a later query merged a patch, and a scan below the merged writes rebuilt the block. A newer patch was read again whole. | An older query finds more such blocks, and each makes it older. With a merge per block every 20 s, each second of age adds about 2 core-seconds (computed). | Each row has its timestamp, and a scan reads only the newer rows from the store. |
+| A node crossed the busy threshold, or a step of its load, and its chunks went to other copies at once. | One query pays for a whole node's blocks. | The gateway remembers who read each chunk. A node takes over a sixteenth of its share per query. |
+| A node that built one chunk looked slow, and lost its cached chunks to copies without blocks. | Those then looked slow too. | A move is charged the build, and the rate of a build moves no cached chunk. |
+| A stall of 0.15 s restarted the query without the node. | Other copies then built all its blocks. | The query first runs for as long as that build would take. |
+
+## Options
+
+| Option | Verdict, by arithmetic |
+|---|---|
+| Merge only the writes below the oldest running scan | A node does not know the queries that have yet to reach it, and one long query would make every patch grow. |
+| Keep earlier bases for old readers | Doubles the files, and needs the same horizon. |
+| Keep tombstones in the base | Every scan would filter them. A block records its newest deletion instead, and a scan below that still rebuilds. |
+| Build the blocks of every copy in advance | Three times the upkeep, also at the hot site. |
+| Ask the nodes which blocks they have | Exact, and shared by all gateways, but it adds a trip or a report per table. The gateway's history needs no message. |
+
+**Price.** A site that becomes hot keeps reading cached chunks for some more queries, within its background budget: ten of each kind in `ChunkHandoverTest`. A restart for a node that is
+really slow comes later, unless another copy has read its chunks in the last two minutes.
