@@ -24,3 +24,15 @@ On `region`, the slowest audit of a payday run took 10 to 67 s, against about a 
 
 **Price.** A site that becomes hot keeps reading cached chunks for some more queries, within its background budget: ten of each kind in `ChunkHandoverTest`. A restart for a node that is
 really slow comes later, unless another copy has read its chunks in the last two minutes.
+
+## Measured
+
+Only the version before these changes was timed, in single runs of five nodes and their client on three cores, with the quick compiler. The changes have tests, but no timing.
+
+| Accounts; history rows; operations/s | Audits' medians, times their idle time | The slowest |
+|---|---|---|
+| 730,000; 1.2 million; 2,000 | 4.0 to 5.3 | 3.4 s |
+| 400,000; 1.5 million; 1,200, beside a test run | 2.0 to 2.5 | 45 s for one `skewed_exposure`; otherwise 1.3 s |
+
+**The 45 s are not explained.** All blocks of that bank cost about 8 core-seconds, and the audits before it had read the same tables. A plan from the statistics of a
+partly loaded table is a candidate, since the run followed the load. Its plan was not recorded.

@@ -67,3 +67,6 @@ A test showed that upper joins were split already, since each repartitioned join
 
 The skewed upper join took 1.88 times a baseline whose second exchange moved nothing, and 1.58 times one that exchanged a column less. The run with equal columns did not
 finish. In both earlier runs the planner chose partial states or gathered the aggregation's rows, so the combiner is tested but not timed.
+
+With equal columns, 3 million rows and three nodes on three busy cores, the skewed upper join took 1,289 ms (1,257 to 1,292) and the uniform one 2,530 ms (1,619 to 2,672), in three runs each.
+The uniform one's `EXPLAIN ANALYZE` showed a restart for a stall, so that ratio flatters the splitting. The aggregation was gathered again, so the benchmark's settings now force its repartition.

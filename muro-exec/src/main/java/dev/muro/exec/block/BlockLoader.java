@@ -114,7 +114,8 @@ final class BlockLoader implements AutoCloseable {
    */
   @Nullable ColumnBlock openBlock(ColumnBlock block, List<Change> changes, SourceView view) {
     reader.openBase(block.base, ColumnBlock.computeWidth(block.columns));
-    boolean hasNewerRows = Math.max(block.baseTimestamp, block.patch.timestamp()) > view.timestamp();
+    boolean hasNewerRows =
+        Math.max(block.baseTimestamp, block.patch.timestamp()) > view.timestamp();
     if (changes.isEmpty() && !hasNewerRows) {
       reader.setPatch(block.patch);
       return block;
@@ -249,7 +250,8 @@ final class BlockLoader implements AutoCloseable {
   }
 
   /** Appends the {@code columns} of an encoded row, which are NULL if it is too short. */
-  private void appendRow(ColumnBatch rows, int[] columns, long timestamp, BytesReader key, BytesReader values) {
+  private void appendRow(
+      ColumnBatch rows, int[] columns, long timestamp, BytesReader key, BytesReader values) {
     int valueCount = RowCodec.readValueCount(values);
     int nextColumn = 0;
     for (int index = 0; index < columns.length; index++) {
@@ -272,8 +274,8 @@ final class BlockLoader implements AutoCloseable {
   }
 
   /**
-   * Merges the old patch with the changed keys.
-   * Returns null once the rows exceed {@link #MAX_BLOCK_BYTES}.
+   * Merges the old patch with the changed keys. Returns null once the rows exceed {@link
+   * #MAX_BLOCK_BYTES}.
    */
   private @Nullable BlockPatch buildPatch(
       ColumnBlock block, List<Change> changes, SourceView view) {
@@ -303,7 +305,12 @@ final class BlockLoader implements AutoCloseable {
         newerKeys.add(change);
       }
       Bytes row = Objects.requireNonNullElse(version.value(), EMPTY_ROW);
-      appendRow(rows, block.columns, getRowTimestamp(version.newestTimestamp(), view), new BytesReader(key), new BytesReader(row));
+      appendRow(
+          rows,
+          block.columns,
+          getRowTimestamp(version.newestTimestamp(), view),
+          new BytesReader(key),
+          new BytesReader(row));
       if (rowBytes > MAX_BLOCK_BYTES) {
         return null;
       }

@@ -208,12 +208,12 @@ final class QueryCoordinator {
     NodeId owner =
         getStage(stageId)
             .findOwnerToAvoid(
-                probeChunks == null ? 1 : probeChunks.computeStartedShare(),
-elapsedSeconds);
+                probeChunks == null ? 1 : probeChunks.computeStartedShare(), elapsedSeconds);
     // Most stalls end soon, so the query first waits as long as the restart would build blocks.
     return owner != null
         && !owner.equals(query.getSelf())
-        && stages.values().stream().allMatch(stage -> stage.estimateRebuildSeconds(owner) < elapsedSeconds)
+        && stages.values().stream()
+            .allMatch(stage -> stage.estimateRebuildSeconds(owner) < elapsedSeconds)
         && tryRestart(new SlowNodeException(owner));
   }
 

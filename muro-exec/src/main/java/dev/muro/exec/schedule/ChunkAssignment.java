@@ -28,7 +28,11 @@ import java.util.stream.Collectors;
  * @param nodes all nodes of the stage, including copies that only take over chunks later
  * @param readers the earlier readers of each chunk
  */
-public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<NodeId> nodes, List<ScanHistory.Readers> readers) {
+public record ChunkAssignment(
+    List<SizedChunk> chunks,
+    List<NodeId> owners,
+    Set<NodeId> nodes,
+    List<ScanHistory.Readers> readers) {
   /** A copy that costs more than this many times the cheapest only takes over chunks. */
   private static final double MAX_RELATIVE_COST = 2;
 
@@ -49,12 +53,19 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
 
   /** The chunks of one group, and how many of them each copy has been given. */
   private record GroupShare(
-      List<SizedChunk> chunks, List<NodeId> chosenCopies, Map<NodeId, Double> slowdowns, Map<NodeId, Integer> chunkCounts) {}
+      List<SizedChunk> chunks,
+      List<NodeId> chosenCopies,
+      Map<NodeId, Double> slowdowns,
+      Map<NodeId, Integer> chunkCounts) {}
 
   /** Returns the assignment of all suffixes to {@code node}. */
   static ChunkAssignment createLocal(NodeId node) {
     SizedChunk chunk = new SizedChunk(new Chunk(0, StorageKeys.ALL_SUFFIXES), Span.USER.start(), 1);
-    return new ChunkAssignment(List.of(chunk), List.of(node), Set.of(node), List.of(new ScanHistory.Readers(System::nanoTime)));
+    return new ChunkAssignment(
+        List.of(chunk),
+        List.of(node),
+        Set.of(node),
+        List.of(new ScanHistory.Readers(System::nanoTime)));
   }
 
   /**
@@ -89,7 +100,9 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
       if (groupChunks.size() > 1) {
         copies.forEach(copy -> (copy.isStandby() ? standbyNodes : nodes).add(copy.node()));
       }
-      shares.add(new GroupShare(groupChunks, chosenCopies, computeSlowdowns(copies, context), new TreeMap<>()));
+      shares.add(
+          new GroupShare(
+              groupChunks, chosenCopies, computeSlowdowns(copies, context), new TreeMap<>()));
     }
     countChunks(shares);
     NodeId[] owners = new NodeId[chunks.size()];
@@ -150,7 +163,8 @@ public record ChunkAssignment(List<SizedChunk> chunks, List<NodeId> owners, Set<
               .filter(share.chosenCopies()::contains)
               .min(Comparator.comparingDouble(loadOf))
               .ifPresent(
-                  reader -> handovers.add(new Handover(sized, reader, loadOf.applyAsDouble(reader))));
+                  reader ->
+                      handovers.add(new Handover(sized, reader, loadOf.applyAsDouble(reader))));
         }
       }
     }

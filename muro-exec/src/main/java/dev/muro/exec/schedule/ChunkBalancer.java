@@ -118,7 +118,8 @@ public final class ChunkBalancer {
     assignment.nodes().forEach(node -> workers.put(node, new Worker()));
     for (SizedChunk sized : assignment.chunks()) {
       int chunkId = sized.chunk().id();
-      entries.add(new Entry(sized, assignment.owners().get(chunkId), assignment.readers().get(chunkId)));
+      entries.add(
+          new Entry(sized, assignment.owners().get(chunkId), assignment.readers().get(chunkId)));
     }
     totalBytes = assignment.chunks().stream().mapToLong(SizedChunk::sizeBytes).sum();
   }
@@ -159,14 +160,17 @@ public final class ChunkBalancer {
     entry.readers.recordRead(node);
   }
 
-  /** Returns how long the other copies would take to build the blocks that only {@code node} has. */
+  /**
+   * Returns how long the other copies would take to build the blocks that only {@code node} has.
+   */
   public double estimateRebuildSeconds(NodeId node) {
     refreshCopies();
     return entries.stream()
         .filter(entry -> entry.cachingNodes.equals(List.of(node)))
         .mapToDouble(
             entry ->
-                ScanHistory.estimateBuildSeconds(entry.sized) / Math.max(1, entry.copies.size() - 1))
+                ScanHistory.estimateBuildSeconds(entry.sized)
+                    / Math.max(1, entry.copies.size() - 1))
         .sum();
   }
 
@@ -289,8 +293,9 @@ public final class ChunkBalancer {
   /** Returns when {@code node} would end if it also read {@code entry}. */
   private double estimateEndSeconds(NodeId node, Entry entry) {
     Worker worker = getWorker(node);
-    return worker.remainingSeconds + entry.sized.sizeBytes() / worker.bytesPerSecond
- + (entry.needsRebuildAt(node) ? ScanHistory.estimateBuildSeconds(entry.sized) : 0);
+    return worker.remainingSeconds
+        + entry.sized.sizeBytes() / worker.bytesPerSecond
+        + (entry.needsRebuildAt(node) ? ScanHistory.estimateBuildSeconds(entry.sized) : 0);
   }
 
   /** Returns false if no node's rate is known yet; all are then taken to be equal. */

@@ -41,8 +41,7 @@ public record Schedule(
             case StagePlacement.AtInputs _ -> inputNodes;
             case StagePlacement.AtSite(var site) -> listSiteNodes(site, context);
             case StagePlacement.AtData _ -> {
-              ChunkAssignment assignment =
-                  assignChunks(stage, context);
+              ChunkAssignment assignment = assignChunks(stage, context);
               schedule.chunksByStage.put(stage.id(), assignment);
               yield assignment.nodes();
             }
@@ -77,8 +76,7 @@ public record Schedule(
         : List.copyOf(chunks.groupByOwner().keySet());
   }
 
-  private static ChunkAssignment assignChunks(
-      Stage stage, SchedulingContext context) {
+  private static ChunkAssignment assignChunks(Stage stage, SchedulingContext context) {
     if (context.isLocal()) {
       return ChunkAssignment.createLocal(context.gateway());
     }
@@ -88,7 +86,12 @@ public record Schedule(
     List<SizedChunk> chunks =
         context.cutter().cutTable(placement.keySpaceId(), placement.cutDepth(), layout, tableBytes);
     return ChunkAssignment.create(
-        chunks, context.history().findReaders(stage.getScanKey(), chunks), placement, layout, stage.hasInputs(), context);
+        chunks,
+        context.history().findReaders(stage.getScanKey(), chunks),
+        placement,
+        layout,
+        stage.hasInputs(),
+        context);
   }
 
   private static List<NodeId> listSiteNodes(SiteId site, SchedulingContext context) {

@@ -34,7 +34,8 @@ class ChunkHandoverTest {
           .toList();
 
   private final ClusterTopology topology = ClusterTopology.createUniform(3, 1);
-  private final List<NodeId> nodes = topology.getAllSites().stream().map(site -> topology.getNodesOf(site).getFirst()).toList();
+  private final List<NodeId> nodes =
+      topology.getAllSites().stream().map(site -> topology.getNodesOf(site).getFirst()).toList();
   private final NodeId firstNode = nodes.getFirst();
   private final StagePlacement.AtData placement =
       new StagePlacement.AtData(createTable(), 1, 1, 0, 0, CopyPreference.CHEAPEST, List.of());
@@ -135,7 +136,10 @@ class ChunkHandoverTest {
       for (int index = 1; index < nodes.size(); index++) {
         int firstId = 40 * index + 10 * round;
         balancer.recordProgress(
-            nodes.get(index), IntStream.range(firstId, firstId + 10).boxed().toList(), workNanos, 0);
+            nodes.get(index),
+            IntStream.range(firstId, firstId + 10).boxed().toList(),
+            workNanos,
+            0);
       }
       revocations = balancer.planRevocations();
     }
