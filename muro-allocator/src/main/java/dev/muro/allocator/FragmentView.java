@@ -59,19 +59,39 @@ public final class FragmentView {
     this.admin = admin;
   }
 
+  /** The keys of {@code relation} that lie in {@code segment}. */
+  public record Part(StoredRelation relation, Layout.Segment segment) {}
+
+  /** Returns the fragments of {@code relations} in {@code layout}, each in key order. */
+  public static List<Part> listParts(List<StoredRelation> relations, Layout layout) {
+    return relations.stream()
+        .flatMap(
+            relation ->
+                layout.partitionSpan(relation.getSpan()).stream()
+                    .map(segment -> new Part(relation, segment)))
+        .toList();
+  }
+
+  /** Returns the fragments of {@code relations}, each in key order. */
+  public CompletableFuture<List<Row>> listFragments(List<StoredRelation> relations) {
+    return describeParts(listParts(relations, directory.getLayout()));
+  }
+
   /** Returns the fragments of every table and index of {@code catalog}, each in key order. */
   public CompletableFuture<List<Row>> listFragments(Catalog catalog) {
-    Layout layout = directory.getLayout();
+    return listFragments(StoredRelation.listRelations(catalog));
+  }
+
+  /** Returns a row for each of {@code parts}. It asks their groups for the sizes. */
+  public CompletableFuture<List<Row>> describeParts(List<Part> parts) {
     record Fragment(StoredRelation relation, Layout.Segment segment, int indexInGroup) {}
     List<Fragment> fragments = new ArrayList<>();
     Map<GroupId, List<Span>> spansByGroup = new LinkedHashMap<>();
-    for (StoredRelation relation : StoredRelation.listRelations(catalog)) {
-      for (Layout.Segment segment : layout.partitionSpan(relation.getSpan())) {
-        List<Span> spans =
-            spansByGroup.computeIfAbsent(segment.route().getGroupId(), _ -> new ArrayList<>());
-        fragments.add(new Fragment(relation, segment, spans.size()));
-        spans.add(segment.span());
-      }
+    for (Part part : parts) {
+      List<Span> spans =
+          spansByGroup.computeIfAbsent(part.segment().route().getGroupId(), _ -> new ArrayList<>());
+      fragments.add(new Fragment(part.relation(), part.segment(), spans.size()));
+      spans.add(part.segment().span());
     }
     Map<GroupId, CompletableFuture<List<Long>>> sizesByGroup = new HashMap<>();
     spansByGroup.forEach((id, spans) -> sizesByGroup.put(id, admin.estimateSizes(spans)));

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Starts backups and restores, and waits for them. Thread-safe; every method blocks. */
 public final class BackupService {
-  private static final String SNAPSHOT_KIND = "backup";
+  static final String SNAPSHOT_KIND = "backup";
   static final String ARCHIVE_KIND = "archive";
   private static final String RESTORE_KIND = "restore";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);

@@ -92,10 +92,11 @@ final class ClusterStartCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     System.out.printf(
-        "%d nodes are running here, in a cluster of %d sites. Ports and password: %s%n%s%n",
+        "%d nodes are running here, in a cluster of %d sites. Ports and password: %s%n%s%n%s%n",
         description.listLocalNodes().size(),
         description.sites().size(),
         directory.getDescriptionFile(),
+        description.formatConsoleLine(description.listLocalNodes().getFirst()),
         description.formatPsqlCommand(description.listLocalNodes().getFirst()));
     return ExitCode.OK;
   }

@@ -67,20 +67,25 @@ final class DemoCommand implements Callable<Integer> {
     try {
       System.out.println("Starting " + SITE_COUNT + " sites in " + directory.root());
       cluster.startAttached();
+      printAccess(cluster.getDescription());
       exitCode =
           Benchmark.run(directory.getDescriptionFile(), createOptions(), System.out)
               .computeExitCode();
     } finally {
       keepsDirectory = exitCode != ExitCode.OK;
     }
-    ClusterDescription description = cluster.getDescription();
     System.out.println();
-    System.out.println(description.formatPsqlCommand(description.listNodes().getFirst()));
+    printAccess(cluster.getDescription());
     if (!exitAfterReport) {
       System.out.println("The cluster is running. Ctrl-C stops it and deletes its data.");
       Thread.currentThread().join();
     }
     return exitCode;
+  }
+
+  private static void printAccess(ClusterDescription description) {
+    System.out.println(description.formatConsoleLine(description.listNodes().getFirst()));
+    System.out.println(description.formatPsqlCommand(description.listNodes().getFirst()));
   }
 
   private BenchOptions createOptions() {

@@ -17,6 +17,7 @@ import dev.muro.schema.store.CatalogStore;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.txn.api.KvClient;
+import dev.muro.types.ClusterAccess;
 import java.util.List;
 
 /** The parts of a node that statements use. */
@@ -38,4 +39,5 @@ public record EngineServices(
     SessionDirectory sessions,
     AdvisoryLockService advisoryLocks,
     AuditLog auditLog,
+    ClusterAccess cluster,
     List<SystemView> systemViews) {}

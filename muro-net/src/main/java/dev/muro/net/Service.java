@@ -26,5 +26,6 @@ public enum Service {
   SCRUB,
   BACKUP,
   CATALOG_CONFIRMATION,
-  ADVISORY_LOCKS
+  ADVISORY_LOCKS,
+  LOAD
 }

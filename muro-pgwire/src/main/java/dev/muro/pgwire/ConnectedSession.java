@@ -2,9 +2,11 @@ package dev.muro.pgwire;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.session.Session;
+import io.netty.util.NetUtil;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -17,7 +19,12 @@ record ConnectedSession(
 
   @Override
   public Activity getActivity() {
-    return session.getActivity();
+    return session.getActivity(NetUtil.toAddressString(connection.getClientAddress()));
+  }
+
+  @Override
+  public Cancellation getCancellation() {
+    return session.getCancellation();
   }
 
   @Override

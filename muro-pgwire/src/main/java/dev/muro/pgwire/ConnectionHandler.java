@@ -57,7 +57,8 @@ final class ConnectionHandler {
         new LoginHandler(
             config.user(),
             new ScramAuthenticator(config.user(), config.password(), random),
-            services.engine(),
+            services.engine()::awaitRoles,
+            services.engine().getAuditLog(),
             config.clock());
   }
 

@@ -20,7 +20,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Formats the rows of EXPLAIN. */
-final class PlanExplainer {
+public final class PlanExplainer {
   /** What an execution measured. */
   record Actuals(ExecutionActuals execution, long elapsedNanos) {}
 
@@ -28,11 +28,13 @@ final class PlanExplainer {
 
   private PlanExplainer() {}
 
+  /** Returns one line for each operator of {@code plan}, with its estimates. */
+  public static List<String> formatEstimates(StatementPlan plan) {
+    return formatOperators(plan, Map.of(), null);
+  }
+
   private static List<String> formatOperators(
-      StatementPlan plan,
-      PlanningEnvironment environment,
-      Map<Integer, List<NodeId>> nodesByStage,
-      @Nullable Actuals actuals) {
+      StatementPlan plan, Map<Integer, String> nodeNamesByStage, @Nullable Actuals actuals) {
     List<String> lines = new ArrayList<>();
     RowModifier modifier = plan.getModifier();
     if (modifier != null) {
@@ -44,9 +46,9 @@ final class PlanExplainer {
       int depth = operator.depth() + (modifier == null ? 0 : 1);
       StringBuilder line = new StringBuilder("  ".repeat(depth)).append(depth == 0 ? "" : "-> ");
       line.append(operator.description().get());
-      List<NodeId> nodes = nodesByStage.get(nodeId);
+      String nodes = nodeNamesByStage.get(nodeId);
       if (nodes != null) {
-        line.append(" from ").append(formatNodes(nodes, environment.topology()));
+        line.append(" from ").append(nodes);
       }
       line.append(
           String.format(
@@ -65,13 +67,15 @@ final class PlanExplainer {
       PlanningEnvironment environment,
       Map<Integer, List<NodeId>> nodesByStage,
       @Nullable Actuals actuals) {
-    List<String> lines = formatOperators(plan, environment, nodesByStage, actuals);
+    Map<Integer, String> nodeNamesByStage = new LinkedHashMap<>();
+    nodesByStage.forEach(
+        (stage, nodes) -> nodeNamesByStage.put(stage, formatNodes(nodes, environment.topology())));
+    List<String> lines = formatOperators(plan, nodeNamesByStage, actuals);
     StepPlans steps = plan.getSteps();
     for (StepPlans.Step step : steps == null ? List.<StepPlans.Step>of() : steps.steps()) {
       if (!step.bound().isMain()) {
         lines.add("With result" + -step.bound().parameterIndex());
-        formatOperators(step.plan(), environment, Map.of(), null)
-            .forEach(line -> lines.add("  " + line));
+        formatEstimates(step.plan()).forEach(line -> lines.add("  " + line));
       }
     }
     lines.add("Gateway: " + environment.topology().getNode(environment.gateway()).name());

@@ -22,6 +22,7 @@ import dev.muro.server.status.StatusService;
 import dev.muro.storage.Store;
 import dev.muro.storage.mvcc.ObservedStore;
 import dev.muro.table.delta.RowTransformer;
+import dev.muro.txn.LockInspector;
 import dev.muro.txn.TxnNode;
 import dev.muro.txn.api.CachePolicy;
 import dev.muro.txn.api.KvClient;
@@ -33,6 +34,7 @@ import java.util.function.Supplier;
 public record DataServices(
     ReplicaManager replicas,
     KvClient client,
+    LockInspector locks,
     AllocatorNode allocator,
     AllocatorControl allocatorControl,
     AllocatorStore moves,
@@ -111,6 +113,7 @@ public record DataServices(
     return new DataServices(
         replicas,
         transactions.getClient(),
+        transactions.createLockInspector(),
         allocator,
         allocatorControl,
         moves,

@@ -36,6 +36,8 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.store.CatalogCache;
+import dev.muro.server.console.ConsoleHandler;
+import dev.muro.server.console.ConsoleLogins;
 import dev.muro.server.http.HttpEndpoints;
 import dev.muro.server.http.PrometheusMetrics;
 import dev.muro.server.membership.MembershipService;
@@ -349,7 +351,8 @@ public final class MuroNode implements AutoCloseable {
     nodeLoop = loop;
     base.recovery().attachReplicas(data.replicas(), loop);
     gate.closePorts();
-    SqlEngine engine = createEngine(environment, topology, transport, data, columns);
+    SqlServices sql = startSqlServices(environment, topology, transport, data, columns);
+    SqlEngine engine = new SqlEngine(sql.engine());
     scheduleRefresh(
         "scrub schedule",
         new ScrubJob(
@@ -402,10 +405,16 @@ public final class MuroNode implements AutoCloseable {
             data.status(),
             server::getSessionCount,
             () -> isWarmingUp,
-            metrics));
+            metrics,
+            new ConsoleHandler(
+                sql.admin(),
+                new ConsoleLogins(
+                    config.user(), config.password(), engine::awaitRoles, engine.getAuditLog()),
+                config.name(),
+                environment.clock())));
   }
 
-  private SqlEngine createEngine(
+  private SqlServices startSqlServices(
       Environment environment,
       ClusterTopology topology,
       Transport transport,
@@ -433,7 +442,7 @@ public final class MuroNode implements AutoCloseable {
             new PlannerAccess(services.engine().statements(), queries::createEnvironment));
     register(columns.startMaintenance(environment.controls().background()));
     services.refreshTasks().forEach(this::scheduleRefresh);
-    return new SqlEngine(services.engine());
+    return services;
   }
 
   /** The loop outlives {@code background}, and an exception on the loop halts the process. */

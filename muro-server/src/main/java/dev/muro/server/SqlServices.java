@@ -1,6 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.allocator.FragmentView;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Environment;
@@ -26,8 +25,9 @@ import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.server.admin.SystemProcedures;
-import dev.muro.server.status.SessionService;
-import dev.muro.server.status.StatementView;
+import dev.muro.server.status.AdminService;
+import dev.muro.server.status.ClusterAdminService;
+import dev.muro.server.status.PeerContext;
 import dev.muro.server.status.SystemViews;
 import dev.muro.storage.mvcc.ObservedStore;
 import dev.muro.table.hint.HintDirectory;
@@ -43,7 +43,8 @@ import java.util.concurrent.Executor;
  *
  * @param refreshTasks by subject, the blocking tasks that the node must repeat every few seconds
  */
-public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTasks) {
+public record SqlServices(
+    EngineServices engine, AdminService admin, Map<String, Runnable> refreshTasks) {
   /** The key in {@code refreshTasks} of the refresh of the cached catalog. */
   static final String CATALOG_TASK = "catalog";
 
@@ -104,19 +105,12 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
             resources.hintBytes());
     resources.store().addListener(hints);
     StatementRegistry statements = new StatementRegistry();
-    SessionService sessions = new SessionService(environment, topology, transport, executor);
+    ClusterAdminService cluster =
+        new ClusterAdminService(
+            new PeerContext(environment, topology, transport, executor), data, statements);
     PlacementStore placements = new PlacementStore(catalogStore, data.moves());
     SystemViews views =
-        new SystemViews(
-            topology,
-            data.leases().catalog(),
-            new FragmentView(environment.loop(), topology, groups, admin),
-            data.moves(),
-            placements,
-            data.status(),
-            new StatementView(environment, topology, transport, executor, statements),
-            data.jobs(),
-            sessions);
+        new SystemViews(cluster, data.leases().catalog(), data.moves(), placements, data.status());
     SequenceAllocator sequences =
         new SequenceAllocator(environment, transport, data.client(), groups, executor);
     QueryEngine queries =
@@ -142,6 +136,7 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
         new AdvisoryLockService(
             environment, transport, data.client().withoutSampling(), groups::getLayout, executor);
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
+    refreshTasks.put("load", cluster::measureLoad);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
@@ -182,11 +177,12 @@ public record SqlServices(EngineServices engine, Map<String, Runnable> refreshTa
                 data.backups(),
                 placements,
                 sequences),
-            sessions,
+            cluster.getSessions(),
             advisoryLocks,
             resources.auditLog(),
+            cluster,
             views.listViews());
     batches.complete(BatchService.start(engine, data.jobs(), executor));
-    return new SqlServices(engine, refreshTasks);
+    return new SqlServices(engine, cluster, refreshTasks);
   }
 }

@@ -77,7 +77,7 @@ class MissingFeatureTest extends ClusterTestBase {
         "'[2:2]={1}'::int[]",
         "xmax FROM fees",
         "(SELECT f) FROM fees f",
-        "wait_event FROM pg_stat_activity",
+        "backend_xid FROM pg_stat_activity",
         "NULL::fees",
         "current_time",
         "hashtext('a')"

@@ -5,6 +5,9 @@ import org.jspecify.annotations.Nullable;
 
 /** A statement's catalog in the terms of PostgreSQL's system catalog. */
 public interface CatalogAccess {
+  /** The OID of the only row of {@code pg_database}. */
+  long DATABASE_OID = 13_002;
+
   /** Returns the rows of the base table {@code tableName}, each as a {@link SqlArray}. */
   SqlArray readRows(String tableName);
 

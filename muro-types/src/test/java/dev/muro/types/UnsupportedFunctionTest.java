@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class UnsupportedFunctionTest {
   @ParameterizedTest
   @CsvSource({
-    "pg_table_size, 0A000",
+    "pg_tablespace_size, 0A000",
     "pg_export_snapshot, 0A000",
     "upper, 42883",
     "no_such_function, 42883"

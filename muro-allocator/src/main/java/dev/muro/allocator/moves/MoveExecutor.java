@@ -154,7 +154,10 @@ public final class MoveExecutor {
     if (stopped || !ready || !claimGroups(decision)) {
       return CompletableFuture.completedFuture(OptionalLong.empty());
     }
-    MoveRecord move = MoveRecord.start(nextMoveId++, decision, environment.clock().getWallNanos());
+    MoveSubject subject =
+        MoveSubject.describeDecision(decision, directory.getLayout(), catalog.get());
+    MoveRecord move =
+        MoveRecord.start(nextMoveId++, decision, subject, environment.clock().getWallNanos());
     LOG.info("move {} of group {}: {}", move.moveId(), decision.groupId(), decision.reason());
     ownedMoveIds.add(move.moveId());
     CompletableFuture<Void> insertion = store.insertMove(move, runningMoves::containsKey);

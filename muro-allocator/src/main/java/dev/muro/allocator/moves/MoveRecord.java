@@ -1,6 +1,7 @@
 package dev.muro.allocator.moves;
 
 import dev.muro.allocator.search.Decision;
+import dev.muro.common.AddedField;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param failure why the move failed; empty unless {@code state} is {@code FAILED}
  * @param realizedGain the fall of the objective under the traffic that followed the move, once
  *     known
+ * @param subject null for a move of a release up to 0.4.0
  */
 public record MoveRecord(
     long moveId,
@@ -20,7 +22,8 @@ public record MoveRecord(
     long startedAtNanos,
     long finishedAtNanos,
     String failure,
-    @Nullable Double realizedGain) {
+    @Nullable Double realizedGain,
+    @AddedField @Nullable MoveSubject subject) {
 
   /** A move starts as {@code RUNNING} and ends in one of the other states. */
   public enum State {
@@ -30,8 +33,8 @@ public record MoveRecord(
     CANCELLED
   }
 
-  static MoveRecord start(long moveId, Decision decision, long nowNanos) {
-    return new MoveRecord(moveId, decision, State.RUNNING, 0, nowNanos, 0, "", null);
+  static MoveRecord start(long moveId, Decision decision, MoveSubject subject, long nowNanos) {
+    return new MoveRecord(moveId, decision, State.RUNNING, 0, nowNanos, 0, "", null, subject);
   }
 
   MoveRecord addCopiedBytes(long byteCount) {
@@ -43,7 +46,8 @@ public record MoveRecord(
         startedAtNanos,
         finishedAtNanos,
         failure,
-        realizedGain);
+        realizedGain,
+        subject);
   }
 
   MoveRecord finish(State finalState, String finalFailure, long nowNanos) {
@@ -55,12 +59,21 @@ public record MoveRecord(
         startedAtNanos,
         nowNanos,
         finalFailure,
-        realizedGain);
+        realizedGain,
+        subject);
   }
 
   /** Returns this record with the gain that was observed after the move. */
   public MoveRecord withRealizedGain(double gain) {
     return new MoveRecord(
-        moveId, decision, state, copiedBytes, startedAtNanos, finishedAtNanos, failure, gain);
+        moveId,
+        decision,
+        state,
+        copiedBytes,
+        startedAtNanos,
+        finishedAtNanos,
+        failure,
+        gain,
+        subject);
   }
 }

@@ -140,6 +140,11 @@ public record AccessControl(
     return isSuperuser(roleId) || collectGroups(roleId, true).contains(groupId);
   }
 
+  /** Returns whether {@code roleId} may see and signal the sessions of {@code userId}. */
+  public boolean controlsSessionsOf(int roleId, int userId) {
+    return isSuperuser(userId) ? isSuperuser(roleId) : hasPrivilegesOf(roleId, userId);
+  }
+
   public boolean hasAdminOption(int roleId, int groupId) {
     return isSuperuser(roleId)
         || collectGroups(roleId, false).stream()

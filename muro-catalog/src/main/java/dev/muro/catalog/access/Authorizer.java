@@ -58,9 +58,6 @@ public interface Authorizer extends PrivilegeAccess {
 
   @Override
   default boolean controlsSessionsOf(int roleId, int userId) {
-    AccessControl access = AccessControl.of(awaitPrivilegeCatalog());
-    return access.isSuperuser(userId)
-        ? access.isSuperuser(roleId)
-        : access.hasPrivilegesOf(roleId, userId);
+    return AccessControl.of(awaitPrivilegeCatalog()).controlsSessionsOf(roleId, userId);
   }
 }

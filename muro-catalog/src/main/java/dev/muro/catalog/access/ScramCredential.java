@@ -23,6 +23,9 @@ public final class ScramCredential {
       Pattern.compile(
           "SCRAM-SHA-256\\$([1-9][0-9]{0,8}):((?:[A-Za-z0-9+/]{4}){1,64}(?:[A-Za-z0-9+/]{2}==|[A-Za-z0-9+/]{3}=)?)\\$([A-Za-z0-9+/]{43}=):([A-Za-z0-9+/]{43}=)");
 
+  /** A role chooses the count of its verifier, and must not make the server compute for minutes. */
+  private static final int MAX_SERVER_ITERATION_COUNT = 100_000;
+
   private static final int SALT_BYTES = 16;
   private static final int KEY_BITS = 256;
   private static final String MAC_ALGORITHM = "HmacSHA256";
@@ -37,7 +40,7 @@ public final class ScramCredential {
     iterationCount = ITERATION_COUNT;
     salt = new byte[SALT_BYTES];
     random.nextBytes(salt);
-    byte[] saltedPassword = derivePassword(password, salt);
+    byte[] saltedPassword = derivePassword(password, salt, iterationCount);
     storedKey = computeSha256(computeHmac(saltedPassword, "Client Key"));
     serverKey = computeHmac(saltedPassword, "Server Key");
   }
@@ -90,6 +93,15 @@ public final class ScramCredential {
     return "s=" + Base64.getEncoder().encodeToString(salt) + ",i=" + iterationCount;
   }
 
+  /** Checks a clear {@code password}. Returns false for a verifier with over 100,000 iterations. */
+  public boolean isValidPassword(String password) {
+    return iterationCount <= MAX_SERVER_ITERATION_COUNT
+        && MessageDigest.isEqual(
+            computeSha256(
+                computeHmac(derivePassword(password, salt, iterationCount), "Client Key")),
+            storedKey);
+  }
+
   public boolean isValidProof(byte[] proof, String authenticationMessage) {
     byte[] clientKey = computeHmac(storedKey, authenticationMessage);
     if (proof.length != clientKey.length) {
@@ -105,11 +117,11 @@ public final class ScramCredential {
     return computeHmac(serverKey, authenticationMessage);
   }
 
-  private static byte[] derivePassword(String password, byte[] salt) {
+  private static byte[] derivePassword(String password, byte[] salt, int iterationCount) {
     char[] normalized = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
     try {
       return SecretKeyFactory.getInstance("PBKDF2With" + MAC_ALGORITHM)
-          .generateSecret(new PBEKeySpec(normalized, salt, ITERATION_COUNT, KEY_BITS))
+          .generateSecret(new PBEKeySpec(normalized, salt, iterationCount, KEY_BITS))
           .getEncoded();
     } catch (GeneralSecurityException exception) {
       throw new IllegalStateException("the JDK provides no PBKDF2", exception);

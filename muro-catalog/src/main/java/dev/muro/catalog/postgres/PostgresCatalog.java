@@ -61,6 +61,11 @@ public final class PostgresCatalog implements CatalogAccess {
     return evaluation.attach(new PostgresCatalog(catalog, Map.of(), ViewDescriptor::sql));
   }
 
+  /** Returns the OIDs of the tables, views, indexes and sequences of {@code catalog} by name. */
+  public static Map<String, Long> mapRelationOids(Catalog catalog) {
+    return new PostgresCatalog(catalog, Map.of(), ViewDescriptor::sql).getRows().getRelationOids();
+  }
+
   /** Returns whether {@code first} and {@code second} have equal rows in {@code table}. */
   public static boolean hasEqualRows(Catalog first, Catalog second, BaseTable table) {
     return new CatalogRows(first, Map.of(), ViewDescriptor::sql)

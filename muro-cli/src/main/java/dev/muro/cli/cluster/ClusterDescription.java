@@ -145,4 +145,10 @@ public record ClusterDescription(
             .toList();
     return new ClusterDescription(updatedSites, links, database, user, password);
   }
+
+  /** Returns the address of the console at {@code node}, and how to log in. */
+  public String formatConsoleLine(Node node) {
+    return "Console: http://%s:%d/ (user %s, password as for psql)"
+        .formatted(node.host(), node.httpPort(), user);
+  }
 }

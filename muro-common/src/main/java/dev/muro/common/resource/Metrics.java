@@ -15,4 +15,9 @@ public interface Metrics {
   void recordDuration(Timing timing, long nanos);
 
   void countEvent(Event event);
+
+  /** Returns all durations that were recorded for {@code timing}, if they are kept. */
+  default DurationHistogram readHistogram(Timing timing) {
+    return DurationHistogram.EMPTY;
+  }
 }

@@ -27,6 +27,7 @@ import dev.muro.sql.parser.SqlParser;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.StaleSchemaException;
 import dev.muro.types.AttemptAccess;
+import dev.muro.types.ClusterAccess;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
@@ -36,7 +37,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What all transactions share: a {@link TransactionCatalog}, and the errors that clients get. */
 public abstract sealed class AbstractTransaction
-    implements EngineTransaction, AttemptAccess, Authorizer
+    implements EngineTransaction, AttemptAccess, Authorizer, ClusterAccess.Source
     permits ReadOnlyTransaction, ReadWriteTransaction {
   /** Pins the catalog for a snapshot that no bound statement opens. It has no dependencies. */
   private static final UnboundStatement EMPTY_QUERY =
@@ -93,6 +94,11 @@ public abstract sealed class AbstractTransaction
   final void checkPrivileges(CompiledStatement statement, StatementContext context) {
     audit.recordStatement(statement, context.getEvaluationContext());
     statement.getRequirements().checkRole(audit.getRoleId(), this);
+  }
+
+  @Override
+  public final ClusterAccess getClusterAccess() {
+    return services.cluster();
   }
 
   /** Returns the context in which a query or modification of this attempt runs. */

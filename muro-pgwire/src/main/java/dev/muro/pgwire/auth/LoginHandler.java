@@ -8,8 +8,8 @@ import dev.muro.catalog.access.ScramCredential;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.CachedRoles;
-import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.types.DateTimes;
@@ -19,43 +19,55 @@ import java.net.InetAddress;
 import java.time.InstantSource;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** Admits a client as the configured user, which needs no catalog, or as a role. */
 public record LoginHandler(
-    String bootstrapUser, ScramAuthenticator authenticator, Engine engine, InstantSource clock) {
+    String bootstrapUser,
+    ScramAuthenticator authenticator,
+    Supplier<CachedRoles> roleSource,
+    AuditLog auditLog,
+    InstantSource clock) {
   /** Returns the settings that identify {@code user}. Fails with 28P01, 28000, 42501 or 57P03. */
   public Map<String, String> admitUser(
       String user, InetAddress client, MessageReader reader, MessageWriter writer) {
+    return admitUser(
+        user, client, credential -> authenticator.authenticate(user, credential, reader, writer));
+  }
+
+  /**
+   * As the other overload. {@code authentication} gets the role's current credential, and throws
+   * unless the client has proven it.
+   */
+  public Map<String, String> admitUser(
+      String user,
+      InetAddress client,
+      Consumer<Supplier<Optional<ScramCredential>>> authentication) {
     try {
-      return identifyUser(user, reader, writer);
+      return identifyUser(user, authentication);
     } catch (MuroException e) {
-      engine
-          .getAuditLog()
-          .recordFailure(
-              "login_failure",
-              Map.of("user", Identifiers.truncateName(user), "client", client.getHostAddress()),
-              e);
+      auditLog.recordFailure(
+          "login_failure",
+          Map.of("user", Identifiers.truncateName(user), "client", client.getHostAddress()),
+          e);
       throw e;
     }
   }
 
   private Map<String, String> identifyUser(
-      String user, MessageReader reader, MessageWriter writer) {
-    CachedRoles roles =
-        user.equals(bootstrapUser) ? CachedRoles.BOOTSTRAP_ONLY : engine.awaitRoles();
+      String user, Consumer<Supplier<Optional<ScramCredential>>> authentication) {
+    CachedRoles roles = user.equals(bootstrapUser) ? CachedRoles.BOOTSTRAP_ONLY : roleSource.get();
     AccessControl access = roles.access();
     Optional<Role> role =
         access.findRole(user, Map.of(SessionValues.BOOTSTRAP_USER, bootstrapUser));
     long nowMicros = DateTimes.toEpochMicros(clock.instant());
-    authenticator.authenticate(
-        user,
+    authentication.accept(
         () ->
             role.filter(
                     found ->
                         found.validUntilMicros() == null || found.validUntilMicros() > nowMicros)
-                .flatMap(found -> ScramCredential.parseVerifier(found.verifier())),
-        reader,
-        writer);
+                .flatMap(found -> ScramCredential.parseVerifier(found.verifier())));
     int roleId = role.orElseThrow().id();
     if (!access.hasAttribute(roleId, Role.Attribute.LOGIN)) {
       throw new MuroException(

@@ -44,10 +44,7 @@ public final class ScramAuthenticator {
       Supplier<Optional<ScramCredential>> roleCredential,
       MessageReader reader,
       MessageWriter writer) {
-    ScramCredential credential =
-        user.equals(expectedUser)
-            ? configuredCredential
-            : roleCredential.get().orElseGet(() -> configuredCredential.createUnusable(user));
+    ScramCredential credential = chooseCredential(user, roleCredential);
     writer.writeAuthentication(AUTHENTICATION_SASL, MECHANISM + "\0\0");
     writer.flush();
     MessageBody initialResponse = reader.readAuthenticationMessage();
@@ -73,13 +70,32 @@ public final class ScramAuthenticator {
     String transcript = first.group("bare") + "," + serverFirst + "," + last.group("signed");
     byte[] proof = Base64.getDecoder().decode(last.group("proof"));
     if (!credential.isValidProof(proof, transcript)) {
-      throw new MuroException(
-          SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
+      throw createPasswordError(user);
     }
     writer.writeAuthentication(
         AUTHENTICATION_SASL_FINAL,
         "v=" + encodeBase64(credential.computeServerSignature(transcript)));
     writer.writeAuthentication(AUTHENTICATION_OK, "");
+  }
+
+  /** As {@link #authenticate}, for a client that has sent its {@code password}. */
+  public void checkPassword(
+      String user, Supplier<Optional<ScramCredential>> roleCredential, String password) {
+    if (!chooseCredential(user, roleCredential).isValidPassword(password)) {
+      throw createPasswordError(user);
+    }
+  }
+
+  private ScramCredential chooseCredential(
+      String user, Supplier<Optional<ScramCredential>> roleCredential) {
+    return user.equals(expectedUser)
+        ? configuredCredential
+        : roleCredential.get().orElseGet(() -> configuredCredential.createUnusable(user));
+  }
+
+  private static MuroException createPasswordError(String user) {
+    return new MuroException(
+        SqlState.INVALID_PASSWORD, "password authentication failed for user \"" + user + "\"");
   }
 
   private String createNonce() {

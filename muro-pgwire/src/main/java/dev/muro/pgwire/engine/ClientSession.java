@@ -15,6 +15,7 @@ public interface ClientSession {
       String user,
       int userId,
       String applicationName,
+      @Nullable String clientAddress,
       String state,
       long startMicros,
       @Nullable Long transactionStartMicros,
@@ -27,6 +28,7 @@ public interface ClientSession {
           user,
           userId,
           applicationName,
+          null,
           state,
           startMicros,
           null,
@@ -36,6 +38,9 @@ public interface ClientSession {
   }
 
   Activity getActivity();
+
+  /** Returns the signal that the session passes to {@link Engine#startBatch}. */
+  Cancellation getCancellation();
 
   /** Cancels the running statement, if any. */
   void cancelStatement();

@@ -1,9 +1,11 @@
 package dev.muro.pgwire.engine;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 
 /** The sessions of one node. Its process identifiers are the node's index and six digits. */
 public final class LocalSessionDirectory implements SessionDirectory {
@@ -24,6 +26,13 @@ public final class LocalSessionDirectory implements SessionDirectory {
   @Override
   public List<ClientSession.Activity> listActivities() {
     return sessions.values().stream().map(ClientSession::getActivity).toList();
+  }
+
+  /** Returns the process identifiers by {@link ClientSession#getCancellation}. */
+  public Map<BooleanSupplier, Integer> mapProcessIds() {
+    Map<BooleanSupplier, Integer> processIds = new HashMap<>();
+    sessions.forEach((processId, session) -> processIds.put(session.getCancellation(), processId));
+    return processIds;
   }
 
   @Override

@@ -48,7 +48,7 @@ final class ActivityTracker {
   }
 
   /** Thread-safe. */
-  ClientSession.Activity getActivity() {
+  ClientSession.Activity getActivity(String clientAddress) {
     Sample last = requireNonNull(sample.get());
     Settings settings = last.state().settings();
     return new ClientSession.Activity(
@@ -57,6 +57,7 @@ final class ActivityTracker {
         settings.getValue(SessionValues.USER),
         CurrentRole.parseId(settings.getValues(), SessionValues.USER_ID),
         truncateText(settings.getValue("application_name")),
+        clientAddress,
         last.isActive()
             ? "active"
             : switch (last.state().status()) {

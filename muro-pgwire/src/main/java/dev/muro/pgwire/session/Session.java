@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
@@ -19,6 +20,7 @@ import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.BindException;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SessionValues;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Objects;
@@ -77,7 +79,8 @@ public final class Session {
   }
 
   private AdvisoryLockHolder createLockHolder() {
-    int processId = getActivity().processId();
+    int processId =
+        Integer.parseInt(transactions.getState().settings().getValue(SessionValues.PROCESS_ID));
     return engine.createLockHolder(
         processId,
         () -> {
@@ -100,8 +103,12 @@ public final class Session {
   }
 
   /** Thread-safe. */
-  public ClientSession.Activity getActivity() {
-    return executor.getTracker().getActivity();
+  public ClientSession.Activity getActivity(String clientAddress) {
+    return executor.getTracker().getActivity(clientAddress);
+  }
+
+  public Cancellation getCancellation() {
+    return executor.getCancellation();
   }
 
   /** Cancels the running batch and all later ones, and so ends a busy session. Thread-safe. */

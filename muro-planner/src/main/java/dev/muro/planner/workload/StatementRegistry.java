@@ -2,10 +2,12 @@ package dev.muro.planner.workload;
 
 import dev.muro.common.Bytes;
 import dev.muro.cost.Cost;
+import dev.muro.planner.PlanExplainer;
 import dev.muro.planner.StatementPlan;
 import dev.muro.sql.parser.StatementText;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import java.lang.ref.WeakReference;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,6 +45,9 @@ public final class StatementRegistry {
     private volatile @Nullable RecordedStatement firstStatement;
     private volatile boolean isEvicted;
 
+    /** Weak, since only the statement cache accounts for the memory of plans. */
+    private volatile WeakReference<@Nullable StatementPlan> latestPlan = new WeakReference<>(null);
+
     private Entry(String normalizedText) {
       this.normalizedText = normalizedText;
     }
@@ -55,6 +60,7 @@ public final class StatementRegistry {
     /** Keeps the prediction of a new {@code plan}, and an analytic query's text and parameters. */
     public void recordPlan(StatementText text, List<SqlType> parameterTypes, StatementPlan plan) {
       predicted = plan.getPhysicalPlan().getCost();
+      latestPlan = new WeakReference<>(plan);
       EvaluationContext evaluation = plan.getPlannedEvaluation();
       Bytes encoded =
           plan.isAnalyticQuery() && evaluation != null
@@ -123,6 +129,19 @@ public final class StatementRegistry {
         .toList();
   }
 
+  /**
+   * Returns the operators of the latest plan of {@code fingerprint}, or nothing if it is no longer
+   * cached.
+   */
+  public List<String> explainLatestPlan(long fingerprint) {
+    return entriesByText.values().stream()
+        .filter(entry -> computeFingerprint(entry.normalizedText) == fingerprint)
+        .findFirst()
+        .map(entry -> entry.latestPlan.get())
+        .map(PlanExplainer::formatEstimates)
+        .orElse(List.of());
+  }
+
   /** Returns the totals of the {@code maxCount} statements with the most elapsed time. */
   public List<StatementCount> listCounts(int maxCount) {
     List<StatementCount> counts = new ArrayList<>();
@@ -152,6 +171,7 @@ public final class StatementRegistry {
     Entry entry = new Entry(normalizedText);
     if (evicted != null) {
       entry.predicted = evicted.predicted;
+      entry.latestPlan = evicted.latestPlan;
       entry.analyticQuery = evicted.analyticQuery;
       entry.firstStatement = evicted.firstStatement;
     }

@@ -1,8 +1,9 @@
 package dev.muro.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
+import static dev.muro.server.http.HttpResponses.sendText;
 
 import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpHandler;
 import com.sun.net.httpserver.HttpServer;
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
@@ -30,7 +31,10 @@ import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
-/** Serves {@code /health}, {@code /ready} and {@code /metrics}. None reveals user data. */
+/**
+ * Serves {@code /health}, {@code /ready} and {@code /metrics}, which reveal no user data, and the
+ * console.
+ */
 public final class HttpEndpoints implements AutoCloseable {
   private static final int MAX_CONNECTION_COUNT =
       Math.min(256, DescriptorShare.HTTP_CONNECTIONS.computeLimit());
@@ -56,7 +60,8 @@ public final class HttpEndpoints implements AutoCloseable {
       StatusService statusService,
       IntSupplier sessionCount,
       BooleanSupplier isWarmingUp,
-      PrometheusMetrics metrics)
+      PrometheusMetrics metrics,
+      HttpHandler console)
       throws IOException {
     this.statusService = statusService;
 
@@ -68,6 +73,7 @@ public final class HttpEndpoints implements AutoCloseable {
         exchange ->
             sendResponse(exchange, fetchStatus().map(status -> describeHealth(status.health()))));
     server.createContext("/ready", this::sendReadiness);
+    server.createContext("/", console);
     // The histograms matter most when the node loop is too slow to report its status.
     server.createContext(
         "/metrics",
@@ -193,19 +199,6 @@ public final class HttpEndpoints implements AutoCloseable {
         exchange,
         text.isPresent() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
         text.orElse("the node loop does not respond\n"));
-  }
-
-  static void sendText(HttpExchange exchange, int statusCode, String text) throws IOException {
-    // Closing the exchange would swallow a failure to discard the request's body, as below.
-    exchange.getRequestBody().close();
-    try (exchange) {
-      byte[] body = text.getBytes(UTF_8);
-      exchange.getResponseHeaders().set("Content-Type", "text/plain; version=0.0.4; charset=utf-8");
-      exchange.sendResponseHeaders(statusCode, body.length);
-      exchange.getResponseBody().write(body);
-      // Closing would swallow a reset, and the server would go on counting the connection.
-      exchange.getResponseBody().flush();
-    }
   }
 
   @Override

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.common.IdlePolling;
 import dev.muro.common.StealClock;
 import dev.muro.common.resource.AdmissionQueue;
+import dev.muro.common.resource.DurationHistogram;
 import dev.muro.common.resource.Event;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Metrics;
@@ -22,22 +23,22 @@ import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
+import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
+import io.micrometer.core.instrument.distribution.HistogramSnapshot;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.util.ArrayList;
 import java.util.EnumMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
-import java.util.stream.DoubleStream;
 
 /** The histograms and counters of a node and its JVM since the start. */
 public final class PrometheusMetrics implements Metrics, AutoCloseable {
-  /** Six bounds per decade, from 10 microseconds to 7 seconds. */
   private static final double[] BUCKET_BOUNDS_NANOS =
-      DoubleStream.of(1e4, 1e5, 1e6, 1e7, 1e8, 1e9)
-          .flatMap(decade -> DoubleStream.of(1, 1.5, 2, 3, 5, 7).map(factor -> factor * decade))
-          .toArray();
+      DurationHistogram.BOUNDS_NANOS.stream().mapToDouble(Double::doubleValue).toArray();
 
   private final PrometheusMeterRegistry registry =
       new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
@@ -85,6 +86,19 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   @Override
   public void countEvent(Event event) {
     requireNonNull(counters.get(event)).increment();
+  }
+
+  @Override
+  public DurationHistogram readHistogram(Timing timing) {
+    HistogramSnapshot snapshot = requireNonNull(timers.get(timing)).takeSnapshot();
+    List<Long> counts = new ArrayList<>();
+    long cumulativeCount = 0;
+    for (CountAtBucket bucket : snapshot.histogramCounts()) {
+      counts.add((long) bucket.count() - cumulativeCount);
+      cumulativeCount = (long) bucket.count();
+    }
+    counts.add(Math.max(0, snapshot.count() - cumulativeCount));
+    return new DurationHistogram(counts);
   }
 
   /** Returns the number of durations that were recorded for {@code timing}. */

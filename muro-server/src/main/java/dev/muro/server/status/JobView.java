@@ -1,15 +1,14 @@
 package dev.muro.server.status;
 
 import dev.muro.jobs.JobRecord;
-import dev.muro.jobs.JobService;
 import dev.muro.types.SqlType;
 
 /** Defines {@code muro.jobs}. */
 final class JobView {
   private JobView() {}
 
-  static ViewDefinition<JobRecord> defineJobs(JobService jobs) {
-    return new ViewDefinition<>("jobs", jobs::listJobs)
+  static ViewDefinition<JobRecord> defineJobs(AdminService admin) {
+    return new ViewDefinition<>("jobs", admin::listJobs)
         .addColumn("job_id", SqlType.INT8, JobRecord::id)
         .addColumn("kind", SqlType.TEXT, JobRecord::kind)
         .addColumn("name", SqlType.TEXT, JobRecord::name)

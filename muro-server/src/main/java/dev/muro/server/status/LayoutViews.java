@@ -31,10 +31,8 @@ import org.jspecify.annotations.Nullable;
 final class LayoutViews {
   private LayoutViews() {}
 
-  static ViewDefinition<FragmentView.Row> defineFragments(FragmentView view, CatalogLease lease) {
-    return new ViewDefinition<>(
-            "fragments",
-            () -> Futures.await(view.listFragments(lease.requireKnownCatalog().catalog())))
+  static ViewDefinition<FragmentView.Row> defineFragments(AdminService admin) {
+    return new ViewDefinition<>("fragments", () -> admin.describeFragments(admin.listFragments()))
         .addColumn("fragment_id", TEXT, FragmentView.Row::fragmentId)
         .addColumn("table_name", TEXT, FragmentView.Row::tableName)
         .addColumn("row_predicate", TEXT, FragmentView.Row::rowPredicate)
@@ -47,8 +45,8 @@ final class LayoutViews {
         .addColumn("read_lease_sites", TEXT, row -> String.join(",", row.readLeaseSites()));
   }
 
-  static ViewDefinition<MoveRecord> defineMoves(AllocatorStore store) {
-    return new ViewDefinition<>("moves", () -> Futures.await(store.listMoves()))
+  static ViewDefinition<MoveRecord> defineMoves(AdminService admin) {
+    return new ViewDefinition<>("moves", admin::listMoves)
         .addColumn("move_id", INT8, MoveRecord::moveId)
         .addColumn("kind", TEXT, move -> move.decision().kind().name().toLowerCase(Locale.ROOT))
         .addColumn("state", TEXT, move -> move.state().name().toLowerCase(Locale.ROOT))
@@ -65,7 +63,13 @@ final class LayoutViews {
                 move.decision().groupId().equals(Decision.NO_GROUP)
                     ? null
                     : move.decision().groupId().value())
-        .addColumn("failure", TEXT, move -> move.failure().isEmpty() ? null : move.failure());
+        .addColumn("failure", TEXT, move -> move.failure().isEmpty() ? null : move.failure())
+        .addColumn(
+            "table_names",
+            TEXT,
+            move -> move.subject() == null ? null : move.subject().relationNames())
+        .addColumn(
+            "row_ranges", TEXT, move -> move.subject() == null ? null : move.subject().rowRanges());
   }
 
   /** Defines the views of the allocator's policy. */

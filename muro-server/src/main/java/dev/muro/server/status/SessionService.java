@@ -1,65 +1,76 @@
 package dev.muro.server.status;
 
-import dev.muro.catalog.access.Authorizer;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
-import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.Membership;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.SqlState;
-import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
-import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.LocalSessionDirectory;
 import dev.muro.pgwire.engine.SessionDirectory;
-import dev.muro.types.CurrentRole;
-import dev.muro.types.DateTimes;
-import dev.muro.types.EvaluationContext;
-import dev.muro.types.PrivilegeAccess;
-import dev.muro.types.SqlType;
+import dev.muro.txn.LockInspector;
+import dev.muro.txn.lock.HolderReport;
+import dev.muro.txn.lock.Lock;
+import dev.muro.txn.lock.LockMode;
+import dev.muro.txn.protocol.TransactionId;
 import java.time.Duration;
-import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
+import java.util.function.BooleanSupplier;
 
-/** Defines {@code pg_stat_activity} over all nodes, and forwards signals to a session's node. */
+/** Lists the sessions and locks of all nodes, and forwards signals to a session's node. */
 public final class SessionService implements SessionDirectory {
-  private static final long TIMEOUT_NANOS = Duration.ofSeconds(2).toNanos();
+  private static final Duration TIMEOUT = Duration.ofSeconds(2);
+
+  /** What a report has besides the lock waits. */
+  enum Scope {
+    /** The sessions that are not idle, or that hold a lock. */
+    BUSY_SESSIONS,
+    ALL_SESSIONS,
+    /** As {@link #BUSY_SESSIONS}, with one held lock for each holder, key space and mode. */
+    HELD_LOCKS
+  }
 
   sealed interface Request {
-    record ListSessions() implements Request {}
+    record ListSessions(Scope scope) implements Request {}
 
     record Signal(int processId, boolean terminates) implements Request {}
   }
 
-  record Response(List<ClientSession.Activity> activities, boolean isSignalled) {}
-
   private final ClusterTopology topology;
+  private final Executor executor;
+  private final LockInspector locks;
   private final LocalSessionDirectory local;
-  private final Rpc<Request, Response> rpc;
+  private final SiteGather<Request, SessionReport> gather;
 
-  /** Starts to answer other nodes, on threads of {@code executor}. */
-  public SessionService(
-      Environment environment, ClusterTopology topology, Transport transport, Executor executor) {
-    this.topology = topology;
-    local = new LocalSessionDirectory(Membership.getReusableIndex(environment.nodeId()));
-    rpc =
-        new Rpc<>(
-            environment,
-            transport,
-            Service.SESSIONS,
-            Codec.of(Request.class),
-            Codec.of(Response.class));
-    rpc.serve(
-        (_, request) -> CompletableFuture.supplyAsync(() -> handleRequest(request), executor));
+  /** Starts to answer other nodes. */
+  public SessionService(PeerContext peers, LockInspector locks) {
+    this.topology = peers.topology();
+    this.executor = peers.executor();
+    this.locks = locks;
+    local = new LocalSessionDirectory(Membership.getReusableIndex(peers.environment().nodeId()));
+    gather =
+        new SiteGather<>(
+            peers,
+            new SiteGather.Protocol<>(
+                Service.SESSIONS,
+                Codec.of(Request.class),
+                Codec.of(SessionReport.class),
+                TIMEOUT,
+                SessionReport::mergeReports),
+            this::handleRequest);
   }
 
   @Override
@@ -82,11 +93,9 @@ public final class SessionService implements SessionDirectory {
     NodeId node = findNode(processId).map(NodeInfo::id).orElse(null);
     return node != null
         && Futures.await(
-                rpc.call(
-                        node,
-                        new Request.Signal(processId, terminates),
-                        TrafficClass.FOREGROUND,
-                        TIMEOUT_NANOS)
+                gather
+                    .callNode(
+                        node, new Request.Signal(processId, terminates), TrafficClass.FOREGROUND)
                     .exceptionally(
                         failure -> {
                           throw new MuroException(
@@ -100,72 +109,80 @@ public final class SessionService implements SessionDirectory {
             .isSignalled();
   }
 
-  ViewDefinition<ClientSession.Activity> defineActivity(Authorizer privileges) {
-    return new ViewDefinition<>(
-            "pg_catalog", "pg_stat_activity", context -> listVisibleActivities(context, privileges))
-        .addColumn("datname", SqlType.TEXT, ClientSession.Activity::database)
-        .addColumn("pid", SqlType.INT4, row -> (long) row.processId())
-        .addColumn("usename", SqlType.TEXT, ClientSession.Activity::user)
-        .addColumn("application_name", SqlType.TEXT, ClientSession.Activity::applicationName)
-        .addColumn("backend_start", SqlType.TIMESTAMPTZ, row -> toInstant(row.startMicros()))
-        .addColumn(
-            "xact_start", SqlType.TIMESTAMPTZ, row -> toInstant(row.transactionStartMicros()))
-        .addColumn("query_start", SqlType.TIMESTAMPTZ, row -> toInstant(row.queryStartMicros()))
-        .addColumn("state", SqlType.TEXT, ClientSession.Activity::state)
-        .addColumn("query", SqlType.TEXT, ClientSession.Activity::query)
-        .addColumn("backend_type", SqlType.TEXT, _ -> "client backend")
-        .addColumn(
-            "node_name",
-            SqlType.TEXT,
-            row -> findNode(row.processId()).map(NodeInfo::name).orElse(null));
+  @Override
+  public List<ClientSession.Activity> listActivities() {
+    return gatherReport(Scope.ALL_SESSIONS).activities();
   }
 
-  /**
-   * Hides the statements of the sessions that the current role of {@code context} does not control.
-   */
-  private List<ClientSession.Activity> listVisibleActivities(
-      EvaluationContext context, PrivilegeAccess privileges) {
-    int roleId = CurrentRole.getId(context);
-    return listActivities().stream()
-        .map(
-            activity ->
-                roleId == CurrentRole.BOOTSTRAP_ID
-                        || privileges.controlsSessionsOf(roleId, activity.userId())
-                    ? activity
-                    : activity.hideQuery())
-        .toList();
+  /** Leaves out the nodes that do not answer. Blocks. */
+  SessionReport gatherReport(Scope scope) {
+    return SessionReport.mergeReports(
+        List.copyOf(gather.gatherSites(new Request.ListSessions(scope)).values()));
   }
 
-  private Response handleRequest(Request request) {
+  private CompletableFuture<SessionReport> handleRequest(Request request) {
     return switch (request) {
-      case Request.ListSessions _ -> new Response(local.listActivities(), false);
+      case Request.ListSessions(Scope scope) -> {
+        List<HolderReport> holders = locks.listLockHolders(scope == Scope.HELD_LOCKS);
+        Map<TransactionId, BooleanSupplier> signals = new LinkedHashMap<>();
+        locks.visitTransactions(signals::put);
+        yield CompletableFuture.supplyAsync(() -> createReport(scope, holders, signals), executor);
+      }
       case Request.Signal(int processId, boolean terminates) ->
-          new Response(List.of(), local.signalSession(processId, terminates));
+          CompletableFuture.supplyAsync(
+              () ->
+                  new SessionReport(
+                      List.of(), List.of(), List.of(), local.signalSession(processId, terminates)),
+              executor);
     };
   }
 
-  @Override
-  public List<ClientSession.Activity> listActivities() {
-    List<CompletableFuture<Response>> responses =
-        topology.getNodeIds().stream()
-            .map(
-                node ->
-                    rpc.call(node, new Request.ListSessions(), TrafficClass.QUERY, TIMEOUT_NANOS)
-                        .exceptionally(_ -> new Response(List.of(), false)))
+  private SessionReport createReport(
+      Scope scope, List<HolderReport> holders, Map<TransactionId, BooleanSupplier> signals) {
+    Map<BooleanSupplier, Integer> processIds = local.mapProcessIds();
+    List<SessionReport.Owner> owners = new ArrayList<>();
+    Set<Integer> ownerIds = new HashSet<>();
+    signals.forEach(
+        (transaction, signal) -> {
+          Integer processId = processIds.get(signal);
+          if (processId != null) {
+            owners.add(new SessionReport.Owner(transaction, processId));
+            ownerIds.add(processId);
+          }
+        });
+    List<ClientSession.Activity> activities =
+        local.listActivities().stream()
+            .filter(
+                activity ->
+                    scope == Scope.ALL_SESSIONS
+                        || !activity.state().equals("idle")
+                        || ownerIds.contains(activity.processId()))
             .toList();
-    return Futures.await(Futures.collectAll(responses)).stream()
-        .flatMap(response -> response.activities().stream())
-        .toList();
+    return new SessionReport(
+        activities, owners, holders.stream().map(SessionService::dropSimilarLocks).toList(), false);
   }
 
-  private Optional<NodeInfo> findNode(int processId) {
+  private static HolderReport dropSimilarLocks(HolderReport holder) {
+    record LockKind(int keySpaceId, LockMode mode) {}
+    Map<LockKind, Lock> distinct = new LinkedHashMap<>();
+    holder
+        .heldLocks()
+        .forEach(
+            lock ->
+                distinct.putIfAbsent(
+                    new LockKind(RelationIndex.getKeySpaceId(lock.range().start()), lock.mode()),
+                    lock));
+    return new HolderReport(
+        holder.transaction(),
+        List.copyOf(distinct.values()),
+        holder.blockers(),
+        holder.awaitedKey());
+  }
+
+  Optional<NodeInfo> findNode(int processId) {
     int index = LocalSessionDirectory.getNodeIndex(processId);
     return topology.getNodes().stream()
         .filter(node -> Membership.getReusableIndex(node.id()) == index)
         .findFirst();
-  }
-
-  private static @Nullable Instant toInstant(@Nullable Long epochMicros) {
-    return epochMicros == null ? null : DateTimes.toInstant(epochMicros);
   }
 }

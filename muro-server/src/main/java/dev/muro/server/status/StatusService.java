@@ -50,7 +50,8 @@ public final class StatusService {
             Codec.of(StatusRequest.class),
             Codec.of(NodeStatus.class));
 
-    rpc.serve((_, request) -> CompletableFuture.completedFuture(describeNode(request)));
+    rpc.serve(
+        (_, request) -> CompletableFuture.completedFuture(describeNode(request.includesLinks())));
   }
 
   public boolean isDraining() {
@@ -67,7 +68,8 @@ public final class StatusService {
         .handle((status, _) -> Optional.ofNullable(status));
   }
 
-  private NodeStatus describeNode(StatusRequest request) {
+  /** Confined to the node loop. */
+  NodeStatus describeNode(boolean includesLinks) {
     Runtime runtime = Runtime.getRuntime();
     List<GroupStatus> ledGroups = replicas.getAdmin().getLedGroups();
     List<GroupRoute> routes = replicas.getDirectory().getLayout().getRoutes();
@@ -91,7 +93,7 @@ public final class StatusService {
         replicas.getHealth(),
         runtime.totalMemory() - runtime.freeMemory(),
         IdlePolling.readWorkNanos(),
-        request.includesLinks() ? transport.getLinkStatistics() : List.of());
+        includesLinks ? transport.getLinkStatistics() : List.of());
   }
 
   private int countReachableGroups(List<GroupRoute> routes) {

@@ -1,10 +1,8 @@
 package dev.muro.server.status;
 
-import dev.muro.allocator.FragmentView;
 import dev.muro.allocator.moves.AllocatorStore;
 import dev.muro.common.ClusterTopology;
 import dev.muro.exec.operator.SystemViewSource;
-import dev.muro.jobs.JobService;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.sql.plan.SystemView;
@@ -18,27 +16,26 @@ public final class SystemViews implements SystemViewSource {
   private final List<ViewDefinition<?>> views = new ArrayList<>();
 
   public SystemViews(
-      ClusterTopology topology,
+      ClusterAdminService admin,
       CatalogLease catalog,
-      FragmentView fragments,
       AllocatorStore moves,
       PlacementStore placements,
-      StatusService status,
-      StatementView statements,
-      JobService jobs,
-      SessionService sessions) {
+      StatusService status) {
+    ClusterTopology topology = admin.getTopology();
     NodeViews nodeViews = new NodeViews(topology, status);
     views.addAll(
         List.of(
-            LayoutViews.defineFragments(fragments, catalog),
-            LayoutViews.defineMoves(moves),
+            LayoutViews.defineFragments(admin),
+            LayoutViews.defineMoves(admin),
             LayoutViews.defineRewrites(catalog),
-            JobView.defineJobs(jobs),
-            nodeViews.defineNodes(),
+            JobView.defineJobs(admin),
+            NodeViews.defineNodes(admin),
+            NodeViews.defineSites(admin),
             nodeViews.defineLinks(),
             nodeViews.defineLocalLinks(),
-            statements.defineStatements(),
-            sessions.defineActivity(() -> catalog.requireKnownCatalog().catalog())));
+            StatementView.defineStatements(admin),
+            SessionViews.defineLocks(admin.getSessions(), admin::indexCachedRelations),
+            SessionViews.defineActivity(admin, () -> catalog.requireKnownCatalog().catalog())));
     views.addAll(LayoutViews.definePolicyViews(moves, placements, topology));
   }
 

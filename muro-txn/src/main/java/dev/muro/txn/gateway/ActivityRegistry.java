@@ -6,14 +6,15 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.NodeServices;
-import java.util.HashSet;
+import dev.muro.txn.routing.StatementDeadline;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions and snapshots that are running at this gateway. */
@@ -24,7 +25,7 @@ final class ActivityRegistry {
   private record OpenSnapshot(Snapshot snapshot, long openedNanos) {}
 
   private final NodeServices node;
-  private final Set<TransactionId> runningTransactions = new HashSet<>();
+  private final Map<TransactionId, StatementDeadline> runningTransactions = new LinkedHashMap<>();
   private final Queue<OpenSnapshot> snapshots = new ConcurrentLinkedQueue<>();
 
   /** Most snapshots are closed before the next one reads, and so never enter {@link #snapshots}. */
@@ -41,9 +42,9 @@ final class ActivityRegistry {
     lastPinNanos = node.getMonotonicNanos();
   }
 
-  TransactionId startTransaction() {
+  TransactionId startTransaction(StatementDeadline deadline) {
     TransactionId id = new TransactionId(node.getSelf(), node.getIncarnation(), ++lastSequence);
-    runningTransactions.add(id);
+    runningTransactions.put(id, deadline);
     return id;
   }
 
@@ -52,7 +53,11 @@ final class ActivityRegistry {
   }
 
   boolean isRunning(TransactionId id) {
-    return runningTransactions.contains(id);
+    return runningTransactions.containsKey(id);
+  }
+
+  void visitTransactions(BiConsumer<TransactionId, BooleanSupplier> visitor) {
+    runningTransactions.forEach((id, deadline) -> visitor.accept(id, deadline.getCancellation()));
   }
 
   /** Pins the versions of {@code snapshot} until it is closed. Thread-safe. */

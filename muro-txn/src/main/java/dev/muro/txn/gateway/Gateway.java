@@ -14,6 +14,7 @@ import dev.muro.txn.api.WorkloadObserver;
 import dev.muro.txn.api.WorkloadSample;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.CommitResolver;
 import dev.muro.txn.routing.GroupCaller;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
@@ -87,6 +89,11 @@ public final class Gateway implements KvClient {
   public CompletableFuture<Response.VoteBound> collectVoteBounds(
       Request.CollectVoteBounds request) {
     return new VoteBoundCollector(context, request.lateSpans()).collectFromLeaders(request.spans());
+  }
+
+  /** See {@link dev.muro.txn.LockInspector#visitTransactions}. */
+  public void visitTransactions(BiConsumer<TransactionId, BooleanSupplier> visitor) {
+    context.registry().visitTransactions(visitor);
   }
 
   /** Runs the periodic work. Confined to the node loop. */

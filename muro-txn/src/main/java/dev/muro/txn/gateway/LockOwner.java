@@ -81,7 +81,7 @@ final class LockOwner {
   /** Returns the current lock holder, and starts one if there is none. */
   Contender getContender() {
     if (id == null) {
-      id = gateway.registry().startTransaction();
+      id = gateway.registry().startTransaction(gateway.deadline());
     }
     assignPriority();
     return new Contender(

@@ -37,6 +37,9 @@ public final class LockHolder {
   /** The request that waits for locks. A transaction has at most one per group. */
   @Nullable LockRequest request;
 
+  /** The locks of the current wait, which lasts while its request is sent again. */
+  List<Lock> awaitedLocks = List.of();
+
   /** The holder that has this one among its dependents; null if runnable or not waiting. */
   @Nullable LockHolder blocker;
 
@@ -133,6 +136,7 @@ public final class LockHolder {
   }
 
   public void endWait() {
+    awaitedLocks = List.of();
     waitStartNanos = null;
   }
 

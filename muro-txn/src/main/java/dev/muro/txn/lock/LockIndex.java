@@ -16,6 +16,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -125,6 +126,35 @@ final class LockIndex {
     lockedKey.heads[modeIndex] = added;
     lockedKey.lockCount++;
     keyLocksByHolder.computeIfAbsent(holder, _ -> new ArrayList<>()).add(added);
+  }
+
+  /**
+   * Returns the locks of {@code holder}: of each representation, up to {@code maxCount} at even
+   * distances.
+   */
+  List<Lock> sampleLocks(LockHolder holder, int maxCount) {
+    List<Lock> sample = new ArrayList<>();
+    List<KeyLock> keyLocks = keyLocksByHolder.getOrDefault(holder, List.of());
+    sampleIndexes(keyLocks.size(), maxCount)
+        .mapToObj(keyLocks::get)
+        .forEach(lock -> sample.add(Lock.ofKey(lock.lockedKey.key, lock.mode)));
+    PackedWrites writes = packedLocksByHolder.get(holder);
+    if (writes != null) {
+      sampleIndexes(writes.size(), maxCount)
+          .forEach(index -> sample.add(Lock.ofKey(writes.get(index).key(), LockMode.WRITE)));
+    }
+    SpanLocks spans = spanLocksByHolder.get(holder);
+    if (spans != null) {
+      spans.savepointNumbers().keySet().stream().limit(maxCount).forEach(sample::add);
+    }
+    return sample;
+  }
+
+  /** Includes the first and the last index below {@code size}. */
+  private static IntStream sampleIndexes(int size, int maxCount) {
+    return size <= maxCount
+        ? IntStream.range(0, size)
+        : IntStream.range(0, maxCount).map(step -> (int) ((size - 1L) * step / (maxCount - 1)));
   }
 
   long countKeyLocks() {

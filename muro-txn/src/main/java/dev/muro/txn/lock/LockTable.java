@@ -100,6 +100,11 @@ public final class LockTable {
     return queuesByLock.containsKey(lock);
   }
 
+  /** Adds all holders to {@code survey}. */
+  public void reportHolders(LockSurvey survey) {
+    holders.values().forEach(holder -> survey.addHolder(holder, heldLocks));
+  }
+
   /** Returns a copy of the list of holders. */
   public List<LockHolder> listHolders() {
     return List.copyOf(holders.values());
@@ -132,6 +137,7 @@ public final class LockTable {
     }
     LockRequest displaced = stopWaiting(holder);
     holder.request = request;
+    holder.awaitedLocks = request.locks();
     holder.mayWound = false;
     waiting.add(holder);
     runnable.add(holder);

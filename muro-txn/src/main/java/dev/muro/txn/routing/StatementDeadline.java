@@ -55,6 +55,11 @@ public final class StatementDeadline {
     return cancelled.equals(isCancelled);
   }
 
+  /** Returns the signal of the last statement, which identifies its session. Thread-safe. */
+  public BooleanSupplier getCancellation() {
+    return cancelled;
+  }
+
   boolean isCancelled() {
     return cancelled.getAsBoolean();
   }

@@ -191,6 +191,7 @@ public final class FunctionRegistry {
     GatewayFunctions.register(functions);
     CatalogFunctions.register(functions);
     PrivilegeFunctions.register(functions);
+    MonitoringFunctions.register(functions);
     CollectedFunctions.register(functions);
     StatisticsFunctions.register(functions);
     SetFunctions.register(functions);

@@ -162,6 +162,7 @@ public final class GatewayFunctions {
   public static boolean isGatewayFunction(String name) {
     return SEQUENCE_FUNCTION_NAMES.contains(name)
         || OTHER_NAMES.contains(name)
+        || MonitoringFunctions.needsCluster(name)
         || LockFunctions.isLockFunction(name)
         || PrivilegeFunctions.NAMES.contains(name);
   }

@@ -31,6 +31,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.CatalogFunctions;
+import dev.muro.types.function.MonitoringFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.PrivilegeFunctions;
 import java.util.ArrayList;
@@ -83,6 +84,7 @@ public record SystemCatalogBinder(BindContext context) {
         || FUNCTIONS.containsKey(word)
         || PrivilegeFunctions.NAMES.contains(word)
         || word.equals("information_schema")
+        || MonitoringFunctions.RELATION_FUNCTION_NAMES.contains(word)
         || word.equals("to_regclass")
         || word.equals("to_regtype");
   }
@@ -138,7 +140,8 @@ public record SystemCatalogBinder(BindContext context) {
    * of the system catalog.
    */
   public @Nullable NamedValue bindCall(Expr.Call call, ExpressionBinder binder) {
-    if (call.name().equals("to_regclass")) {
+    if (call.name().equals("to_regclass")
+        || MonitoringFunctions.RELATION_FUNCTION_NAMES.contains(call.name())) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
     } else if (call.name().equals("to_regtype")) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.TYPES);

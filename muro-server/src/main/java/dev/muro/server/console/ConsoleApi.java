@@ -1,0 +1,247 @@
+package dev.muro.server.console;
+
+import dev.muro.allocator.FragmentView;
+import dev.muro.common.Clock;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.ClientSession;
+import dev.muro.replica.GroupRoute;
+import dev.muro.server.console.ConsoleLogins.Viewer;
+import dev.muro.server.console.ConsoleRows.Page;
+import dev.muro.server.status.AdminService;
+import dev.muro.server.status.CachedResult;
+import dev.muro.server.status.ClusterOverview;
+import dev.muro.server.status.SessionInfo;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HexFormat;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.Collectors;
+
+/**
+ * Answers the console's requests from the {@link AdminService}, within the rights of the viewer.
+ * Thread-safe.
+ */
+final class ConsoleApi {
+  /** Viewers at one node share a result for this long. */
+  private static final Duration MAX_AGE = Duration.ofSeconds(1);
+
+  /** The same for results that are large or come from the system group. */
+  private static final Duration MAX_AGE_OF_COSTLY_RESULT = Duration.ofSeconds(4);
+
+  private static final int PAGE_ROW_COUNT = 50;
+  private static final int MAX_SESSION_COUNT = 1000;
+  private static final int MAX_STATEMENTS_PER_NODE = 50;
+  private static final int MAX_STATEMENT_COUNT = 500;
+
+  /** The arguments of all requests. Each uses some of them, and the others may be absent. */
+  record Arguments(
+      String user,
+      String password,
+      String table,
+      String site,
+      String fingerprint,
+      String filter,
+      int offset,
+      boolean includesIdle,
+      int processId,
+      boolean terminates) {}
+
+  record Identity(String user, boolean isSuperuser, String nodeName) {}
+
+  private final AdminService admin;
+  private final ConsoleLogins logins;
+  private final String nodeName;
+  private final CachedResult<ClusterOverview> overview;
+  private final CachedResult<List<FragmentView.Part>> fragments;
+  private final CachedResult<List<ConsoleRows.Move>> moves;
+  private final CachedResult<List<ConsoleRows.Statement>> statements;
+  private final CachedResult<ConsoleRows.Jobs> jobs;
+
+  ConsoleApi(AdminService admin, ConsoleLogins logins, String nodeName, Clock clock) {
+    this.admin = admin;
+    this.logins = logins;
+    this.nodeName = nodeName;
+    overview = new CachedResult<>(clock, MAX_AGE, admin::fetchOverview);
+    jobs =
+        new CachedResult<>(clock, MAX_AGE, () -> ConsoleRows.Jobs.describeJobs(admin.listJobs()));
+    fragments = new CachedResult<>(clock, MAX_AGE_OF_COSTLY_RESULT, admin::listFragments);
+    moves =
+        new CachedResult<>(
+            clock,
+            MAX_AGE_OF_COSTLY_RESULT,
+            () ->
+                admin.listMoves().reversed().stream()
+                    .map(move -> ConsoleRows.Move.describeMove(move, admin.getTopology()))
+                    .toList());
+    statements =
+        new CachedResult<>(
+            clock,
+            MAX_AGE_OF_COSTLY_RESULT,
+            () ->
+                ConsoleRows.Statement.mergeSites(
+                    admin.listStatementsBySite(MAX_STATEMENTS_PER_NODE)));
+  }
+
+  /**
+   * Returns the result of the request {@code name}. As in SQL, only the sessions need no superuser.
+   */
+  Object handleRequest(String name, Arguments arguments, Viewer viewer) {
+    return switch (name) {
+      case "identity" -> new Identity(viewer.user(), viewer.isSuperuser(), nodeName);
+      case "sessions" -> listSessions(arguments, viewer);
+      case "signal" -> signalSession(arguments.processId(), arguments.terminates(), viewer);
+      default -> {
+        if (!viewer.isSuperuser()) {
+          throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "this page needs a superuser");
+        }
+        yield handleSuperuserRequest(name, arguments);
+      }
+    };
+  }
+
+  private Object handleSuperuserRequest(String name, Arguments arguments) {
+    return switch (name) {
+      case "overview" -> overview.getValue().omitNodes();
+      case "nodes" -> overview.getValue().nodes();
+      case "tables" -> listTables();
+      case "fragments" -> listFragments(arguments);
+      case "moves" ->
+          cutPage(
+              filterRows(moves.getValue(), ConsoleRows.Move::formatSearchText, arguments.filter()),
+              arguments.offset(),
+              PAGE_ROW_COUNT);
+      case "statements" -> cutPage(statements.getValue(), 0, MAX_STATEMENT_COUNT).rows();
+      case "plan" ->
+          admin.explainStatement(parseFingerprint(arguments.fingerprint()), arguments.site());
+      case "jobs" -> jobs.getValue();
+      default ->
+          throw new MuroException(
+              SqlState.UNDEFINED_OBJECT, "the console has no request \"" + name + "\"");
+    };
+  }
+
+  private List<ConsoleRows.Table> listTables() {
+    Map<String, String> indexOwners = admin.mapIndexOwners();
+    return fragments.getValue().stream()
+        .collect(
+            Collectors.groupingBy(
+                part -> part.relation().name(), LinkedHashMap::new, Collectors.toList()))
+        .values()
+        .stream()
+        .map(parts -> ConsoleRows.Table.summarizeFragments(parts, indexOwners, admin.getTopology()))
+        .toList();
+  }
+
+  /** Asks only the groups of one page for their sizes. */
+  private Page<FragmentView.Row> listFragments(Arguments arguments) {
+    List<FragmentView.Part> parts =
+        fragments.getValue().stream()
+            .filter(part -> part.relation().name().equals(arguments.table()))
+            .toList();
+    Page<FragmentView.Part> page =
+        cutPage(
+            filterRows(parts, this::formatSearchText, arguments.filter()),
+            arguments.offset(),
+            PAGE_ROW_COUNT);
+    return new Page<>(admin.describeFragments(page.rows()), page.totalCount());
+  }
+
+  private String formatSearchText(FragmentView.Part part) {
+    GroupRoute route = part.segment().route();
+    return String.join(
+        " ",
+        part.relation().formatPredicate(part.segment().span()),
+        admin.getTopology().getNode(route.leader()).name(),
+        Long.toString(route.getGroupId().value()));
+  }
+
+  /** Lists the blockers first, then their waiters, and then the oldest transactions. */
+  private Page<SessionInfo> listSessions(Arguments arguments, Viewer viewer) {
+    List<SessionInfo> sessions =
+        admin.listSessions(arguments.includesIdle(), logins.findControlledUsers(viewer));
+    Set<Integer> blockerIds =
+        sessions.stream()
+            .flatMap(session -> session.blockerIds().stream())
+            .collect(Collectors.toSet());
+    Comparator<SessionInfo> order =
+        Comparator.<SessionInfo, Boolean>comparing(
+                session -> !blockerIds.contains(session.activity().processId()))
+            .thenComparing(session -> session.blockerIds().isEmpty())
+            .thenComparing(
+                session ->
+                    Objects.requireNonNullElse(
+                        session.activity().transactionStartMicros(), Long.MAX_VALUE))
+            .thenComparingInt(session -> session.activity().processId());
+    return cutPage(
+        filterRows(sessions, ConsoleApi::formatSessionText, arguments.filter()).stream()
+            .sorted(order)
+            .toList(),
+        0,
+        MAX_SESSION_COUNT);
+  }
+
+  private static String formatSessionText(SessionInfo session) {
+    ClientSession.Activity activity = session.activity();
+    return String.join(
+        " ",
+        Integer.toString(activity.processId()),
+        activity.user(),
+        activity.applicationName(),
+        activity.state(),
+        activity.query(),
+        Objects.toString(activity.clientAddress(), ""),
+        Objects.toString(session.nodeName(), ""));
+  }
+
+  private boolean signalSession(int processId, boolean terminates, Viewer viewer) {
+    IntPredicate controlsUser = logins.findControlledUsers(viewer);
+    if (!viewer.isSuperuser()
+        && admin.listSessions(true, controlsUser).stream()
+            .map(SessionInfo::activity)
+            .noneMatch(
+                activity ->
+                    activity.processId() == processId && controlsUser.test(activity.userId()))) {
+      throw new MuroException(
+          SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to signal PID " + processId);
+    }
+    logins.recordEvent(
+        terminates ? "console_terminate" : "console_cancel",
+        viewer,
+        Map.of("pid", Integer.toString(processId)));
+    return admin.signalSession(processId, terminates);
+  }
+
+  private static long parseFingerprint(String text) {
+    if (!text.matches("[0-9a-f]{16}")) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE, "fingerprint must be 16 hexadecimal digits");
+    }
+    return HexFormat.fromHexDigitsToLong(text);
+  }
+
+  private static <T> List<T> filterRows(
+      List<T> rows, Function<T, String> formatter, String filter) {
+    String lowerCaseFilter = filter.strip().toLowerCase(Locale.ROOT);
+    return lowerCaseFilter.isEmpty()
+        ? rows
+        : rows.stream()
+            .filter(row -> formatter.apply(row).toLowerCase(Locale.ROOT).contains(lowerCaseFilter))
+            .toList();
+  }
+
+  private static <T> Page<T> cutPage(List<T> rows, int offset, int maxRowCount) {
+    if (offset < 0) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE, "offset is " + offset + " but must not be negative");
+    }
+    return new Page<>(rows.stream().skip(offset).limit(maxRowCount).toList(), rows.size());
+  }
+}

@@ -1,0 +1,27 @@
+package dev.muro.server.status;
+
+import dev.muro.pgwire.engine.ClientSession;
+import dev.muro.txn.lock.HolderReport;
+import dev.muro.txn.protocol.TransactionId;
+import java.util.List;
+
+/**
+ * The sessions and lock holders of some nodes. A session's locks lie at the leaders of its rows, so
+ * only the report of all nodes relates the two.
+ */
+record SessionReport(
+    List<ClientSession.Activity> activities,
+    List<Owner> owners,
+    List<HolderReport> holders,
+    boolean isSignalled) {
+  /** The session {@code processId} runs {@code transaction}. */
+  record Owner(TransactionId transaction, int processId) {}
+
+  static SessionReport mergeReports(List<SessionReport> reports) {
+    return new SessionReport(
+        reports.stream().flatMap(report -> report.activities.stream()).toList(),
+        reports.stream().flatMap(report -> report.owners.stream()).toList(),
+        reports.stream().flatMap(report -> report.holders.stream()).toList(),
+        false);
+  }
+}

@@ -1,0 +1,69 @@
+/** @import {Move} from "./api.js" */
+/** @import {Column} from "./data-table.js" */
+/** @import {Severity} from "./dom.js" */
+import { callApi, getNowMillis } from "./api.js";
+import { renderPage } from "./data-table.js";
+import { createBadge, createCard, createElement, createNote } from "./dom.js";
+import { formatAge, formatBytes, formatConstant, formatMillis, formatNumber } from "./format.js";
+import { getListArguments } from "./route.js";
+
+/** @type {Record<string, Severity>} */
+const SEVERITIES = { RUNNING: "info", DONE: "good", FAILED: "critical", CANCELLED: "neutral" };
+
+/** @param {Move} move */
+function renderSubject({ subject, groupId }) {
+  if (!subject?.relationNames) {
+    return createNote(`Group ${groupId}`);
+  }
+  const names = subject.relationNames.replaceAll(",", ", ");
+  return [
+    createElement("div", { className: "clamped one-line", title: names }, names),
+    createElement("code", { className: "clamped note", title: subject.rowRanges }, subject.rowRanges),
+  ];
+}
+
+/** @type {Column<Move>[]} */
+const COLUMNS = [
+  {
+    title: "Move",
+    className: "label",
+    renderCell: (move) => [
+      `${move.id} · ${formatConstant(move.kind)}`,
+      createNote(`${formatAge(move.startMillis)} ago`),
+    ],
+  },
+  { title: "State", renderCell: (move) => createBadge(formatConstant(move.state), SEVERITIES[move.state]) },
+  { title: "Tables and keys", className: "text", renderCell: renderSubject },
+  {
+    title: "Reason",
+    className: "text",
+    renderCell: (move) => [
+      move.reason,
+      move.target && createNote(`Leader ${move.target.leader}; copies on ${move.target.copies.join(", ")}`),
+      createElement("div", "error", move.failure),
+    ],
+  },
+  { title: "Predicted gain", className: "number", renderCell: (move) => formatNumber(move.predictedGain) },
+  { title: "Realized gain", className: "number", renderCell: (move) => formatNumber(move.realizedGain) },
+  {
+    title: "Copied",
+    className: "number",
+    renderCell: (move) => [
+      formatBytes(move.copiedBytes),
+      createNote(`in ${formatMillis((move.endMillis ?? getNowMillis()) - move.startMillis)}`),
+    ],
+  },
+];
+
+export async function loadMoves() {
+  const page = await callApi("moves", getListArguments());
+  return () => [
+    createCard(
+      "Changes of the layout, newest first",
+      createNote(
+        "A gain is the fall of the cost model's score per second: as predicted, and under the traffic that followed the move. A group without moves has the nodes of the group that it was split from.",
+      ),
+      renderPage(COLUMNS, page, "Nothing has moved yet."),
+    ),
+  ];
+}

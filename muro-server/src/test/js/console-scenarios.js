@@ -1,0 +1,164 @@
+// Uses the console in a headless browser, against a cluster that ConsoleTest.java has prepared.
+// Arguments: the scenario, the console's URL, the name of the dead node, and that of the hot site.
+// The screenshots go to target/console.
+
+import assert from "node:assert/strict";
+import { mkdirSync } from "node:fs";
+import puppeteer from "puppeteer-core";
+
+const MAX_ELEMENT_COUNT = 2000;
+const OUTPUT_DIRECTORY = "target/console";
+
+const [scenario, url, deadNodeName, hotSiteName] = process.argv.slice(2);
+const executablePath = process.env.MURO_BROWSER ?? "";
+const browser = await puppeteer.launch(
+  /firefox/i.test(executablePath)
+    ? { executablePath, browser: "firefox" }
+    : {
+        executablePath,
+        args: [
+          "--disable-gpu",
+          "--disable-quic",
+          "--disable-component-update",
+          ...(process.getuid?.() === 0 ? ["--no-sandbox"] : []),
+        ],
+      },
+);
+const page = await browser.newPage();
+
+/** @type {unknown[]} */
+const failures = [];
+page.on("pageerror", (error) => failures.push(error));
+page.on("request", (request) => request.url().startsWith(url) || failures.push(request.url()));
+page.on("dialog", (dialog) => dialog.accept());
+
+/**
+ * Waits until an element of `selector` contains `text`, and optionally clicks it before a refresh replaces it.
+ *
+ * @param {string} selector
+ * @param {string} text
+ */
+async function waitForText(selector, text, clicks = false) {
+  await page
+    .waitForFunction(
+      (selector, text, clicks) => {
+        const element = [...document.querySelectorAll(selector)].find((each) =>
+          each.textContent?.includes(text),
+        );
+        if (clicks) {
+          element?.dispatchEvent(new MouseEvent("click", { bubbles: true }));
+        }
+        return element !== undefined;
+      },
+      { polling: 50 },
+      selector,
+      text,
+      clicks,
+    )
+    .catch(async () =>
+      assert.fail(
+        `no ${selector} contains "${text}" in:\n${await page.evaluate(() => document.body.textContent)}`,
+      ),
+    );
+}
+
+/** @type {(selector: string, text: string) => Promise<void>} */
+const clickText = (selector, text) => waitForText(selector, text, true);
+
+/** @param {string} name */
+async function checkPage(name) {
+  assert.equal(await page.$("main img"), null, "a user's text was parsed as HTML");
+  assert.doesNotMatch(await page.evaluate(() => document.body.textContent), /undefined|NaN|\[object/);
+  const elementCount = await page.evaluate(() => document.querySelectorAll("*").length);
+  assert.ok(elementCount < MAX_ELEMENT_COUNT, `${name} has ${elementCount} elements`);
+  await page.screenshot({ path: `${OUTPUT_DIRECTORY}/${scenario}-${name}.png` });
+}
+
+async function logIn() {
+  await page.goto(url);
+  await page.type("[name=user]", "muro");
+  await page.type("[name=password]", "secre");
+  await page.keyboard.press("Enter");
+  await waitForText(".alert", "password authentication failed");
+  await checkPage("login");
+  await page.keyboard.type("t");
+  await page.keyboard.press("Enter");
+}
+
+async function findDeadNode() {
+  await waitForText(".alert", `Node ${deadNodeName} does not answer`);
+  await checkPage("overview");
+  await clickText("nav a", "Nodes");
+  await waitForText("tbody tr:first-child", deadNodeName);
+  await waitForText("tbody tr:first-child", "no answer");
+  await checkPage("nodes");
+}
+
+async function runSmallClusterScenario() {
+  await clickText("nav a", "Tables");
+  await clickText("td a", "<img src=x>");
+  await waitForText("tbody tr:nth-child(2)", "id >= 10 AND id < 20");
+  await checkPage("fragments");
+  await clickText("tbody tr:nth-child(2) a", "Why here?");
+  await waitForText("td", "<img src=x>: id >= 10 AND id < 20");
+  await checkPage("moves");
+
+  await clickText("nav a", "Statements");
+  await clickText("td a", "max");
+  await waitForText(".plan", "<img src=x>");
+  await checkPage("plan");
+
+  await clickText("nav a", "Jobs");
+  await waitForText(".alert", "The last backup has every commit until");
+  await checkPage("jobs");
+
+  await clickText("nav a", "Sessions");
+  await waitForText(".alert", "is idle in transaction, and blocks");
+  await waitForText("tbody tr:nth-child(2)", "on <img src=x>");
+  await checkPage("sessions");
+  await clickText(".alert button", "Terminate");
+  await waitForText(".empty", "No session runs a statement");
+
+  await clickText("button", "Log out");
+  await waitForText("button", "Log in");
+}
+
+async function runLargeClusterScenario() {
+  await clickText(".pager a", "Next");
+  await waitForText(".pager", "51–100 of 1,000");
+
+  await clickText("nav a", "Overview");
+  await waitForText(".tile", `Hot site${hotSiteName}60%`);
+  await clickText(".site.hot", hotSiteName);
+  await waitForText("h2", `Links from ${hotSiteName}`);
+  await checkPage("links");
+
+  await clickText("nav a", "Tables");
+  await clickText("td a", "accounts");
+  await waitForText(".pager", "of 5,000");
+  await checkPage("fragments");
+  await page.type("[type=search]", ">= 4321000");
+  await waitForText("tbody tr:only-child", "id >= 4321000 AND id < 4322000");
+
+  await clickText("nav a", "Moves");
+  await waitForText("tbody tr:first-child", "reason 1999");
+  await checkPage("moves");
+
+  await clickText("nav a", "Sessions");
+  await waitForText(".alert", "Session 19999 of teller at s0-1 is active, and blocks 15000");
+  await checkPage("sessions");
+
+  await clickText("nav a", "Jobs");
+  await waitForText(".alert", "the system group is unavailable");
+}
+
+try {
+  mkdirSync(OUTPUT_DIRECTORY, { recursive: true });
+  await page.setViewport({ width: 1280, height: 900 });
+  await logIn();
+  await findDeadNode();
+  await (scenario === "large-cluster" ? runLargeClusterScenario() : runSmallClusterScenario());
+  assert.deepEqual(failures, [], "uncaught errors, or requests to other hosts");
+} finally {
+  await browser.close();
+}

@@ -1,0 +1,2 @@
+/** index.html loads the chart library as a classic script. */
+declare const uPlot: typeof import("uplot");
