@@ -319,7 +319,7 @@ public final class MuroNode implements AutoCloseable {
     ResourceControls controls =
         ResourceControls.create(metrics, MemoryLedger.createForHeap(), System::nanoTime);
     metrics.registerGauges(controls);
-    metrics.registerCacheGauges(store.getRowCache());
+    metrics.registerStoreGauges(store, directory.root());
     certificates.forEach(metrics::registerCertificate);
     nodeMetrics = metrics;
     Environment environment =

@@ -156,7 +156,7 @@ public final class HttpEndpoints implements AutoCloseable {
   }
 
   private String formatGauges(NodeStatus status) {
-    PrometheusMeterRegistry registry = new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+    PrometheusMeterRegistry registry = MetricHelp.createRegistry();
 
     Gauge.builder("muro.sessions", sessionCount::getAsInt).register(registry);
     Gauge.builder("muro.replicas", status::replicaCount).register(registry);

@@ -1,5 +1,7 @@
 package dev.muro.server.http;
 
+import java.nio.file.Path;
+import dev.muro.storage.rocks.RocksStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.IdlePolling;
@@ -16,6 +18,7 @@ import dev.muro.storage.cache.RowCache;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
@@ -41,7 +44,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
       DurationHistogram.BOUNDS_NANOS.stream().mapToDouble(Double::doubleValue).toArray();
 
   private final PrometheusMeterRegistry registry =
-      new PrometheusMeterRegistry(PrometheusConfig.DEFAULT);
+      MetricHelp.createRegistry();
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
   private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
   private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
@@ -120,7 +123,12 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
         .register(registry);
   }
 
-  public void registerCacheGauges(RowCache cache) {
+  /** Publishes the state of {@code store}, and of the file system of {@code dataDirectory}. */
+public void registerStoreGauges(RocksStore store, Path dataDirectory) {
+new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
+Gauge.builder("muro.store.memory.bytes", store::getMemoryUsageBytes).register(registry);
+Gauge.builder("muro.store.compaction.behind", () -> store.isCompactionBehind() ? 1 : 0).register(registry);
+RowCache cache = store.getRowCache();
     Gauge.builder("muro.resident.span.bytes", cache.getResidentSpans()::getResidentBytes)
         .register(registry);
     Gauge.builder("muro.resident.span.limit.bytes", cache.getResidentSpans()::getResidentLimitBytes)
