@@ -6,7 +6,6 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.protocol.ClientConnection;
 import dev.muro.pgwire.session.Session;
-import io.netty.util.NetUtil;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
@@ -19,7 +18,7 @@ record ConnectedSession(
 
   @Override
   public Activity getActivity() {
-    return session.getActivity(NetUtil.toAddressString(connection.getClientAddress()));
+    return session.getActivity(connection.getClientAddress().getHostAddress());
   }
 
   @Override
