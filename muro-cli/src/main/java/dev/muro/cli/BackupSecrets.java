@@ -3,6 +3,7 @@ package dev.muro.cli;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.SqlProbe;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.charset.StandardCharsets;
@@ -84,6 +85,7 @@ final class BackupSecrets {
     SQLException lastFailure = new SQLException("the cluster has no nodes");
     for (ClusterDescription.Node node : cluster.listNodes()) {
       try (Connection connection = SqlProbe.openConnection(cluster, node, Duration.ZERO);
+          Closeable _ = new AdminClient(cluster.openSession()).startProgressReport(name);
           PreparedStatement call =
               connection.prepareStatement(
                   "CALL muro." + name + "(?" + ", ?".repeat(values.size() - 1) + ")")) {

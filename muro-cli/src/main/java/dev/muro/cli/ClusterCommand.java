@@ -12,6 +12,7 @@ import picocli.CommandLine.Mixin;
       ClusterInitCommand.class,
       ClusterUpgradeCommand.class,
       ClusterStatusCommand.class,
+      ClusterHealthCommand.class,
       ClusterStopCommand.class,
       ClusterFaultCommand.class,
       ClusterAddNodeCommand.class,

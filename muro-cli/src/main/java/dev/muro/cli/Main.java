@@ -18,7 +18,8 @@ import picocli.CommandLine.ParseResult;
 
 /** The {@code muro} command. It exits with 0 on success, 1 on a failure and 2 on a usage error. */
 @Command(
-    name = "muro", versionProvider = VersionProvider.class,
+    name = "muro",
+    versionProvider = VersionProvider.class,
     description = "Muro Ledger, a distributed SQL database that places its own data.",
     subcommands = {
       DemoCommand.class,
@@ -40,9 +41,10 @@ public final class Main {
 
   @Mixin HelpOption help = new HelpOption();
 
-  @CommandLine.Option(names = "--version", versionHelp = true, description = "Print the version.") boolean versionRequested;
+  @CommandLine.Option(names = "--version", versionHelp = true, description = "Print the version.")
+  boolean versionRequested;
 
-private Main() {}
+  private Main() {}
 
   /** Runs the command and exits. */
   public static void main(String[] arguments) {

@@ -1,12 +1,15 @@
 package dev.muro.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.Objects.requireNonNull;
+
 import java.io.IOException;
 import java.io.InputStream;
-import static java.util.Objects.requireNonNull;
-import static java.nio.charset.StandardCharsets.UTF_8;
 import picocli.CommandLine.IVersionProvider;
 
-/** Answers {@code muro --version} from version.txt, after which bin/package also names the archive. */
+/**
+ * Answers {@code muro --version} from version.txt, after which bin/package also names the archive.
+ */
 final class VersionProvider implements IVersionProvider {
   @Override
   public String[] getVersion() throws IOException {

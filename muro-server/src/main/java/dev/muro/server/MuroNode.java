@@ -47,6 +47,7 @@ import dev.muro.server.membership.RedundancyCheck;
 import dev.muro.server.membership.RunningNode;
 import dev.muro.server.recovery.RecoveryService;
 import dev.muro.server.scrub.ScrubJob;
+import dev.muro.server.status.StatusOperations;
 import dev.muro.server.tls.CertificateMonitor;
 import dev.muro.server.tls.ServerCredentials;
 import dev.muro.storage.rocks.RocksStore;
@@ -353,6 +354,7 @@ public final class MuroNode implements AutoCloseable {
     gate.closePorts();
     SqlServices sql = startSqlServices(environment, topology, transport, data, columns);
     SqlEngine engine = new SqlEngine(sql.engine());
+    StatusOperations.registerOperations(operators, sql.admin());
     scheduleRefresh(
         "scrub schedule",
         new ScrubJob(

@@ -1,18 +1,18 @@
 package dev.muro.server;
 
-import java.nio.file.Files;
-import java.io.InputStream;
-import java.util.List;
-import java.nio.file.Path;
-import java.util.regex.Pattern;
-import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.sql.Connection;
+import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -137,12 +137,30 @@ class MonitoringViewTest extends ClusterTestBase {
         .isEqualTo(cluster.createConfig(3).nodes().get(3).site());
   }
 
-
-@Test
-void alertRulesUseOnlyPublishedMetricsWithHelpTexts() throws Exception {
-  String metrics;
-  try (InputStream input = URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/metrics").toURL().openStream()) { metrics = new String(input.readAllBytes(), UTF_8); }
-  List<String> names = Pattern.compile("\\b(muro|disk|process)_\\w+").matcher(Files.readString(Path.of("../deploy/prometheus-alerts.yml"))).results().map(match -> match.group().replace("_bucket", "")).toList();
-  assertThat(names).isNotEmpty().allSatisfy(name -> assertThat(metrics.lines().anyMatch(line -> line.matches("# HELP " + name + " +\\w.*"))).as(name).isTrue());
-}
+  @Test
+  void alertRulesUseOnlyPublishedMetricsWithHelpTexts() throws Exception {
+    String metrics;
+    try (InputStream input =
+        URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/metrics")
+            .toURL()
+            .openStream()) {
+      metrics = new String(input.readAllBytes(), UTF_8);
+    }
+    List<String> names =
+        Pattern.compile("\\b(muro|disk|process)_\\w+")
+            .matcher(Files.readString(Path.of("../deploy/prometheus-alerts.yml")))
+            .results()
+            .map(match -> match.group().replace("_bucket", ""))
+            .toList();
+    assertThat(names)
+        .isNotEmpty()
+        .allSatisfy(
+            name ->
+                assertThat(
+                        metrics
+                            .lines()
+                            .anyMatch(line -> line.matches("# HELP " + name + " +\\w.*")))
+                    .as(name)
+                    .isTrue());
+  }
 }

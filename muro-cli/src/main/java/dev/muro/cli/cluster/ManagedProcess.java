@@ -88,8 +88,8 @@ record ManagedProcess(String name, Path directory, String subcommand) {
       command.addAll(List.of("taskset", "-c", Files.readString(getCoresFile())));
     }
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
-// bin/muro has chosen a directory from which native libraries can be loaded.
-command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
+    // bin/muro has chosen a directory from which native libraries can be loaded.
+    command.add("-Djava.io.tmpdir=" + System.getProperty("java.io.tmpdir"));
     command.addAll(jvmOptions);
     command.add("-Djava.io.tmpdir=" + temporaryDirectory);
     command.add("@" + classPathArgumentFile);

@@ -1,14 +1,14 @@
 package dev.muro.server.http;
 
-import java.io.IOException;
-import java.io.InputStream;
 import io.micrometer.core.instrument.Meter;
+import io.micrometer.core.instrument.Tags;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
-import java.util.Properties;
+import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
-import io.micrometer.core.instrument.Tags;
+import java.util.Properties;
 
 /** Gives each metric its help text from metric-help.properties. */
 final class MetricHelp implements MeterFilter {
@@ -25,7 +25,9 @@ final class MetricHelp implements MeterFilter {
   @Override
   public Meter.Id map(Meter.Id id) {
     String text = TEXTS.getProperty(id.getName());
-    return text == null ? id : new Meter.Id(id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), text, id.getType());
+    return text == null
+        ? id
+        : new Meter.Id(id.getName(), Tags.of(id.getTags()), id.getBaseUnit(), text, id.getType());
   }
 
   private static Properties loadTexts() {

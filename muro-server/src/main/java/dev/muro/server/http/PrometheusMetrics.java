@@ -1,7 +1,5 @@
 package dev.muro.server.http;
 
-import java.nio.file.Path;
-import dev.muro.storage.rocks.RocksStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.IdlePolling;
@@ -15,22 +13,23 @@ import dev.muro.common.resource.ResourceControls;
 import dev.muro.common.resource.Timing;
 import dev.muro.server.tls.CertificateMonitor;
 import dev.muro.storage.cache.RowCache;
+import dev.muro.storage.rocks.RocksStore;
 import io.micrometer.core.instrument.Counter;
 import io.micrometer.core.instrument.FunctionCounter;
 import io.micrometer.core.instrument.Gauge;
-import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.Meter;
 import io.micrometer.core.instrument.Timer;
 import io.micrometer.core.instrument.binder.jvm.JvmGcMetrics;
 import io.micrometer.core.instrument.binder.jvm.JvmMemoryMetrics;
+import io.micrometer.core.instrument.binder.system.DiskSpaceMetrics;
 import io.micrometer.core.instrument.binder.system.FileDescriptorMetrics;
 import io.micrometer.core.instrument.binder.system.ProcessorMetrics;
 import io.micrometer.core.instrument.config.MeterFilter;
 import io.micrometer.core.instrument.distribution.CountAtBucket;
 import io.micrometer.core.instrument.distribution.DistributionStatisticConfig;
 import io.micrometer.core.instrument.distribution.HistogramSnapshot;
-import io.micrometer.prometheusmetrics.PrometheusConfig;
 import io.micrometer.prometheusmetrics.PrometheusMeterRegistry;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.List;
@@ -43,8 +42,7 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   private static final double[] BUCKET_BOUNDS_NANOS =
       DurationHistogram.BOUNDS_NANOS.stream().mapToDouble(Double::doubleValue).toArray();
 
-  private final PrometheusMeterRegistry registry =
-      MetricHelp.createRegistry();
+  private final PrometheusMeterRegistry registry = MetricHelp.createRegistry();
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
   private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
   private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
@@ -124,11 +122,12 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   }
 
   /** Publishes the state of {@code store}, and of the file system of {@code dataDirectory}. */
-public void registerStoreGauges(RocksStore store, Path dataDirectory) {
-new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
-Gauge.builder("muro.store.memory.bytes", store::getMemoryUsageBytes).register(registry);
-Gauge.builder("muro.store.compaction.behind", () -> store.isCompactionBehind() ? 1 : 0).register(registry);
-RowCache cache = store.getRowCache();
+  public void registerStoreGauges(RocksStore store, Path dataDirectory) {
+    new DiskSpaceMetrics(dataDirectory.toFile()).bindTo(registry);
+    Gauge.builder("muro.store.memory.bytes", store::getMemoryUsageBytes).register(registry);
+    Gauge.builder("muro.store.compaction.behind", () -> store.isCompactionBehind() ? 1 : 0)
+        .register(registry);
+    RowCache cache = store.getRowCache();
     Gauge.builder("muro.resident.span.bytes", cache.getResidentSpans()::getResidentBytes)
         .register(registry);
     Gauge.builder("muro.resident.span.limit.bytes", cache.getResidentSpans()::getResidentLimitBytes)
