@@ -182,7 +182,7 @@ public record SqlServices(
             resources.auditLog(),
             cluster,
             views.listViews());
-    batches.complete(BatchService.start(engine, data.jobs(), executor));
+    batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
     return new SqlServices(engine, cluster, refreshTasks);
   }
 }

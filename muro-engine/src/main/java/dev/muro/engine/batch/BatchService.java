@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
+import dev.muro.common.Environment;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -32,7 +33,8 @@ public final class BatchService implements JobType {
   private final ChunkStore store;
   private final SpanPass<ChunkWorker.Request, ChunkWorker.Result> pass;
 
-  private BatchService(EngineServices services, JobService jobs, Executor executor) {
+  private BatchService(
+      Environment environment, EngineServices services, JobService jobs, Executor executor) {
     this.services = services;
     this.jobs = jobs;
     store = new ChunkStore(services.client().withoutSampling());
@@ -41,12 +43,13 @@ public final class BatchService implements JobType {
             KIND,
             Codec.of(ChunkWorker.Request.class),
             Codec.of(ChunkWorker.Result.class),
-            new ChunkWorker(services, store, executor));
+            new ChunkWorker(environment, services, store, executor));
   }
 
   /** Lets this node own batches and apply their chunks, on threads of {@code executor}. */
-  public static BatchService start(EngineServices services, JobService jobs, Executor executor) {
-    BatchService service = new BatchService(services, jobs, executor);
+  public static BatchService start(
+      Environment environment, EngineServices services, JobService jobs, Executor executor) {
+    BatchService service = new BatchService(environment, services, jobs, executor);
     jobs.registerType(KIND, service);
     return service;
   }

@@ -2,7 +2,9 @@ package dev.muro.engine.batch;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
+import dev.muro.common.Environment;
 import dev.muro.common.Futures;
+import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -10,6 +12,7 @@ import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.transaction.ReadWriteTransaction;
 import dev.muro.jobs.SpanPass;
+import dev.muro.jobs.Timers;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
@@ -20,8 +23,10 @@ import dev.muro.types.RowCodec;
 import dev.muro.types.SqlType;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
@@ -29,13 +34,13 @@ import java.util.concurrent.Executor;
  * Applies the chunks whose anchors this node leads. A chunk's transaction deletes the chunk, so no
  * repeated request, former leader or unknown commit can apply it twice. Thread-safe.
  */
-record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
-    implements SpanPass.Worker<ChunkWorker.Request, ChunkWorker.Result> {
-  private static final Duration STEP_DURATION = Duration.ofSeconds(1);
+final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWorker.Result> {
+  private static final Duration STEP_DURATION = Duration.ofSeconds(2);
   private static final int MAX_STEP_CHUNKS = 128;
+  private static final int MAX_PACER_COUNT = 64;
 
   /** One chunk executes while the others wait for their wide-area round trips. */
-  private static final int MAX_CONCURRENT_CHUNKS = 8;
+  private static final int MAX_CONCURRENT_CHUNKS = 16;
 
   /** Further attempts follow in a later step. */
   private static final int MAX_ATTEMPT_COUNT = 10;
@@ -48,6 +53,35 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
 
   record Result(long chunkCount) {}
 
+  private record PacerKey(Bytes chunkPrefix, GroupId group) {}
+
+  private final Environment environment;
+  private final EngineServices services;
+  private final ChunkStore store;
+  private final Executor executor;
+
+  /** In the order of their last use. Guarded by this. */
+  private final SequencedMap<PacerKey, ChunkPacer> pacers = new LinkedHashMap<>();
+
+  ChunkWorker(
+      Environment environment, EngineServices services, ChunkStore store, Executor executor) {
+    this.environment = environment;
+    this.services = services;
+    this.store = store;
+    this.executor = executor;
+  }
+
+  private synchronized ChunkPacer getPacer(Bytes chunkPrefix, Bytes anchor) {
+    PacerKey key =
+        new PacerKey(chunkPrefix, services.directory().getLayout().locateKey(anchor).getGroupId());
+    ChunkPacer pacer = pacers.getOrDefault(key, new ChunkPacer());
+    pacers.putLast(key, pacer);
+    if (pacers.size() > MAX_PACER_COUNT) {
+      pacers.pollFirstEntry();
+    }
+    return pacer;
+  }
+
   @Override
   public SpanPass.Step<Result> processPrefix(Request request, Span anchors) {
     Bytes prefix = request.chunkPrefix();
@@ -56,7 +90,10 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
             new Span(prefix.concat(anchors.start()), prefix.concat(anchors.end())),
             MAX_STEP_CHUNKS);
     Bytes nextKey = page.resumeSpan() == null ? null : page.resumeSpan().start();
-    int appliedCount = page.rows().isEmpty() ? 0 : applyFirstChunks(request, page.rows());
+    int appliedCount =
+        page.rows().isEmpty()
+            ? 0
+            : applyFirstChunks(request, page.rows(), getPacer(prefix, anchors.start()));
     if (appliedCount < page.rows().size()) {
       nextKey = page.rows().get(appliedCount).key();
     }
@@ -71,7 +108,7 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
    * Returns how many of {@code chunks} it has applied. No chunk is running when it returns or
    * throws.
    */
-  private int applyFirstChunks(Request request, List<KeyValue> chunks) {
+  private int applyFirstChunks(Request request, List<KeyValue> chunks, ChunkPacer pacer) {
     Settings settings = Settings.createDefaults(request.settings());
     CompiledStatement statement =
         BatchStatements.prepareStatement(
@@ -80,9 +117,12 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
     List<CompletableFuture<Void>> runs = new ArrayList<>();
     try {
       for (KeyValue chunk : chunks) {
+        if (!runs.isEmpty()) {
+          Timers.sleepFor(environment, Duration.ofNanos(pacer.getIntervalNanos()));
+        }
         runs.add(
             CompletableFuture.runAsync(
-                () -> applyChunk(statement, settings, chunk.key()), executor));
+                () -> applyChunk(statement, settings, chunk.key(), pacer), executor));
         if (runs.size() >= MAX_CONCURRENT_CHUNKS) {
           Futures.await(runs.get(runs.size() - MAX_CONCURRENT_CHUNKS));
         }
@@ -97,7 +137,8 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
     return runs.size();
   }
 
-  private void applyChunk(CompiledStatement statement, Settings settings, Bytes key) {
+  private void applyChunk(
+      CompiledStatement statement, Settings settings, Bytes key, ChunkPacer pacer) {
     ReadWriteTransaction transaction = null;
     for (int attemptCount = 1; ; attemptCount++) {
       transaction =
@@ -106,7 +147,10 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
               new TransactionOptions(
                   false, false, true, attemptCount == 1, Duration.ZERO, transaction));
       try {
-        runAttempt(transaction, statement, settings, key);
+        executeChunk(transaction, statement, settings, key);
+        long startNanos = services.clock().getMonotonicNanos();
+        transaction.commit();
+        pacer.recordCommit(services.clock().getMonotonicNanos() - startNanos);
         return;
       } catch (MuroException e) {
         if (e.getSqlState() == SqlState.LOCK_NOT_AVAILABLE) {
@@ -122,7 +166,7 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
     }
   }
 
-  private void runAttempt(
+  private void executeChunk(
       ReadWriteTransaction transaction, CompiledStatement statement, Settings settings, Bytes key) {
     try {
       Bytes chunk =
@@ -143,6 +187,5 @@ record ChunkWorker(EngineServices services, ChunkStore store, Executor executor)
       transaction.rollback();
       throw e;
     }
-    transaction.commit();
   }
 }
