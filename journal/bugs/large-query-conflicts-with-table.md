@@ -1,4 +1,4 @@
-# A large query before the first write conflicted with its whole table (partly open)
+# A large query before the first write conflicted with its whole table
 
 - **Found by:** the tester of the validation in steps.
 - **Symptom:** a sum over 50,000 keys, an insert outside that range by another session, and a write got 40001 in 10 of 10
@@ -10,7 +10,6 @@
 - **Rejected:** running the gateway's plan in the first place, which would slow down transactions that never write.
 - **Cost:** the first write reads those ranges again, for at most 10 s by the planner's estimate. A tester showed that this
   could exceed `statement_timeout`, so the replays also end after a quarter of that.
-- **Open:** a query whose gateway plan scans the table conflicts with every row of it, as a small query does. Leaders validate key
-  ranges and cannot evaluate a filter.
-- **Tests:** `AnalyticReadSetTest`, which also checks phantoms and changed rows for each query, and has the open case as an expected failure.
+- **Scans** are now [validated by their filters](../filtered-validation.md).
+- **Tests:** `AnalyticReadSetTest`, which also checks phantoms and changed rows for each query.
   `PlainBeginTest.distributedQueryConflictsOnlyWithItsRange`.

@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.table.delta.ScanFilter;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -121,7 +122,7 @@ public final class AnalyticReads {
       replays.remove();
     }
     openPlans.forEach(plan -> plan.getReadSpans().forEach(recorder::addSpan));
-    var _ = Futures.await(transaction.shareSnapshot(recorder.listSpans()));
+    var _ = Futures.await(transaction.shareSnapshot(recorder.listSpans(), recorder.listFilteredSpans()));
     pendingTransaction = null;
   }
 
@@ -147,10 +148,14 @@ public final class AnalyticReads {
           && tryAddReplay(
               new Replay(plan, removeFilter(seek), evaluation, keySpaces),
               operator.cost().responseSeconds()))) {
-        keySpaces.forEach(recorder::addSpan);
-      }
-    }
-  }
+Bytes filter = keySpaces.size() == 1 ? encodeFilter(operator.node(), plan, evaluation) : null;
+keySpaces.forEach(span -> recorder.addScan(span, filter)); } } }
+
+/** Returns the filter of {@code node}, if it has one that needs neither an outer row nor the session. */
+private static @Nullable Bytes encodeFilter(PlanNode node, StatementPlan plan, Bytes evaluation) {
+ScanFilter filter = node instanceof PlanNode.IndexSeek seek && !needsOuterContext(seek.read().filter(), plan) ? ScanFilter.compile(seek.read().table(), seek.access().index(), seek.read().filter()) : null;
+return filter == null ? null : filter.encode(EvaluationContext.decode(evaluation));
+}
 
   private boolean tryAddReplay(Replay replay, double estimatedSeconds) {
     if (replays.size() == MAX_REPLAY_COUNT
@@ -175,14 +180,10 @@ public final class AnalyticReads {
             .toList();
     return !values.isEmpty()
         && values.stream()
-            .noneMatch(
-                value ->
-                    Expressions.containsNode(
-                        value,
-                        node ->
-                            (node instanceof Expression.Parameter(int index, _) && index < 0)
-                                || (node instanceof Expression.Call
-                                    && plan.getEffects().needsGateway())));
+            .noneMatch(value -> needsOuterContext(value, plan)); }
+
+private static boolean needsOuterContext(Expression value, StatementPlan plan) {
+return Expressions.containsNode(value, node -> (node instanceof Expression.Parameter(int index, _) && index < 0) || (node instanceof Expression.Call && plan.getEffects().needsGateway()));
   }
 
   private static PlanNode removeFilter(PlanNode.IndexSeek seek) {

@@ -1,5 +1,8 @@
 package dev.muro.planner;
 
+import org.jspecify.annotations.Nullable;
+import dev.muro.txn.api.FilteredSpan;
+import java.util.LinkedHashMap;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
@@ -20,7 +23,7 @@ final class ReadSpanRecorder {
   /** Beyond this size, a key space that is read again gets one span that covers its reads. */
   private static final long MAX_SIZE_BYTES = 1 << 20;
 
-  private static final int SPAN_OVERHEAD_BYTES = 8;
+  private static final int SPAN_OVERHEAD_BYTES = 8; private static final int MAX_FILTER_COUNT = 64;
 
   /** The reads of one key space. After an overflow, only {@link #coveringSpan} is kept. */
   private static final class KeySpaceReads {
@@ -37,7 +40,20 @@ final class ReadSpanRecorder {
   private final Map<Integer, KeySpaceReads> readsByKeySpace = new TreeMap<>();
   private long sizeBytes;
 
-  /** Adds {@code span}, which lies within one key space. */
+  /** By key space and filter, one span that covers the scans with that filter. */
+private final Map<Map.Entry<Integer, Bytes>, Span> filteredSpans = new LinkedHashMap<>();
+
+/** Adds the rows of {@code span} that pass {@code filter}, or all if that is null. */
+synchronized void addScan(Span span, @Nullable Bytes filter) {
+if (filter == null || span.isEmpty() || filteredSpans.size() >= MAX_FILTER_COUNT) { addSpan(span); } else {
+filteredSpans.merge(Map.entry(StorageKeys.getKeySpaceId(span.start()), filter), span, ReadSpanRecorder::coverSpans); }
+}
+
+synchronized List<FilteredSpan> listFilteredSpans() { return filteredSpans.entrySet().stream().map(entry -> new FilteredSpan(entry.getValue(), entry.getKey().getValue())).toList(); }
+
+private static Span coverSpans(Span first, Span second) { return new Span(Bytes.min(first.start(), second.start()), Bytes.max(first.end(), second.end())); }
+
+/** Adds {@code span}, which lies within one key space. */
   synchronized void addSpan(Span span) {
     if (span.isEmpty()) {
       return;
@@ -45,10 +61,7 @@ final class ReadSpanRecorder {
     KeySpaceReads reads =
         readsByKeySpace.computeIfAbsent(
             StorageKeys.getKeySpaceId(span.start()), _ -> new KeySpaceReads(span));
-    reads.coveringSpan =
-        new Span(
-            Bytes.min(reads.coveringSpan.start(), span.start()),
-            Bytes.max(reads.coveringSpan.end(), span.end()));
+    reads.coveringSpan = coverSpans(reads.coveringSpan, span);
     if (!reads.hasOverflowed && reads.spans.add(span)) {
       int spanBytes = SPAN_OVERHEAD_BYTES + span.start().length() + span.end().length();
       reads.sizeBytes += spanBytes;
@@ -82,7 +95,8 @@ final class ReadSpanRecorder {
             .thenApply(
                 results -> {
                   for (int index = 0; index < requests.size(); index++) {
-                    addSpan(requests.get(index).getReadSpan(results.get(index)));
+                    ReadRequest request = requests.get(index);
+addScan(request.getReadSpan(results.get(index)), request instanceof ReadRequest.Scan scan ? scan.filter() : null);
                   }
                   return results;
                 });

@@ -129,7 +129,6 @@ class AnalyticReadSetTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "large-query-conflicts-with-table", message = "could not serialize")
   void scanConflictsOnlyWithTheRowsOfItsFilter() throws SQLException {
     String query = "SELECT sum(amount) FROM postings WHERE owner = 3";
     List<String> rows = executeSql("BEGIN", query);

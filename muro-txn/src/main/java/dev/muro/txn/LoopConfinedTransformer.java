@@ -35,7 +35,9 @@ record LoopConfinedTransformer(ValueTransformer delegate, EventLoop loop)
     return delegate.addGuard(operation, guard);
   }
 
-  private ValueTransformer getCheckedDelegate() {
+  @Override public boolean mayMatch(Bytes value, Bytes filter) { return getCheckedDelegate().mayMatch(value, filter); }
+
+private ValueTransformer getCheckedDelegate() {
     Invariants.check(loop.isInLoop(), "the value transformer was called outside the node loop");
     return delegate;
   }

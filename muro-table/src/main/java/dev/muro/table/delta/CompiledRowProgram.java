@@ -162,7 +162,10 @@ final class CompiledRowProgram {
     return nonConvexColumns;
   }
 
-  private boolean matchesRow(@Nullable Object[] row, EvaluationContext arguments) {
+  /** Returns whether the filter is true for {@code row}, or fails. */
+boolean mayMatchRow(@Nullable Object[] row, EvaluationContext arguments) { try { return filter.isTrue(row, arguments); } catch (MuroException _) { return true; } }
+
+private boolean matchesRow(@Nullable Object[] row, EvaluationContext arguments) {
     try {
       return filter.isTrue(row, arguments);
     } catch (MuroException _) {

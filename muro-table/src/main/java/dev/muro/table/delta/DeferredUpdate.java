@@ -374,7 +374,7 @@ public final class DeferredUpdate {
   }
 
   /** Moves each largest row-independent subexpression to {@code arguments}. */
-  private static Expression extractArguments(Expression expression, List<Expression> arguments) {
+  static Expression extractArguments(Expression expression, List<Expression> arguments) {
     if (expression instanceof Expression.Constant) {
       return expression;
     }
@@ -385,7 +385,7 @@ public final class DeferredUpdate {
     return Expressions.mapChildren(expression, child -> extractArguments(child, arguments));
   }
 
-  private static boolean isCheap(Expression expression) {
+  static boolean isCheap(Expression expression) {
     return switch (expression) {
       case Expression.Parameter _ -> true;
       case Expression.Call call when !CHEAP_OPERATORS.contains(call.getName()) -> false;

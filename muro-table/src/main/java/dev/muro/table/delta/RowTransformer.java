@@ -61,7 +61,12 @@ public final class RowTransformer implements ValueTransformer {
     return new RowEscrow(this::decodeOperation);
   }
 
-  private RowOperation decodeOperation(Bytes operation) {
+  @Override public boolean mayMatch(Bytes value, Bytes filter) {
+RowOperation decoded = decodeOperation(filter);
+return value.isEmpty() || decoded.program().mayMatchRow(decoded.program().decodeRow(value), decoded.arguments());
+}
+
+private RowOperation decodeOperation(Bytes operation) {
     if (programs.size() >= MAX_CACHED_PROGRAMS) {
       programs.clear();
     }

@@ -1,5 +1,6 @@
 package dev.muro.table.read;
 
+import java.util.function.Supplier;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
@@ -60,7 +61,7 @@ public final class TableCursor {
   private static final int PAGE_ROWS = 1024;
 
   private final TableReader reader;
-  private final TableScan scan;
+  private final TableScan scan; private Supplier<@Nullable Bytes> filterSource = () -> null;
   private List<Pending> pending;
   private List<Match> readyMatches;
   private int maxRoundFactor = 1;
@@ -258,10 +259,13 @@ public final class TableCursor {
             range.isPoint()
                 ? new ReadRequest.Get(range.span().start())
                 : new ReadRequest.Scan(
-                    range.span(), scan.reverse(), maxRows, maxBytes, rowKeySpaceId));
+                    range.span(), scan.reverse(), maxRows, maxBytes, rowKeySpaceId, filterSource.get()));
       }
       requestEnds[position] = requests.size();
     }
     return requests;
   }
+
+/** Sets the source of each scan's {@link ReadRequest.Scan#filter}. */
+public void setFilterSource(Supplier<@Nullable Bytes> source) { filterSource = source; }
 }

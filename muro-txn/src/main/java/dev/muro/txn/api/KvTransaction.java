@@ -1,5 +1,6 @@
 package dev.muro.txn.api;
 
+import java.util.stream.Stream;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.time.Duration;
@@ -223,6 +224,11 @@ public interface KvTransaction extends LockingReader {
   default CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
     throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
   }
+
+/** As above, and also counts {@code filteredSpans} as read. */
+default CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans, List<FilteredSpan> filteredSpans) {
+return shareSnapshot(Stream.concat(spans.stream(), filteredSpans.stream().map(FilteredSpan::span)).toList());
+}
 
   /**
    * Reads {@code key} at its leader without a lock or this transaction's writes. It proves nothing.

@@ -1,5 +1,6 @@
 package dev.muro.txn.api;
 
+import org.jspecify.annotations.Nullable;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 
@@ -44,8 +45,9 @@ public sealed interface ReadRequest {
    *
    * @param rowKeySpaceId the key space in which the caller will next read each value as a suffix,
    *     or {@link #NO_ROWS}. A snapshot may fetch those rows in the same round
+ * @param filter if not null, the caller ignores the values that {@link ValueTransformer#mayMatch} rejects, so a change among those does not invalidate the read. They are still returned
    */
-  record Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId)
+  record Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId, @Nullable Bytes filter)
       implements ReadRequest {
     public static final int NO_ROWS = 0;
 
@@ -57,7 +59,10 @@ public sealed interface ReadRequest {
       this(span, reverse, maxRows, maxBytes, NO_ROWS);
     }
 
-    /** Rejects limits that would allow no progress. */
+    /** Creates a scan without a filter. */
+public Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId) { this(span, reverse, maxRows, maxBytes, rowKeySpaceId, null); }
+
+/** Rejects limits that would allow no progress. */
     public Scan {
       if (maxRows < 1 || maxBytes < 1) {
         throw new IllegalArgumentException(
@@ -67,7 +72,7 @@ public sealed interface ReadRequest {
 
     /** Returns this scan with its span replaced, typically by a resume span. */
     public Scan withSpan(Span newSpan) {
-      return new Scan(newSpan, reverse, maxRows, maxBytes, rowKeySpaceId);
+      return new Scan(newSpan, reverse, maxRows, maxBytes, rowKeySpaceId, filter);
     }
   }
 }

@@ -18,7 +18,10 @@ public interface ValueTransformer {
   /** Returns the part of {@code delta} that {@link #applyDelta} needs. */
   Bytes stripConditions(Bytes delta);
 
-  /** Returns an escrow without pending deltas. */
+  /** Returns false only if the {@link ReadRequest.Scan#filter} rejects {@code value}. */
+default boolean mayMatch(Bytes value, Bytes filter) { return true; }
+
+/** Returns an escrow without pending deltas. */
   Escrow createEscrow();
 
   /** Returns {@code operation} with the condition of {@code guard}, an empty delta. Thread-safe. */

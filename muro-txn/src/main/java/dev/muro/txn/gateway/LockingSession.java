@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.api.FilteredSpan;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -144,8 +145,8 @@ final class LockingSession {
     operationReadCount = readSet.getReadCount();
   }
 
-  CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
-    return enqueueRead(() -> snapshot.share(spans));
+  CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans, List<FilteredSpan> filteredSpans) {
+    return enqueueRead(() -> snapshot.share(spans, filteredSpans));
   }
 
   CompletableFuture<KvSnapshot> openUnvalidatedSnapshot(List<Span> spans) {

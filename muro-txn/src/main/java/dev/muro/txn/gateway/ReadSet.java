@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.api.FilteredSpan;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
@@ -37,7 +38,12 @@ final class ReadSet {
   /** Half of what one step of a leader's validation scans. */
   private static final long LARGE_SCAN_BYTES = 4 << 20;
 
-  private final GatewayContext gateway;
+  /** What a read depends on: the values of {@code range} that pass {@code filter}, or all. */
+record ReadRange(KeyRange range, @Nullable Bytes filter) {
+long computeSizeBytes() { return ReadSet.computeSizeBytes(range) + (filter == null ? 0 : filter.length()); }
+}
+
+private final GatewayContext gateway;
   private final List<ObservedRead> reads = new ArrayList<>();
 
   /** The stamps of the reads that saw unapplied writes and are not confirmed yet. */
@@ -53,7 +59,7 @@ final class ReadSet {
   private CompletableFuture<Void> lastValidation = CompletableFuture.completedFuture(null);
 
   /** The spans that were read from the snapshot. A long reader repeats them. */
-  private final Set<KeyRange> snapshotRanges = new HashSet<>();
+  private final Set<ReadRange> snapshotRanges = new HashSet<>();
 
   /** The indexes in {@link #reads} of the exclusive requests that have returned a row. */
   private final BitSet rowLockIndexes = new BitSet(0);
@@ -85,17 +91,17 @@ final class ReadSet {
         index >= 0;
         index = rowLockIndexes.previousSetBit(index - 1)) {
       ObservedRead read = reads.get(index);
-      reads.set(index, new ObservedRead(read.range(), read.stamp(), true));
+      reads.set(index, new ObservedRead(read.range(), read.stamp(), true, read.filter()));
     }
     return reads;
   }
 
   void discardReads(int retainedCount) {
     while (reads.size() > retainedCount) {
-      KeyRange range = reads.removeLast().range();
+      ObservedRead read = reads.removeLast(); ReadRange range = new ReadRange(read.range(), read.filter());
       rowLockIndexes.clear(reads.size());
       snapshotRanges.remove(range);
-      sizeBytes -= computeSizeBytes(range);
+      sizeBytes -= range.computeSizeBytes();
     }
     readCount = reads.size();
   }
@@ -154,11 +160,12 @@ final class ReadSet {
   }
 
   /** Like {@link #recordSnapshotRead}, for spans whose size is unknown. */
-  void recordSnapshotSpans(List<Span> spans, long timestamp) {
-    List<KeyRange> ranges = new ArrayList<>(spans.size());
+  void recordSnapshotSpans(List<Span> spans, List<FilteredSpan> filteredSpans, long timestamp) { List<ReadRange> ranges = new ArrayList<>(spans.size());
+filteredSpans.forEach(filtered -> ranges.add(new ReadRange(KeyRange.ofSpan(filtered.span()), filtered.filter())));
+scannedBytes += filteredSpans.size() * LARGE_SCAN_BYTES;
     for (Span span : spans) {
       boolean isKey = span.equals(Span.ofKey(span.start()));
-      ranges.add(isKey ? KeyRange.ofKey(span.start()) : KeyRange.ofSpan(span));
+      ranges.add(new ReadRange(isKey ? KeyRange.ofKey(span.start()) : KeyRange.ofSpan(span), null));
       scannedBytes += isKey ? 0 : LARGE_SCAN_BYTES;
     }
     recordSnapshotRead(ranges, timestamp);
@@ -169,7 +176,7 @@ final class ReadSet {
     recordRows(
         request.coveringSpans().isEmpty()
             ? listReadRanges(request.reads(), rows.results())
-            : KeyRange.ofSpans(request.coveringSpans()),
+            : KeyRange.ofSpans(request.coveringSpans()).stream().map(range -> new ReadRange(range, null)).toList(),
         rows);
     if (request.mode() != Request.LockedRead.Mode.SHARED) {
       for (ReadResult result : rows.results()) {
@@ -182,7 +189,7 @@ final class ReadSet {
   }
 
   /** Records that {@code rows} is the content of {@code ranges}. */
-  void recordRows(List<KeyRange> ranges, Response.LockedRows rows) {
+  void recordRows(List<ReadRange> ranges, Response.LockedRows rows) {
     if (rows.stamp().dependencyIndex() != 0) {
       dependencies.add(rows.stamp());
     }
@@ -191,13 +198,13 @@ final class ReadSet {
   }
 
   /** Records reads at the transaction's snapshot. Too many are replaced by their key spaces. */
-  void recordSnapshotRead(List<KeyRange> ranges, long timestamp) {
+  void recordSnapshotRead(List<ReadRange> ranges, long timestamp) {
     ReadStamp stamp = ReadStamp.ofSnapshotRead(timestamp);
     validity.recordRead(stamp, 0, timestamp);
     boolean isLarge = sizeBytes > MAX_SIZE_BYTES / 4;
     addRanges(
         ranges.stream()
-            .map(range -> isLarge ? coverKeySpace(range) : range)
+            .map(range -> isLarge ? new ReadRange(coverKeySpace(range.range()), null) : range)
             .filter(snapshotRanges::add)
             .toList(),
         stamp);
@@ -209,26 +216,19 @@ final class ReadSet {
   }
 
   /** Returns the parts of {@code requests} that lie outside the resume spans of {@code results}. */
-  static List<KeyRange> listReadRanges(List<ReadRequest> requests, List<ReadResult> results) {
-    List<KeyRange> ranges = new ArrayList<>(requests.size());
-    for (int index = 0; index < requests.size(); index++) {
-      ReadResult result = results.get(index);
-      if (result.resumeSpan() != null && requests.get(index) instanceof ReadRequest.Scan scan) {
-        Span span = scan.getReadSpan(result);
-        if (!span.isEmpty()) {
-          ranges.add(KeyRange.ofSpan(span));
-        }
-      } else {
-        ranges.add(KeyRange.ofRead(requests.get(index)));
-      }
-    }
-    return ranges;
+  static List<ReadRange> listReadRanges(List<ReadRequest> requests, List<ReadResult> results) {
+    List<ReadRange> ranges = new ArrayList<>(requests.size());
+for (int index = 0; index < requests.size(); index++) {
+ReadResult result = results.get(index);
+ReadRequest request = requests.get(index);
+if (result.resumeSpan() != null && request instanceof ReadRequest.Scan scan) {
+Span span = scan.getReadSpan(result);
+if (!span.isEmpty()) { ranges.add(new ReadRange(KeyRange.ofSpan(span), scan.filter())); }
+} else { ranges.add(new ReadRange(KeyRange.ofRead(request), request instanceof ReadRequest.Scan scan ? scan.filter() : null)); } }
+return ranges;
   }
 
-  private void addRanges(List<KeyRange> ranges, ReadStamp stamp) {
-    long newSizeBytes = sizeBytes;
-    for (KeyRange range : ranges) {
-      newSizeBytes += computeSizeBytes(range);
+  private void addRanges(List<ReadRange> ranges, ReadStamp stamp) { long newSizeBytes = sizeBytes; for (ReadRange range : ranges) { newSizeBytes += range.computeSizeBytes();
     }
     if (newSizeBytes > MAX_SIZE_BYTES) {
       // The caller gets no row, and can continue from a savepoint.
@@ -239,8 +239,7 @@ final class ReadSet {
           "the transaction's read locks exceed the limit of " + MAX_SIZE_BYTES + " bytes");
     }
     sizeBytes = newSizeBytes;
-    for (KeyRange range : ranges) {
-      reads.add(new ObservedRead(range, stamp));
+    for (ReadRange range : ranges) { reads.add(new ObservedRead(range.range(), stamp, false, range.filter()));
       speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;
     }
     readCount = reads.size();
@@ -301,7 +300,7 @@ final class ReadSet {
             0,
             stamp.speculative());
     reads.replaceAll(
-        read -> read.stamp().equals(stamp) ? new ObservedRead(read.range(), replicated) : read);
+        read -> read.stamp().equals(stamp) ? new ObservedRead(read.range(), replicated, false, read.filter()) : read);
   }
 
   private void updateConfirmed() {

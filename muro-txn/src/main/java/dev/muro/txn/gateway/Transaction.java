@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.api.FilteredSpan;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
@@ -448,11 +449,13 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
+  public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) { return shareSnapshot(spans, List.of()); }
+
+@Override public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans, List<FilteredSpan> filteredSpans) {
     started = true;
     return ended.get()
         ? CompletableFuture.failedFuture(LockingSession.createCancellation())
-        : submitRead(() -> session.shareSnapshot(spans));
+        : submitRead(() -> session.shareSnapshot(spans, filteredSpans));
   }
 
   @Override

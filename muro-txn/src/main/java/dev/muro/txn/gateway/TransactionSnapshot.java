@@ -1,5 +1,6 @@
 package dev.muro.txn.gateway;
 
+import dev.muro.txn.api.FilteredSpan;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.txn.api.GroupUnavailableException;
@@ -64,11 +65,11 @@ final class TransactionSnapshot {
   }
 
   /** Returns the snapshot for any reads within {@code spans}. */
-  CompletableFuture<KvSnapshot> share(List<Span> spans) {
+  CompletableFuture<KvSnapshot> share(List<Span> spans, List<FilteredSpan> filteredSpans) {
     return open()
         .thenApply(
             snapshot -> {
-              readSet.recordSnapshotSpans(spans, snapshot.getTimestamp());
+              readSet.recordSnapshotSpans(spans, filteredSpans, snapshot.getTimestamp());
               return snapshot;
             });
   }

@@ -98,7 +98,7 @@ final class LockIndex {
                     new LinkedHashMap<>()));
     spans.savepointNumbers().putIfAbsent(lock, savepointNumber);
     spans.all().addSpan(lock.range().toSpan());
-    if (lock.mode() != LockMode.SHARED) {
+    if (lock.mode().conflictsWith(LockMode.SHARED)) {
       spans.written().addSpan(lock.range().toSpan());
     }
     if (lock.mode() == LockMode.DELETE) {
@@ -235,7 +235,7 @@ final class LockIndex {
     spanLocksByHolder.forEach(
         (holder, spans) -> {
           if (!holder.equals(requester)
-              && locks.stream().anyMatch(lock -> conflicts(spans, lock))) {
+              && locks.stream().anyMatch(lock -> conflicts(spans, lock) && !passesHolder(lock.mode(), holder))) {
             conflicts.add(holder);
           }
         });
@@ -295,13 +295,15 @@ final class LockIndex {
     DisjointSpans conflicting =
         switch (lock.mode()) {
           case PRESENCE -> spans.deleted();
-          case SHARED -> spans.written();
+          case SHARED, FILTERED -> spans.written();
           case DELTA, WRITE, DELETE, CHAINED, PASSED_ON -> spans.all();
         };
     return conflicting.overlaps(lock.range());
   }
 
-  private void unlinkLock(KeyLock lock) {
+  private static boolean passesHolder(LockMode requested, LockHolder holder) { return requested == LockMode.FILTERED && !holder.prepared && holder.getStagedSpans().isEmpty(); }
+
+private void unlinkLock(KeyLock lock) {
     if (lock.previous == null) {
       lock.lockedKey.heads[LockMode.ALL.indexOf(lock.mode)] = lock.next;
     } else {
@@ -329,7 +331,7 @@ final class LockIndex {
     for (KeyLock head : lockedKey.heads) {
       if (head != null && mode.conflictsWith(head.mode)) {
         for (KeyLock held = head; held != null; held = held.next) {
-          if (!held.holder.equals(requester)) {
+          if (!held.holder.equals(requester) && !passesHolder(mode, held.holder)) {
             conflicts.add(held.holder);
           }
         }

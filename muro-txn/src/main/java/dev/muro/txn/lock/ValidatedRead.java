@@ -1,5 +1,7 @@
 package dev.muro.txn.lock;
 
+import org.jspecify.annotations.Nullable;
+import dev.muro.common.Bytes;
 import dev.muro.txn.protocol.KeyRange;
 
 /**
@@ -7,4 +9,4 @@ import dev.muro.txn.protocol.KeyRange;
  * grantId} of the holder and {@code mergeTimestamp} of the group, which show that the lock has
  * protected the range since.
  */
-public record ValidatedRead(KeyRange range, long timestamp, long grantId, long mergeTimestamp) {}
+public record ValidatedRead(KeyRange range, @Nullable Bytes filter, long timestamp, long grantId, long mergeTimestamp) {}

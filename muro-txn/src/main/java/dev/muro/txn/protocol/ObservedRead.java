@@ -1,14 +1,17 @@
 package dev.muro.txn.protocol;
 
+import org.jspecify.annotations.Nullable;
+import dev.muro.common.Bytes;
 /**
  * A range that a transaction has read under lock.
  *
  * @param needsOriginalHolder whether the read is invalid once the lock holder of {@code stamp} has
  *     ended, even if the range is unchanged
+ * @param filter as in {@link dev.muro.txn.api.ReadRequest.Scan}
  */
-public record ObservedRead(KeyRange range, ReadStamp stamp, boolean needsOriginalHolder) {
+public record ObservedRead(KeyRange range, ReadStamp stamp, boolean needsOriginalHolder, @Nullable Bytes filter) {
   /** Creates a read that is valid for as long as {@code range} is unchanged. */
   public ObservedRead(KeyRange range, ReadStamp stamp) {
-    this(range, stamp, false);
+    this(range, stamp, false, null);
   }
 }

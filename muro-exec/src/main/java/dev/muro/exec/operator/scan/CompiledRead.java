@@ -1,5 +1,8 @@
 package dev.muro.exec.operator.scan;
 
+import dev.muro.exec.modify.ReplacedRowTracker;
+import dev.muro.common.Bytes;
+import dev.muro.table.delta.ScanFilter;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableLayout;
@@ -25,19 +28,24 @@ public final class CompiledRead {
   private final TableScan scan;
   private final Expression condition;
   private final @Nullable Evaluator filter;
-  private final int[] outputColumns;
+  private final @Nullable ScanFilter validationFilter; private final int[] outputColumns;
   private final boolean outputsWholeRow;
 
   public CompiledRead(TableRead read, IndexDescriptor index, boolean reverse) {
     int columnCount = read.table().columns().size();
     scan = new TableScan(read.table(), index, read.listReadColumns(), reverse, read.forUpdate());
-    condition = read.filter();
+    condition = read.filter(); validationFilter = ScanFilter.compile(read.table(), index, condition);
     filter = read.filter().equals(Constant.TRUE) ? null : ExpressionCompiler.compile(read.filter());
     outputColumns = Rows.toIntArray(read.outputColumns());
     outputsWholeRow = Arrays.equals(outputColumns, IntStream.rangeClosed(0, columnCount).toArray());
   }
 
-  public TableScan getUnprunedScan() {
+  /** Returns the filter for the validation of a scan, or null if its transaction cannot write. */
+@Nullable Bytes encodeValidationFilter(EvaluationContext context) {
+return validationFilter == null || context.findAttachment(ReplacedRowTracker.Owner.class) == null ? null : validationFilter.encode(context);
+}
+
+public TableScan getUnprunedScan() {
     return scan;
   }
 

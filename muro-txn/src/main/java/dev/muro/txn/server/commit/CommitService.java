@@ -370,7 +370,7 @@ public final class CommitService {
             request.schemaVersion(),
             request.participants(),
             writes,
-            partLocks.readRanges(),
+            partLocks.listProtectedRanges(),
             partLocks.presentKeys(),
             request.staged() == null ? List.of() : List.copyOf(holder.getStagedSpans()),
             chainedKeys.isEmpty() ? 0 : request.maxTimestamp());

@@ -22,16 +22,17 @@ import java.util.stream.Stream;
  * The locks of one group's part of a transaction.
  *
  * @param readRanges without the keys whose write locks cover them
- * @param presentKeys the keys that must exist and are not written
+ * @param filteredRanges the spans that were read with a filter
+* @param presentKeys the keys that must exist and are not written
  */
 public record PartLocks(
     List<Write> writes,
-    List<KeyRange> readRanges,
+    List<KeyRange> readRanges, List<KeyRange> filteredRanges,
     List<Bytes> presentKeys,
     List<StagedSpan> stagedSpans) {
   static PartLocks ofPart(CommitPart part) {
     PartLocks locks =
-        new PartLocks(part.writes(), new ArrayList<>(0), new ArrayList<>(0), List.of());
+        new PartLocks(part.writes(), new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0), List.of());
     for (Condition condition : part.conditions()) {
       KeyRange range = KeyRange.ofKey(condition.key());
       if (!SortedWrites.selectRange(part.writes(), range).isEmpty()) {
@@ -48,7 +49,7 @@ public record PartLocks(
           read.range().end() == null
               ? SortedWrites.selectRange(part.writes(), read.range())
               : List.of();
-      if (written.isEmpty() || written.getFirst().isDelta()) {
+      if (read.filter() != null && read.range().end() != null) { locks.filteredRanges.add(read.range()); } else if (written.isEmpty() || written.getFirst().isDelta()) {
         locks.readRanges.add(read.range());
       }
     }
@@ -57,7 +58,7 @@ public record PartLocks(
 
   public static PartLocks ofPrepare(Command.Prepare prepare) {
     return new PartLocks(
-        prepare.writes(), prepare.readRanges(), prepare.presentKeys(), prepare.stagedSpans());
+        prepare.writes(), prepare.readRanges(), List.of(), prepare.presentKeys(), prepare.stagedSpans());
   }
 
   /** Takes these locks, which must have just been reported as available. */
@@ -70,8 +71,11 @@ public record PartLocks(
     }
   }
 
-  private List<Lock> listLocksWithoutWrites() {
-    return new PartLocks(List.of(), readRanges, presentKeys, stagedSpans).listLocks();
+  /** Returns the ranges that a prepare keeps from changing. */
+List<KeyRange> listProtectedRanges() { return filteredRanges.isEmpty() ? readRanges : Stream.concat(readRanges.stream(), filteredRanges.stream()).toList(); }
+
+private List<Lock> listLocksWithoutWrites() {
+    return new PartLocks(List.of(), readRanges, filteredRanges, presentKeys, stagedSpans).listLocks();
   }
 
   public List<Lock> listLocks() {
@@ -81,7 +85,7 @@ public record PartLocks(
       locks.add(Lock.ofKey(write.key(), write.isDelta() ? LockMode.DELTA : mode));
     }
     readRanges.forEach(range -> locks.add(new Lock(range, LockMode.SHARED)));
-    presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));
+    filteredRanges.forEach(range -> locks.add(new Lock(range, LockMode.FILTERED))); presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));
     stagedSpans.forEach(staged -> locks.add(Lock.ofStagedSpan(staged)));
     return locks;
   }

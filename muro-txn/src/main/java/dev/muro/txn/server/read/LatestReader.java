@@ -162,7 +162,7 @@ public final class LatestReader {
    */
   public @Nullable Response validateReads(
       List<ObservedRead> reads, LockHolder holder, LockTable locks) {
-    long remainingBytes = MAX_VALIDATION_BYTES;
+    long remainingBytes = MAX_VALIDATION_BYTES; FilterValidator filters = new FilterValidator(group, log);
     Map<ValidatedRead, Bytes> validatedEnds = new LinkedHashMap<>();
     for (ObservedRead read : reads) {
       if (isLockedSinceRead(read.stamp(), holder)) {
@@ -172,7 +172,7 @@ public final class LatestReader {
         return LOCK_LOST;
       }
       long timestamp = read.stamp().timestamp();
-      if (!dependsOnlyOnStore(read)) {
+      if (!dependsOnlyOnStore(read, filters)) {
         return CHANGED;
       }
       if (group.getLimits().lastCommitTimestamp() <= timestamp) {
@@ -189,7 +189,7 @@ public final class LatestReader {
       }
       ValidatedRead validated =
           new ValidatedRead(
-              read.range(), timestamp, holder.getGrantId(), group.state().getMergeTimestamp());
+              read.range(), read.filter(), timestamp, holder.getGrantId(), group.state().getMergeTimestamp());
       Bytes start =
           Objects.requireNonNullElse(holder.findValidatedEnd(validated), read.range().start());
       if (start.equals(end)) {
@@ -203,11 +203,9 @@ public final class LatestReader {
               Direction.FORWARD,
               Long.MAX_VALUE,
               Math.max(1, remainingBytes));
-      if (scan.newestTimestamp() > timestamp) {
-        return CHANGED;
-      }
-      Span resumeSpan = scan.resumeSpan();
-      validatedEnds.put(validated, resumeSpan == null ? end : resumeSpan.start());
+      Span resumeSpan = scan.resumeSpan(); Bytes scannedEnd = resumeSpan == null ? end : resumeSpan.start();
+if (scan.newestTimestamp() > timestamp && !filters.rejectsStoredChanges(read, new Span(start, scannedEnd))) { return CHANGED; }
+validatedEnds.put(validated, scannedEnd);
       if (resumeSpan != null) {
         lockValidatedReads(validatedEnds, holder, locks);
         return new Response.Waiting(false);
@@ -246,7 +244,7 @@ public final class LatestReader {
   }
 
   /** Returns whether {@code read} is unchanged unless the store has a newer version. */
-  private boolean dependsOnlyOnStore(ObservedRead read) {
+  private boolean dependsOnlyOnStore(ObservedRead read, FilterValidator filters) {
     ReadStamp stamp = read.stamp();
     if (stamp.speculative()
         || chains.hasChain(read.range().start())
@@ -254,6 +252,6 @@ public final class LatestReader {
       return false;
     }
     return stamp.timestamp() >= group.getLimits().collectionThreshold()
-        && log.findOverlay(read.range()).timestamp() <= stamp.timestamp();
+        && (log.findOverlay(read.range()).timestamp() <= stamp.timestamp() || filters.rejectsUnappliedChanges(read));
   }
 }
