@@ -9,12 +9,15 @@ import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.SetFunctions;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds and removes the {@link SchemaObject}s of a catalog, and keeps them valid when its tables
@@ -106,10 +109,12 @@ public final class SchemaObjects {
    * default, a view or a routine uses only loses its owner.
    */
   public static Catalog removeOrphans(Catalog catalog) {
+    Map<String, TableDescriptor> tablesByName = new HashMap<>();
+    catalog.tables().values().forEach(table -> tablesByName.put(table.name(), table));
     Catalog result = catalog;
     for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
       SequenceDescriptor.Owner owner = sequence.owner();
-      if (owner != null && !hasColumn(catalog, owner.tableName(), owner.columnIndex())) {
+      if (owner != null && !hasColumn(tablesByName.get(owner.tableName()), owner.columnIndex())) {
         result =
             replaceObjects(
                 result,
@@ -204,14 +209,14 @@ public final class SchemaObjects {
    * A column of a table that is being rewritten counts as present, since the rewrite may be undone.
    */
   public static boolean hasColumn(Catalog catalog, String tableName, int columnIndex) {
-    return catalog
-        .findTable(tableName)
-        .filter(
-            table ->
-                table.isBeingRewritten()
-                    || (columnIndex < table.columns().size()
-                        && !table.columns().get(columnIndex).hidden()))
-        .isPresent();
+    return hasColumn(catalog.findTable(tableName).orElse(null), columnIndex);
+  }
+
+  private static boolean hasColumn(@Nullable TableDescriptor table, int columnIndex) {
+    return table != null
+        && (table.isBeingRewritten()
+            || (columnIndex < table.columns().size()
+                && !table.columns().get(columnIndex).hidden()));
   }
 
   private static List<TableDescriptor> listTablesUsing(

@@ -352,6 +352,11 @@ public record TableDescriptor(
    * Replaces each referenced table identifier that is a key of {@code newIds}, in the shadow too.
    */
   TableDescriptor redirectForeignKeys(Map<Integer, Integer> newIds) {
+    if (shadow == null
+        && (parentKey == null || !newIds.containsKey(parentKey.referencedTableId()))
+        && foreignKeys.stream().noneMatch(key -> newIds.containsKey(key.referencedTableId()))) {
+      return this;
+    }
     UnaryOperator<ForeignKey> redirect =
         key ->
             key.withTarget(newIds.getOrDefault(key.referencedTableId(), key.referencedTableId()));

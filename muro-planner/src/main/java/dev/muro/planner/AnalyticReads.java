@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.table.delta.ScanFilter;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -12,6 +11,7 @@ import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.RowLimit;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.planner.physical.PhysicalPlan;
+import dev.muro.table.delta.ScanFilter;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
@@ -122,7 +122,9 @@ public final class AnalyticReads {
       replays.remove();
     }
     openPlans.forEach(plan -> plan.getReadSpans().forEach(recorder::addSpan));
-    var _ = Futures.await(transaction.shareSnapshot(recorder.listSpans(), recorder.listFilteredSpans()));
+    var _ =
+        Futures.await(
+            transaction.shareSnapshot(recorder.listSpans(), recorder.listFilteredSpans()));
     pendingTransaction = null;
   }
 
@@ -148,14 +150,24 @@ public final class AnalyticReads {
           && tryAddReplay(
               new Replay(plan, removeFilter(seek), evaluation, keySpaces),
               operator.cost().responseSeconds()))) {
-Bytes filter = keySpaces.size() == 1 ? encodeFilter(operator.node(), plan, evaluation) : null;
-keySpaces.forEach(span -> recorder.addScan(span, filter)); } } }
+        Bytes filter =
+            keySpaces.size() == 1 ? encodeFilter(operator.node(), plan, evaluation) : null;
+        keySpaces.forEach(span -> recorder.addScan(span, filter));
+      }
+    }
+  }
 
-/** Returns the filter of {@code node}, if it has one that needs neither an outer row nor the session. */
-private static @Nullable Bytes encodeFilter(PlanNode node, StatementPlan plan, Bytes evaluation) {
-ScanFilter filter = node instanceof PlanNode.IndexSeek seek && !needsOuterContext(seek.read().filter(), plan) ? ScanFilter.compile(seek.read().table(), seek.access().index(), seek.read().filter()) : null;
-return filter == null ? null : filter.encode(EvaluationContext.decode(evaluation));
-}
+  /**
+   * Returns the filter of {@code node}, if it has one that needs neither an outer row nor the
+   * session.
+   */
+  private static @Nullable Bytes encodeFilter(PlanNode node, StatementPlan plan, Bytes evaluation) {
+    ScanFilter filter =
+        node instanceof PlanNode.IndexSeek seek && !needsOuterContext(seek.read().filter(), plan)
+            ? ScanFilter.compile(seek.read().table(), seek.access().index(), seek.read().filter())
+            : null;
+    return filter == null ? null : filter.encode(EvaluationContext.decode(evaluation));
+  }
 
   private boolean tryAddReplay(Replay replay, double estimatedSeconds) {
     if (replays.size() == MAX_REPLAY_COUNT
@@ -178,12 +190,15 @@ return filter == null ? null : filter.encode(EvaluationContext.decode(evaluation
                     .map(IndexAccess.Bound::values))
             .flatMap(List::stream)
             .toList();
-    return !values.isEmpty()
-        && values.stream()
-            .noneMatch(value -> needsOuterContext(value, plan)); }
+    return !values.isEmpty() && values.stream().noneMatch(value -> needsOuterContext(value, plan));
+  }
 
-private static boolean needsOuterContext(Expression value, StatementPlan plan) {
-return Expressions.containsNode(value, node -> (node instanceof Expression.Parameter(int index, _) && index < 0) || (node instanceof Expression.Call && plan.getEffects().needsGateway()));
+  private static boolean needsOuterContext(Expression value, StatementPlan plan) {
+    return Expressions.containsNode(
+        value,
+        node ->
+            (node instanceof Expression.Parameter(int index, _) && index < 0)
+                || (node instanceof Expression.Call && plan.getEffects().needsGateway()));
   }
 
   private static PlanNode removeFilter(PlanNode.IndexSeek seek) {

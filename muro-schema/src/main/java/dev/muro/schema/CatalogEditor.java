@@ -117,7 +117,7 @@ record CatalogEditor(
   private void reportCascades(String tableName, Catalog result) {
     List<String> dropped = new ArrayList<>();
     for (TableDescriptor table : catalog.tables().values()) {
-      if (!table.name().equals(tableName)) {
+      if (!table.name().equals(tableName) && !table.equals(result.tables().get(table.id()))) {
         List<String> kept =
             result.getTable(table.name()).foreignKeys().stream().map(ForeignKey::name).toList();
         table.foreignKeys().stream()

@@ -1,7 +1,12 @@
 package dev.muro.schema;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.CancellationScope;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.schema.rewrite.RewriteService;
 import dev.muro.schema.sequence.SequenceAllocator;
@@ -9,7 +14,10 @@ import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,6 +32,14 @@ import java.util.function.ToDoubleFunction;
  */
 public final class SchemaChanger {
   private static final Duration UNDO_LOCK_TIMEOUT = Duration.ofSeconds(3);
+
+  /**
+   * An online rewrite stores the whole catalog for each of its steps, which is cheap below this.
+   */
+  private static final int MIN_LARGE_CATALOG_TABLE_COUNT = 32;
+
+  private static final int MAX_SMALL_ROW_COUNT = 1024;
+  private static final int MAX_SMALL_BYTES = 256 << 10;
 
   private final CatalogStore store;
   private final RewriteService rewrites;
@@ -55,6 +71,43 @@ public final class SchemaChanger {
     return change instanceof BoundStatement.TableRewrite
         && !(change instanceof BoundStatement.AlterTable alter
             && (alter.alteration().needsTwoSteps() || alter.needsSession()));
+  }
+
+  /**
+   * Returns whether {@code change} only affects small tables of a large catalog that no open
+   * transaction may use. One transaction is then several times cheaper than an online rewrite.
+   * Blocks.
+   */
+  public boolean affectsOnlySmallIdleTables(BoundStatement.SchemaChange change, Catalog catalog) {
+    if (change instanceof BoundStatement.SetLayout
+        || catalog.tables().size() < MIN_LARGE_CATALOG_TABLE_COUNT) {
+      return false;
+    }
+    Catalog target;
+    try {
+      target = new CatalogEditor(catalog, tableSizes, _ -> {}).applyChange(change).catalog();
+    } catch (MuroException _) {
+      // The online rewrite decides under the catalog's lock.
+      return false;
+    }
+    List<Span> spans =
+        Rewrites.listChangedTables(catalog, target).stream()
+            .flatMap(table -> table.listSpans().stream())
+            .toList();
+    if (spans.isEmpty()) {
+      return false;
+    }
+    List<ReadRequest> scans =
+        spans.stream()
+            .<ReadRequest>map(
+                span -> new ReadRequest.Scan(span, false, MAX_SMALL_ROW_COUNT, MAX_SMALL_BYTES))
+            .toList();
+    try (KvSnapshot snapshot =
+        Futures.await(store.getClient().beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, spans))) {
+      return Futures.await(snapshot.read(scans)).stream()
+              .allMatch(result -> result.resumeSpan() == null)
+          && !rewrites.hasOpenTransactions(spans);
+    }
   }
 
   /**

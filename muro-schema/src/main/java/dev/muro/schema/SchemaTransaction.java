@@ -74,7 +74,7 @@ public final class SchemaTransaction {
   private final SequenceAllocator sequences;
   private final StoredCatalog original;
 
-  /** The key spaces of all catalogs since {@code original}. */
+  /** The key spaces of the tables that were changed or removed since {@code original}. */
   private final Set<Span> usedSpans = new LinkedHashSet<>();
 
   /** The keys that bulk loads have committed, until the transaction itself may have. */
@@ -280,14 +280,17 @@ public final class SchemaTransaction {
             RowRewrite.recordCommit(
                 after.withVersion(version), () -> store.refreshCache() + COMMIT_MARGIN_NANOS));
     List<Span> fencedSpans = listFencedSpans(before, after);
-    after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
+    if (!usedSpans.isEmpty()) {
+      after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
+    }
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
     try {
-      dropped.checkUnused(after);
+
       // Precedes the lock on the version, which the readers of the views need for their commits.
       ViewLocks.recordChange(transaction, listChangedViews(before, after), version);
       store.writeCatalog(transaction, result);
       if (!usedSpans.isEmpty()) {
+        dropped.checkUnused(after);
         DroppedSpanCollector.recordSpans(transaction, dropped);
       }
       if (!fencedSpans.isEmpty()) {
@@ -348,12 +351,17 @@ public final class SchemaTransaction {
         .toList();
   }
 
+  /** Returns the tables of {@code catalog} that {@code other} lacks, or has in another form. */
+  private static Stream<TableDescriptor> streamChangedTables(Catalog catalog, Catalog other) {
+    return catalog.tables().values().stream()
+        .filter(table -> !table.equals(other.tables().get(table.id())));
+  }
+
   private void setCatalog(Catalog catalog) {
-    current.catalog().tables().values().forEach(table -> usedSpans.addAll(table.listSpans()));
+    streamChangedTables(current.catalog(), catalog)
+        .forEach(table -> usedSpans.addAll(table.listSpans()));
     AllowedSitePlacer placer = rewrites.createPlacer(catalog);
-    catalog
-        .tables()
-        .values()
+    streamChangedTables(catalog, current.catalog())
         .forEach(table -> placer.placeKeySpaces(table, span -> !usedSpans.contains(span)));
     current = current.withCatalog(catalog);
   }

@@ -2,7 +2,6 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.ResultSet;

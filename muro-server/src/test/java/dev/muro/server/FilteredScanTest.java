@@ -1,22 +1,24 @@
 package dev.muro.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import dev.muro.server.differential.SqlClient;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.util.HashSet;
-import org.junit.jupiter.api.BeforeEach;
 import java.sql.SQLException;
-import org.junit.jupiter.params.provider.CsvSource;
+import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
-import static org.assertj.core.api.Assertions.assertThat;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Tests that a writer's scan conflicts exactly with the rows that pass its filter. */
 class FilteredScanTest extends ClusterTestBase {
   @BeforeEach
   void createTables() throws SQLException {
-    executeSql("DROP TABLE IF EXISTS items, marks; CREATE TABLE items (id int PRIMARY KEY, owner int, amount int); CREATE TABLE marks (n int);"
-        + " INSERT INTO items SELECT g, g, 0 FROM generate_series(0, 19) g");
+    executeSql(
+        "DROP TABLE IF EXISTS items, marks; CREATE TABLE items (id int PRIMARY KEY, owner int, amount int); CREATE TABLE marks (n int);"
+            + " INSERT INTO items SELECT g, g, 0 FROM generate_series(0, 19) g");
   }
 
   @Test
@@ -25,20 +27,35 @@ class FilteredScanTest extends ClusterTestBase {
     Set<String> outcomes = new HashSet<>();
     try (SqlClient reader = cluster.connectClient(1)) {
       for (int round = 0; round < Integer.getInteger("muro.queryCount", 150); round++) {
-        String query = "SELECT * FROM items WHERE " + pickText(random, "owner = %d", "owner IN (%d, %d)", "owner IS NULL", "owner + amount < %d", "owner = {{%d}} AND id > 2");
+        String query =
+            "SELECT * FROM items WHERE "
+                + pickText(
+                    random,
+                    "owner = %d",
+                    "owner IN (%d, %d)",
+                    "owner IS NULL",
+                    "owner + amount < %d",
+                    "owner = {{%d}} AND id > 2");
         String rows = reader.runRequest(query);
         reader.runRequest("BEGIN");
         reader.runRequest(query);
         boolean isChanged = false;
         for (int step = 0; step < 2; step++) {
-          executeSql(pickText(random, "UPDATE items SET owner = nullif(%d, 0), amount = 1 - amount WHERE id = %d", "UPDATE items SET amount = amount + 1 WHERE id = %d",
-              "DELETE FROM items WHERE id = %d", "INSERT INTO items VALUES (%d, %d, 0) ON CONFLICT DO NOTHING"));
+          executeSql(
+              pickText(
+                  random,
+                  "UPDATE items SET owner = nullif(%d, 0), amount = 1 - amount WHERE id = %d",
+                  "UPDATE items SET amount = amount + 1 WHERE id = %d",
+                  "DELETE FROM items WHERE id = %d",
+                  "INSERT INTO items VALUES (%d, %d, 0) ON CONFLICT DO NOTHING"));
           try (SqlClient observer = cluster.connectClient(3)) {
             isChanged |= !observer.runRequest(query).equals(rows);
           }
         }
         String outcome = reader.runRequest("INSERT INTO marks VALUES (1); COMMIT");
-        assertThat(outcome).as("round %d: %s", round, query).endsWith(isChanged ? "error 40001" : "COMMIT");
+        assertThat(outcome)
+            .as("round %d: %s", round, query)
+            .endsWith(isChanged ? "error 40001" : "COMMIT");
         outcomes.add(outcome);
         reader.runRequest("ROLLBACK");
       }
@@ -47,13 +64,16 @@ class FilteredScanTest extends ClusterTestBase {
   }
 
   private static String pickText(Random random, String... templates) {
-    return templates[random.nextInt(templates.length)].formatted(random.nextInt(8), random.nextInt(8));
+    return templates[random.nextInt(templates.length)].formatted(
+        random.nextInt(8), random.nextInt(8));
   }
 
   @ParameterizedTest
   @CsvSource({"1, 2, 2", "2, 1, 1"})
-  void openWritersBothCommitUnlessEachReadTheOthersRow(int firstOwner, int secondOwner, String expectedSum) throws Exception {
-    try (SqlClient first = cluster.connectClient(0); SqlClient second = cluster.connectClient(1)) {
+  void openWritersBothCommitUnlessEachReadTheOthersRow(
+      int firstOwner, int secondOwner, String expectedSum) throws Exception {
+    try (SqlClient first = cluster.connectClient(0);
+        SqlClient second = cluster.connectClient(1)) {
       first.runRequest("BEGIN; SELECT amount FROM items WHERE owner = " + firstOwner);
       second.runRequest("BEGIN; SELECT amount FROM items WHERE owner = " + secondOwner);
       first.runRequest("UPDATE items SET amount = 1 WHERE id = 1 RETURNING *");

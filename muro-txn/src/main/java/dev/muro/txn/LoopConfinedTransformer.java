@@ -35,9 +35,12 @@ record LoopConfinedTransformer(ValueTransformer delegate, EventLoop loop)
     return delegate.addGuard(operation, guard);
   }
 
-  @Override public boolean mayMatch(Bytes value, Bytes filter) { return getCheckedDelegate().mayMatch(value, filter); }
+  @Override
+  public boolean mayMatch(Bytes value, Bytes filter) {
+    return getCheckedDelegate().mayMatch(value, filter);
+  }
 
-private ValueTransformer getCheckedDelegate() {
+  private ValueTransformer getCheckedDelegate() {
     Invariants.check(loop.isInLoop(), "the value transformer was called outside the node loop");
     return delegate;
   }

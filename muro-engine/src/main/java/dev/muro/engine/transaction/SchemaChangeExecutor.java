@@ -33,9 +33,9 @@ record SchemaChangeExecutor(
     try {
       if (change instanceof BoundStatement.Maintenance maintenance) {
         services.statistics().analyzeTables(selectOwnTables(maintenance.tableNames()));
-      } else if (isSingleStatement && SchemaChanger.canRunOnline(change)) {
-        // The change commits in transactions of its own.
-        owner.catalog.unpinCatalog();
+      } else if (isSingleStatement
+          && SchemaChanger.canRunOnline(change)
+          && prefersOnlineRewrite(change)) {
         services.schemaChanger().changeOnline(this::bindChange, change.getCommandTag(), context);
       } else {
         SchemaTransaction changes = owner.catalog.lockCatalog(transactionSource.get());
@@ -47,6 +47,18 @@ record SchemaChangeExecutor(
       services.rewrites().awaitConflictingJob(e.getRewriteId(), isSingleStatement ? change : null);
       throw new RetryTransactionException(e.getMessage());
     }
+  }
+
+  /** Returns true with the catalog unpinned, since a rewrite commits in transactions of its own. */
+  private boolean prefersOnlineRewrite(BoundStatement.SchemaChange change) {
+    if (owner
+        .services
+        .schemaChanger()
+        .affectsOnlySmallIdleTables(change, statement.getSchema().catalog())) {
+      return false;
+    }
+    owner.catalog.unpinCatalog();
+    return true;
   }
 
   private List<String> selectOwnTables(List<String> tableNames) {

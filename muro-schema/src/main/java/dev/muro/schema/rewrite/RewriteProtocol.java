@@ -76,4 +76,7 @@ public final class RewriteProtocol {
 
   /** Some rows of a table. */
   record Chunk(int tableId, Span suffixes) {}
+
+  /** The receiver counts its transactions of any version that may use {@code spans}. */
+  record CountUsers(List<Span> spans) implements Request {}
 }

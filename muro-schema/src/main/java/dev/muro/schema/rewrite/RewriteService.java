@@ -216,6 +216,14 @@ public final class RewriteService implements LayoutRewriter {
     return new AllowedSitePlacer(context, catalog);
   }
 
+  /**
+   * Returns whether a reachable node has an open transaction that may use {@code spans}. Blocks.
+   */
+  public boolean hasOpenTransactions(List<Span> spans) {
+    return context.countTransactions(new RewriteProtocol.CountUsers(spans)).stream()
+        .anyMatch(counts -> counts.affectedCount() + counts.unrelatedCount() > 0);
+  }
+
   /** Blocks until no node's {@link CatalogLease} covers an older catalog than this node's. */
   public void awaitPropagation() {
     CancellationScope.runUncancellable(
@@ -422,6 +430,11 @@ public final class RewriteService implements LayoutRewriter {
     return switch (request) {
       case RewriteProtocol.AnnounceFence fence ->
           CompletableFuture.completedFuture(openTransactions.recordAnnouncement(fence));
+      case RewriteProtocol.CountUsers(List<Span> spans) ->
+          runBlocking(
+              () ->
+                  openTransactions.countTransactions(
+                      new CountTransactions(0, Long.MAX_VALUE, spans, List.of())));
       case CountTransactions count ->
           runBlocking(
               () -> {

@@ -52,6 +52,14 @@ public final class CatalogStore {
   private final SingleFlight versionFetch;
   private final GroupDirectory directory;
 
+  private record EncodedCatalog(Bytes value, StoredCatalog catalog) {}
+
+  /** What this node last wrote, which the next change of a migration need not decode. */
+  private volatile @Nullable EncodedCatalog lastWritten;
+
+  /** This node receives its own announcement too. */
+  private volatile Bytes lastAnnouncement = Bytes.EMPTY;
+
   /** Creates a store that applies other nodes' announcements on threads of {@code executor}. */
   public CatalogStore(
       KvClient client,
@@ -70,7 +78,11 @@ public final class CatalogStore {
     client.observeTimestamp(cache.getCurrent().minimumTimestamp());
     transport.register(
         Service.CATALOG,
-        (_, _, message) -> executor.execute(() -> adoptCatalog(StoredCatalog.decode(message))));
+        (_, _, message) -> {
+          if (!message.equals(lastAnnouncement)) {
+            executor.execute(() -> adoptCatalog(StoredCatalog.decode(message)));
+          }
+        });
   }
 
   public CatalogCache getCache() {
@@ -159,8 +171,11 @@ public final class CatalogStore {
 
   /** Returns the newest catalog, which {@code transaction} then holds exclusively. */
   public StoredCatalog lockCatalog(KvTransaction transaction) {
-    return decodeCatalog(
-        Futures.await(transaction.readForUpdate(CATALOG_READ)).getFirst().getValue());
+    Bytes value = Futures.await(transaction.readForUpdate(CATALOG_READ)).getFirst().getValue();
+    EncodedCatalog written = lastWritten;
+    return written != null && written.value().equals(value)
+        ? written.catalog()
+        : decodeCatalog(value);
   }
 
   /**
@@ -175,7 +190,9 @@ public final class CatalogStore {
   }
 
   public void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
-    transaction.put(SystemKeys.CATALOG, changed.encode());
+    Bytes value = changed.encode();
+    lastWritten = new EncodedCatalog(value, changed);
+    transaction.put(SystemKeys.CATALOG, value);
     writeVersion(transaction, changed.catalog().version());
   }
 
@@ -184,8 +201,11 @@ public final class CatalogStore {
     if (committed.catalog().version() > cache.getCatalog().version()) {
       StoredCatalog announced = committed.raiseMinimumTimestamp(commitTimestamp);
       adoptCatalog(announced);
-      transport.sendToAll(
-          topology.getNodeIds(), Service.CATALOG, TrafficClass.QUERY, announced.encode());
+      if (getNodeCount() > 1) {
+        Bytes message = announced.encode();
+        lastAnnouncement = message;
+        transport.sendToAll(topology.getNodeIds(), Service.CATALOG, TrafficClass.QUERY, message);
+      }
     }
   }
 

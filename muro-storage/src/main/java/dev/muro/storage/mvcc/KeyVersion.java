@@ -1,13 +1,13 @@
 package dev.muro.storage.mvcc;
 
-import java.util.function.Predicate;
-import dev.muro.common.Span;
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** One write of {@code key}. A null {@code value} is a deletion. */
@@ -43,18 +43,30 @@ public record KeyVersion(Bytes key, long timestamp, @Nullable Bytes value) {
     return versions;
   }
 
-  /** Returns whether each key of {@code span} with a version above {@code afterTimestamp} passes {@code test}. */
-public static boolean allChangedKeysMatch(StoreReader reader, Span span, long afterTimestamp, Predicate<Bytes> test) {
-try (StoreIterator entries = reader.openIterator(VersionCodec.getNewestRange(span), Direction.FORWARD)) {
-while (entries.next()) {
-Bytes stored = entries.getValue();
-long newestTimestamp = Math.max(VersionChain.getOldestTimestamp(stored), VersionChain.findVersionTimestamp(stored, Mvcc.MAX_TIMESTAMP));
-if (newestTimestamp > afterTimestamp && !test.test(VersionCodec.decodeNewestKey(entries.getKey()))) { return false; }
-} }
-return true;
-}
+  /**
+   * Returns whether each key of {@code span} with a version above {@code afterTimestamp} passes
+   * {@code test}.
+   */
+  public static boolean allChangedKeysMatch(
+      StoreReader reader, Span span, long afterTimestamp, Predicate<Bytes> test) {
+    try (StoreIterator entries =
+        reader.openIterator(VersionCodec.getNewestRange(span), Direction.FORWARD)) {
+      while (entries.next()) {
+        Bytes stored = entries.getValue();
+        long newestTimestamp =
+            Math.max(
+                VersionChain.getOldestTimestamp(stored),
+                VersionChain.findVersionTimestamp(stored, Mvcc.MAX_TIMESTAMP));
+        if (newestTimestamp > afterTimestamp
+            && !test.test(VersionCodec.decodeNewestKey(entries.getKey()))) {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
 
-/**
+  /**
    * Adds the versions in {@code stored} up to {@code highestTimestamp}, and returns a timestamp
    * just below them.
    */

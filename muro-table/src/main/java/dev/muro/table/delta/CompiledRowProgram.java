@@ -163,9 +163,15 @@ final class CompiledRowProgram {
   }
 
   /** Returns whether the filter is true for {@code row}, or fails. */
-boolean mayMatchRow(@Nullable Object[] row, EvaluationContext arguments) { try { return filter.isTrue(row, arguments); } catch (MuroException _) { return true; } }
+  boolean mayMatchRow(@Nullable Object[] row, EvaluationContext arguments) {
+    try {
+      return filter.isTrue(row, arguments);
+    } catch (MuroException _) {
+      return true;
+    }
+  }
 
-private boolean matchesRow(@Nullable Object[] row, EvaluationContext arguments) {
+  private boolean matchesRow(@Nullable Object[] row, EvaluationContext arguments) {
     try {
       return filter.isTrue(row, arguments);
     } catch (MuroException _) {

@@ -61,12 +61,14 @@ public final class RowTransformer implements ValueTransformer {
     return new RowEscrow(this::decodeOperation);
   }
 
-  @Override public boolean mayMatch(Bytes value, Bytes filter) {
-RowOperation decoded = decodeOperation(filter);
-return value.isEmpty() || decoded.program().mayMatchRow(decoded.program().decodeRow(value), decoded.arguments());
-}
+  @Override
+  public boolean mayMatch(Bytes value, Bytes filter) {
+    RowOperation decoded = decodeOperation(filter);
+    return value.isEmpty()
+        || decoded.program().mayMatchRow(decoded.program().decodeRow(value), decoded.arguments());
+  }
 
-private RowOperation decodeOperation(Bytes operation) {
+  private RowOperation decodeOperation(Bytes operation) {
     if (programs.size() >= MAX_CACHED_PROGRAMS) {
       programs.clear();
     }

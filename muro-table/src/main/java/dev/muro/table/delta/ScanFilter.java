@@ -1,19 +1,20 @@
 package dev.muro.table.delta;
 
-import dev.muro.types.function.GatewayFunctions;
-import java.util.List;
-import java.util.ArrayList;
-import dev.muro.common.Bytes;
-import org.jspecify.annotations.Nullable;
-import dev.muro.types.expr.ExpressionCompiler;
 import dev.muro.catalog.IndexDescriptor;
-import dev.muro.types.expr.Expressions;
-import dev.muro.types.expr.Evaluator;
-import dev.muro.types.EvaluationContext;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
-import java.util.Arrays;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionCompiler;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
 /** The conjuncts of a scan's condition that a leader can evaluate when it validates the scan. */
 public final class ScanFilter {
   private static final int MAX_FILTER_BYTES = 2048;
@@ -27,23 +28,38 @@ public final class ScanFilter {
   }
 
   /** Returns null if no conjunct qualifies, or the entries of {@code index} are not whole rows. */
-  public static @Nullable ScanFilter compile(TableDescriptor table, IndexDescriptor index, Expression condition) {
-    if (index.kind() != IndexDescriptor.Kind.CLUSTERED || table.layout().isFragmented() || table.layout().isSliced()) {
+  public static @Nullable ScanFilter compile(
+      TableDescriptor table, IndexDescriptor index, Expression condition) {
+    if (index.kind() != IndexDescriptor.Kind.CLUSTERED
+        || table.layout().isFragmented()
+        || table.layout().isSliced()) {
       return null;
     }
-    List<Expression> conjuncts = Expressions.splitConjuncts(condition).stream()
-        .filter(conjunct -> !Expressions.isRowIndependent(conjunct) && !Expressions.isVolatile(conjunct) && !GatewayFunctions.callsRoutine(conjunct))
-        .filter(conjunct -> DeferredUpdate.isCheap(DeferredUpdate.extractArguments(conjunct, new ArrayList<>())))
-        .toList();
+    List<Expression> conjuncts =
+        Expressions.splitConjuncts(condition).stream()
+            .filter(
+                conjunct ->
+                    !Expressions.isRowIndependent(conjunct)
+                        && !Expressions.isVolatile(conjunct)
+                        && !GatewayFunctions.callsRoutine(conjunct))
+            .filter(
+                conjunct ->
+                    DeferredUpdate.isCheap(
+                        DeferredUpdate.extractArguments(conjunct, new ArrayList<>())))
+            .toList();
     if (conjuncts.isEmpty()) {
       return null;
     }
     List<Expression> arguments = new ArrayList<>();
-    Expression filter = DeferredUpdate.extractArguments(Expressions.combineConjuncts(conjuncts), arguments);
+    Expression filter =
+        DeferredUpdate.extractArguments(Expressions.combineConjuncts(conjuncts), arguments);
     return new ScanFilter(new RowProgram(filter, List.of(), List.of()), arguments);
   }
 
-  /** Returns the filter with the arguments of {@code context}, or null if they fail or are too large. */
+  /**
+   * Returns the filter with the arguments of {@code context}, or null if they fail or are too
+   * large.
+   */
   public @Nullable Bytes encode(EvaluationContext context) {
     @Nullable Object[] values = new Object[arguments.length];
     try {
@@ -51,7 +67,11 @@ public final class ScanFilter {
     } catch (MuroException _) {
       return null;
     }
-    Bytes filter = RowOperation.encode(new RowDelta(List.of()), encodedProgram, EvaluationContext.EMPTY.withParameters(values));
+    Bytes filter =
+        RowOperation.encode(
+            new RowDelta(List.of()),
+            encodedProgram,
+            EvaluationContext.EMPTY.withParameters(values));
     return filter.length() <= MAX_FILTER_BYTES ? filter : null;
   }
 }

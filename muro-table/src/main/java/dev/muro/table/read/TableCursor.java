@@ -1,6 +1,5 @@
 package dev.muro.table.read;
 
-import java.util.function.Supplier;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
@@ -17,6 +16,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,7 +61,8 @@ public final class TableCursor {
   private static final int PAGE_ROWS = 1024;
 
   private final TableReader reader;
-  private final TableScan scan; private Supplier<@Nullable Bytes> filterSource = () -> null;
+  private final TableScan scan;
+  private Supplier<@Nullable Bytes> filterSource = () -> null;
   private List<Pending> pending;
   private List<Match> readyMatches;
   private int maxRoundFactor = 1;
@@ -259,13 +260,20 @@ public final class TableCursor {
             range.isPoint()
                 ? new ReadRequest.Get(range.span().start())
                 : new ReadRequest.Scan(
-                    range.span(), scan.reverse(), maxRows, maxBytes, rowKeySpaceId, filterSource.get()));
+                    range.span(),
+                    scan.reverse(),
+                    maxRows,
+                    maxBytes,
+                    rowKeySpaceId,
+                    filterSource.get()));
       }
       requestEnds[position] = requests.size();
     }
     return requests;
   }
 
-/** Sets the source of each scan's {@link ReadRequest.Scan#filter}. */
-public void setFilterSource(Supplier<@Nullable Bytes> source) { filterSource = source; }
+  /** Sets the source of each scan's {@link ReadRequest.Scan#filter}. */
+  public void setFilterSource(Supplier<@Nullable Bytes> source) {
+    filterSource = source;
+  }
 }

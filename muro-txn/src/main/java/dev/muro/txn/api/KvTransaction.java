@@ -1,6 +1,5 @@
 package dev.muro.txn.api;
 
-import java.util.stream.Stream;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
 import java.time.Duration;
@@ -222,13 +221,14 @@ public interface KvTransaction extends LockingReader {
    * The transaction closes the snapshot when it ends.
    */
   default CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) {
-    throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
+    return shareSnapshot(spans, List.of());
   }
 
-/** As above, and also counts {@code filteredSpans} as read. */
-default CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans, List<FilteredSpan> filteredSpans) {
-return shareSnapshot(Stream.concat(spans.stream(), filteredSpans.stream().map(FilteredSpan::span)).toList());
-}
+  /** As above, and also counts {@code filteredSpans} as read. */
+  default CompletableFuture<KvSnapshot> shareSnapshot(
+      List<Span> spans, List<FilteredSpan> filteredSpans) {
+    throw new UnsupportedOperationException("the transaction " + this + " has no snapshot");
+  }
 
   /**
    * Reads {@code key} at its leader without a lock or this transaction's writes. It proves nothing.

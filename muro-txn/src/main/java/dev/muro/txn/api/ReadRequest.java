@@ -1,8 +1,8 @@
 package dev.muro.txn.api;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
+import org.jspecify.annotations.Nullable;
 
 /** One point or range read. */
 public sealed interface ReadRequest {
@@ -45,9 +45,16 @@ public sealed interface ReadRequest {
    *
    * @param rowKeySpaceId the key space in which the caller will next read each value as a suffix,
    *     or {@link #NO_ROWS}. A snapshot may fetch those rows in the same round
- * @param filter if not null, the caller ignores the values that {@link ValueTransformer#mayMatch} rejects, so a change among those does not invalidate the read. They are still returned
+   * @param filter if not null, the caller ignores the values that {@link ValueTransformer#mayMatch}
+   *     rejects, so a change among those does not invalidate the read. They are still returned
    */
-  record Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId, @Nullable Bytes filter)
+  record Scan(
+      Span span,
+      boolean reverse,
+      int maxRows,
+      int maxBytes,
+      int rowKeySpaceId,
+      @Nullable Bytes filter)
       implements ReadRequest {
     public static final int NO_ROWS = 0;
 
@@ -60,9 +67,11 @@ public sealed interface ReadRequest {
     }
 
     /** Creates a scan without a filter. */
-public Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId) { this(span, reverse, maxRows, maxBytes, rowKeySpaceId, null); }
+    public Scan(Span span, boolean reverse, int maxRows, int maxBytes, int rowKeySpaceId) {
+      this(span, reverse, maxRows, maxBytes, rowKeySpaceId, null);
+    }
 
-/** Rejects limits that would allow no progress. */
+    /** Rejects limits that would allow no progress. */
     public Scan {
       if (maxRows < 1 || maxBytes < 1) {
         throw new IllegalArgumentException(

@@ -19,9 +19,11 @@ public interface ValueTransformer {
   Bytes stripConditions(Bytes delta);
 
   /** Returns false only if the {@link ReadRequest.Scan#filter} rejects {@code value}. */
-default boolean mayMatch(Bytes value, Bytes filter) { return true; }
+  default boolean mayMatch(Bytes value, Bytes filter) {
+    return true;
+  }
 
-/** Returns an escrow without pending deltas. */
+  /** Returns an escrow without pending deltas. */
   Escrow createEscrow();
 
   /** Returns {@code operation} with the condition of {@code guard}, an empty delta. Thread-safe. */

@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.api.FilteredSpan;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -14,6 +13,7 @@ import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeltaDeclinedException;
+import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadPolicy;

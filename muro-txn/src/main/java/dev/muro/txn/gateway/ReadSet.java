@@ -1,11 +1,11 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.api.FilteredSpan;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
@@ -39,11 +39,13 @@ final class ReadSet {
   private static final long LARGE_SCAN_BYTES = 4 << 20;
 
   /** What a read depends on: the values of {@code range} that pass {@code filter}, or all. */
-record ReadRange(KeyRange range, @Nullable Bytes filter) {
-long computeSizeBytes() { return ReadSet.computeSizeBytes(range) + (filter == null ? 0 : filter.length()); }
-}
+  record ReadRange(KeyRange range, @Nullable Bytes filter) {
+    long computeSizeBytes() {
+      return ReadSet.computeSizeBytes(range) + (filter == null ? 0 : filter.length());
+    }
+  }
 
-private final GatewayContext gateway;
+  private final GatewayContext gateway;
   private final List<ObservedRead> reads = new ArrayList<>();
 
   /** The stamps of the reads that saw unapplied writes and are not confirmed yet. */
@@ -98,7 +100,8 @@ private final GatewayContext gateway;
 
   void discardReads(int retainedCount) {
     while (reads.size() > retainedCount) {
-      ObservedRead read = reads.removeLast(); ReadRange range = new ReadRange(read.range(), read.filter());
+      ObservedRead read = reads.removeLast();
+      ReadRange range = new ReadRange(read.range(), read.filter());
       rowLockIndexes.clear(reads.size());
       snapshotRanges.remove(range);
       sizeBytes -= range.computeSizeBytes();
@@ -160,9 +163,11 @@ private final GatewayContext gateway;
   }
 
   /** Like {@link #recordSnapshotRead}, for spans whose size is unknown. */
-  void recordSnapshotSpans(List<Span> spans, List<FilteredSpan> filteredSpans, long timestamp) { List<ReadRange> ranges = new ArrayList<>(spans.size());
-filteredSpans.forEach(filtered -> ranges.add(new ReadRange(KeyRange.ofSpan(filtered.span()), filtered.filter())));
-scannedBytes += filteredSpans.size() * LARGE_SCAN_BYTES;
+  void recordSnapshotSpans(List<Span> spans, List<FilteredSpan> filteredSpans, long timestamp) {
+    List<ReadRange> ranges = new ArrayList<>(spans.size());
+    filteredSpans.forEach(
+        filtered -> ranges.add(new ReadRange(KeyRange.ofSpan(filtered.span()), filtered.filter())));
+    scannedBytes += filteredSpans.size() * LARGE_SCAN_BYTES;
     for (Span span : spans) {
       boolean isKey = span.equals(Span.ofKey(span.start()));
       ranges.add(new ReadRange(isKey ? KeyRange.ofKey(span.start()) : KeyRange.ofSpan(span), null));
@@ -176,7 +181,9 @@ scannedBytes += filteredSpans.size() * LARGE_SCAN_BYTES;
     recordRows(
         request.coveringSpans().isEmpty()
             ? listReadRanges(request.reads(), rows.results())
-            : KeyRange.ofSpans(request.coveringSpans()).stream().map(range -> new ReadRange(range, null)).toList(),
+            : KeyRange.ofSpans(request.coveringSpans()).stream()
+                .map(range -> new ReadRange(range, null))
+                .toList(),
         rows);
     if (request.mode() != Request.LockedRead.Mode.SHARED) {
       for (ReadResult result : rows.results()) {
@@ -218,17 +225,28 @@ scannedBytes += filteredSpans.size() * LARGE_SCAN_BYTES;
   /** Returns the parts of {@code requests} that lie outside the resume spans of {@code results}. */
   static List<ReadRange> listReadRanges(List<ReadRequest> requests, List<ReadResult> results) {
     List<ReadRange> ranges = new ArrayList<>(requests.size());
-for (int index = 0; index < requests.size(); index++) {
-ReadResult result = results.get(index);
-ReadRequest request = requests.get(index);
-if (result.resumeSpan() != null && request instanceof ReadRequest.Scan scan) {
-Span span = scan.getReadSpan(result);
-if (!span.isEmpty()) { ranges.add(new ReadRange(KeyRange.ofSpan(span), scan.filter())); }
-} else { ranges.add(new ReadRange(KeyRange.ofRead(request), request instanceof ReadRequest.Scan scan ? scan.filter() : null)); } }
-return ranges;
+    for (int index = 0; index < requests.size(); index++) {
+      ReadResult result = results.get(index);
+      ReadRequest request = requests.get(index);
+      if (result.resumeSpan() != null && request instanceof ReadRequest.Scan scan) {
+        Span span = scan.getReadSpan(result);
+        if (!span.isEmpty()) {
+          ranges.add(new ReadRange(KeyRange.ofSpan(span), scan.filter()));
+        }
+      } else {
+        ranges.add(
+            new ReadRange(
+                KeyRange.ofRead(request),
+                request instanceof ReadRequest.Scan scan ? scan.filter() : null));
+      }
+    }
+    return ranges;
   }
 
-  private void addRanges(List<ReadRange> ranges, ReadStamp stamp) { long newSizeBytes = sizeBytes; for (ReadRange range : ranges) { newSizeBytes += range.computeSizeBytes();
+  private void addRanges(List<ReadRange> ranges, ReadStamp stamp) {
+    long newSizeBytes = sizeBytes;
+    for (ReadRange range : ranges) {
+      newSizeBytes += range.computeSizeBytes();
     }
     if (newSizeBytes > MAX_SIZE_BYTES) {
       // The caller gets no row, and can continue from a savepoint.
@@ -239,7 +257,8 @@ return ranges;
           "the transaction's read locks exceed the limit of " + MAX_SIZE_BYTES + " bytes");
     }
     sizeBytes = newSizeBytes;
-    for (ReadRange range : ranges) { reads.add(new ObservedRead(range.range(), stamp, false, range.filter()));
+    for (ReadRange range : ranges) {
+      reads.add(new ObservedRead(range.range(), stamp, false, range.filter()));
       speculativeRead = stamp.speculative() ? reads.getLast() : speculativeRead;
     }
     readCount = reads.size();
@@ -300,7 +319,10 @@ return ranges;
             0,
             stamp.speculative());
     reads.replaceAll(
-        read -> read.stamp().equals(stamp) ? new ObservedRead(read.range(), replicated, false, read.filter()) : read);
+        read ->
+            read.stamp().equals(stamp)
+                ? new ObservedRead(read.range(), replicated, false, read.filter())
+                : read);
   }
 
   private void updateConfirmed() {

@@ -1,11 +1,15 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.Bytes;
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.ObservedRead;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Write;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -100,5 +104,17 @@ final class ReservedDeltas {
   void recordConfirmation() {
     followsReads = false;
     confirmed = true;
+  }
+
+  /** Fails unless each of {@code deltas} applies to its one of {@code results}. */
+  static void checkDeltas(
+      ValueTransformer transformer, Map<Bytes, Bytes> deltas, Iterator<ReadResult> results) {
+    deltas.forEach(
+        (key, delta) -> {
+          Bytes value = results.next().getValue();
+          if (value == null || transformer.transformValue(value, delta) == null) {
+            throw new ConditionFailedException(key);
+          }
+        });
   }
 }

@@ -1,6 +1,5 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.api.FilteredSpan;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
@@ -13,6 +12,7 @@ import dev.muro.replica.Layout;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.DeferredWrites;
 import dev.muro.txn.api.DeltaDeclinedException;
+import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -32,7 +32,6 @@ import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
 import dev.muro.txn.state.SortedWrites;
 import java.time.Duration;
-import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -175,8 +174,9 @@ final class Transaction implements KvTransaction {
 
   @Override
   public List<Span> partitionScan(Span span) {
-    Layout layout = gateway.node().getLayout();
-    return layout.partitionSpan(span).stream().map(Layout.Segment::span).toList();
+    return gateway.node().getLayout().partitionSpan(span).stream()
+        .map(Layout.Segment::span)
+        .toList();
   }
 
   @Override
@@ -449,9 +449,8 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
-  public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans) { return shareSnapshot(spans, List.of()); }
-
-@Override public CompletableFuture<KvSnapshot> shareSnapshot(List<Span> spans, List<FilteredSpan> filteredSpans) {
+  public CompletableFuture<KvSnapshot> shareSnapshot(
+      List<Span> spans, List<FilteredSpan> filteredSpans) {
     started = true;
     return ended.get()
         ? CompletableFuture.failedFuture(LockingSession.createCancellation())
@@ -520,21 +519,9 @@ final class Transaction implements KvTransaction {
             () ->
                 session
                     .read(reads, false)
-                    .thenAccept(results -> checkDeltas(deltas, results.iterator()))));
-  }
-
-  /**
-   * Fails unless each of {@code deltas} applies to its one of {@code results}. Confined to the node
-   * loop.
-   */
-  private void checkDeltas(Map<Bytes, Bytes> deltas, Iterator<ReadResult> results) {
-    deltas.forEach(
-        (key, delta) -> {
-          Bytes value = results.next().getValue();
-          if (value == null || transformer.transformValue(value, delta) == null) {
-            throw new ConditionFailedException(key);
-          }
-        });
+                    .thenAccept(
+                        results ->
+                            ReservedDeltas.checkDeltas(transformer, deltas, results.iterator()))));
   }
 
   @Override

@@ -1,8 +1,8 @@
 package dev.muro.txn.gateway;
 
-import dev.muro.txn.api.FilteredSpan;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;

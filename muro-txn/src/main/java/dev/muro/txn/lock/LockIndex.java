@@ -235,7 +235,8 @@ final class LockIndex {
     spanLocksByHolder.forEach(
         (holder, spans) -> {
           if (!holder.equals(requester)
-              && locks.stream().anyMatch(lock -> conflicts(spans, lock) && !passesHolder(lock.mode(), holder))) {
+              && locks.stream()
+                  .anyMatch(lock -> conflicts(spans, lock) && !passesHolder(lock.mode(), holder))) {
             conflicts.add(holder);
           }
         });
@@ -301,9 +302,11 @@ final class LockIndex {
     return conflicting.overlaps(lock.range());
   }
 
-  private static boolean passesHolder(LockMode requested, LockHolder holder) { return requested == LockMode.FILTERED && !holder.prepared && holder.getStagedSpans().isEmpty(); }
+  private static boolean passesHolder(LockMode requested, LockHolder holder) {
+    return requested == LockMode.FILTERED && !holder.prepared && holder.getStagedSpans().isEmpty();
+  }
 
-private void unlinkLock(KeyLock lock) {
+  private void unlinkLock(KeyLock lock) {
     if (lock.previous == null) {
       lock.lockedKey.heads[LockMode.ALL.indexOf(lock.mode)] = lock.next;
     } else {

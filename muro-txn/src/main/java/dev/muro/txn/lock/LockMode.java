@@ -17,19 +17,19 @@ public enum LockMode {
   CHAINED,
   /** The {@code CHAINED} lock of a holder that has prepared its new value. */
   PASSED_ON,
-/**
- * Like {@code SHARED} on a span, but its request passes the locks of holders that have not begun to
- * commit. Their commits request those locks again, and then wait for it.
- */
-FILTERED;
+  /**
+   * Like {@code SHARED} on a span, but its request passes the locks of holders that have not begun
+   * to commit. Their commits request those locks again, and then wait for it.
+   */
+  FILTERED;
 
-static final List<LockMode> ALL = List.of(values());
+  static final List<LockMode> ALL = List.of(values());
 
   boolean conflictsWith(LockMode other) {
     return switch (this) {
       case PRESENCE -> other == DELETE;
       case SHARED, FILTERED -> other != SHARED && other != FILTERED && other != PRESENCE;
-case DELTA -> other != this && other != PRESENCE;
+      case DELTA -> other != this && other != PRESENCE;
       case WRITE -> other != PRESENCE;
       case DELETE -> true;
       case CHAINED -> other != PRESENCE && other != PASSED_ON;

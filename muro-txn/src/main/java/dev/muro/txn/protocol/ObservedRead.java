@@ -1,7 +1,8 @@
 package dev.muro.txn.protocol;
 
-import org.jspecify.annotations.Nullable;
 import dev.muro.common.Bytes;
+import org.jspecify.annotations.Nullable;
+
 /**
  * A range that a transaction has read under lock.
  *
@@ -9,7 +10,8 @@ import dev.muro.common.Bytes;
  *     ended, even if the range is unchanged
  * @param filter as in {@link dev.muro.txn.api.ReadRequest.Scan}
  */
-public record ObservedRead(KeyRange range, ReadStamp stamp, boolean needsOriginalHolder, @Nullable Bytes filter) {
+public record ObservedRead(
+    KeyRange range, ReadStamp stamp, boolean needsOriginalHolder, @Nullable Bytes filter) {
   /** Creates a read that is valid for as long as {@code range} is unchanged. */
   public ObservedRead(KeyRange range, ReadStamp stamp) {
     this(range, stamp, false, null);

@@ -89,7 +89,9 @@ public final class KeyOwnership {
       for (Layout.Segment owned : layout.partitionSpan(read.range().toSpan())) {
         getPart(parts, owned.route())
             .reads()
-            .add(new ObservedRead(KeyRange.ofSpan(owned.span()), read.stamp(), false, read.filter()));
+            .add(
+                new ObservedRead(
+                    KeyRange.ofSpan(owned.span()), read.stamp(), false, read.filter()));
       }
     }
     return parts;

@@ -370,13 +370,17 @@ public final class LeaderLog {
   }
 
   /** Returns the writes of {@link #findOverlay}, with the unapplied ones that they supersede. */
-public List<Write> listUnappliedWrites(KeyRange range) {
-List<Write> writes = new ArrayList<>();
-for (Entry entry : visibleKeys.findCandidates(range)) { if (entry.visible() && !isApplied(entry.index())) { writes.addAll(SortedWrites.selectRange(entry.writes(), range)); } }
-return writes;
-}
+  public List<Write> listUnappliedWrites(KeyRange range) {
+    List<Write> writes = new ArrayList<>();
+    for (Entry entry : visibleKeys.findCandidates(range)) {
+      if (entry.visible() && !isApplied(entry.index())) {
+        writes.addAll(SortedWrites.selectRange(entry.writes(), range));
+      }
+    }
+    return writes;
+  }
 
-/** Returns the unapplied writes in {@code range} that a lock holder must see. */
+  /** Returns the unapplied writes in {@code range} that a lock holder must see. */
   public Overlay findOverlay(KeyRange range) {
     NavigableMap<Bytes, Write> newest = null;
     long index = 0;

@@ -1,16 +1,16 @@
 package dev.muro.exec.operator.scan;
 
-import dev.muro.exec.modify.ReplacedRowTracker;
-import dev.muro.common.Bytes;
-import dev.muro.table.delta.ScanFilter;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableLayout;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
+import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.RowFailures;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.plan.TableRead;
+import dev.muro.table.delta.ScanFilter;
 import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableScan;
 import dev.muro.types.EvaluationContext;
@@ -28,24 +28,29 @@ public final class CompiledRead {
   private final TableScan scan;
   private final Expression condition;
   private final @Nullable Evaluator filter;
-  private final @Nullable ScanFilter validationFilter; private final int[] outputColumns;
+  private final @Nullable ScanFilter validationFilter;
+  private final int[] outputColumns;
   private final boolean outputsWholeRow;
 
   public CompiledRead(TableRead read, IndexDescriptor index, boolean reverse) {
     int columnCount = read.table().columns().size();
     scan = new TableScan(read.table(), index, read.listReadColumns(), reverse, read.forUpdate());
-    condition = read.filter(); validationFilter = ScanFilter.compile(read.table(), index, condition);
+    condition = read.filter();
+    validationFilter = ScanFilter.compile(read.table(), index, condition);
     filter = read.filter().equals(Constant.TRUE) ? null : ExpressionCompiler.compile(read.filter());
     outputColumns = Rows.toIntArray(read.outputColumns());
     outputsWholeRow = Arrays.equals(outputColumns, IntStream.rangeClosed(0, columnCount).toArray());
   }
 
   /** Returns the filter for the validation of a scan, or null if its transaction cannot write. */
-@Nullable Bytes encodeValidationFilter(EvaluationContext context) {
-return validationFilter == null || context.findAttachment(ReplacedRowTracker.Owner.class) == null ? null : validationFilter.encode(context);
-}
+  @Nullable Bytes encodeValidationFilter(EvaluationContext context) {
+    return validationFilter == null
+            || context.findAttachment(ReplacedRowTracker.Owner.class) == null
+        ? null
+        : validationFilter.encode(context);
+  }
 
-public TableScan getUnprunedScan() {
+  public TableScan getUnprunedScan() {
     return scan;
   }
 

@@ -61,7 +61,8 @@ public final class IndexSeekOperator implements Operator {
                 : context
                     .tableReader()
                     .seek(read.getScan(context.evaluation()), ranges.subList(nextRangeIndex, end));
-        cursor.setFilterSource(() -> read.encodeValidationFilter(context.evaluation())); nextRangeIndex = end;
+        cursor.setFilterSource(() -> read.encodeValidationFilter(context.evaluation()));
+        nextRangeIndex = end;
       }
       List<TableCursor.Match> matches =
           budget == null

@@ -1,6 +1,5 @@
 package dev.muro.txn.server.commit;
 
-import dev.muro.txn.protocol.ObservedRead;
 import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.lock.Lock;
@@ -151,7 +150,11 @@ public final class LockingService {
           } else {
             holder.endAdmissionWait();
             // Before the prepare, these would only block the holders that they have passed.
-locks.holdLocks(holder, part.reads().isEmpty() ? needed : needed.stream().filter(lock -> lock.mode() != LockMode.FILTERED).toList());
+            locks.holdLocks(
+                holder,
+                part.reads().isEmpty()
+                    ? needed
+                    : needed.stream().filter(lock -> lock.mode() != LockMode.FILTERED).toList());
             reservations.reserveDeltas(holder, part.writes());
             Response answer = describeAdmission(part);
             advancer.requestCeiling(request.readTimestamp());
@@ -160,7 +163,10 @@ locks.holdLocks(holder, part.reads().isEmpty() ? needed : needed.stream().filter
                 .waitUntil(
                     call,
                     () -> group.getLimits().ceiling() >= request.readTimestamp(),
-                    () -> call.sendReply(answer)); } }); }
+                    () -> call.sendReply(answer));
+          }
+        });
+  }
 
   /**
    * Returns {@code Admitted} if {@code part} is one delta on a key whose latest value is a stored

@@ -23,16 +23,18 @@ import java.util.stream.Stream;
  *
  * @param readRanges without the keys whose write locks cover them
  * @param filteredRanges the spans that were read with a filter
-* @param presentKeys the keys that must exist and are not written
+ * @param presentKeys the keys that must exist and are not written
  */
 public record PartLocks(
     List<Write> writes,
-    List<KeyRange> readRanges, List<KeyRange> filteredRanges,
+    List<KeyRange> readRanges,
+    List<KeyRange> filteredRanges,
     List<Bytes> presentKeys,
     List<StagedSpan> stagedSpans) {
   static PartLocks ofPart(CommitPart part) {
     PartLocks locks =
-        new PartLocks(part.writes(), new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0), List.of());
+        new PartLocks(
+            part.writes(), new ArrayList<>(0), new ArrayList<>(0), new ArrayList<>(0), List.of());
     for (Condition condition : part.conditions()) {
       KeyRange range = KeyRange.ofKey(condition.key());
       if (!SortedWrites.selectRange(part.writes(), range).isEmpty()) {
@@ -49,7 +51,9 @@ public record PartLocks(
           read.range().end() == null
               ? SortedWrites.selectRange(part.writes(), read.range())
               : List.of();
-      if (read.filter() != null && read.range().end() != null) { locks.filteredRanges.add(read.range()); } else if (written.isEmpty() || written.getFirst().isDelta()) {
+      if (read.filter() != null && read.range().end() != null) {
+        locks.filteredRanges.add(read.range());
+      } else if (written.isEmpty() || written.getFirst().isDelta()) {
         locks.readRanges.add(read.range());
       }
     }
@@ -58,7 +62,11 @@ public record PartLocks(
 
   public static PartLocks ofPrepare(Command.Prepare prepare) {
     return new PartLocks(
-        prepare.writes(), prepare.readRanges(), List.of(), prepare.presentKeys(), prepare.stagedSpans());
+        prepare.writes(),
+        prepare.readRanges(),
+        List.of(),
+        prepare.presentKeys(),
+        prepare.stagedSpans());
   }
 
   /** Takes these locks, which must have just been reported as available. */
@@ -72,10 +80,15 @@ public record PartLocks(
   }
 
   /** Returns the ranges that a prepare keeps from changing. */
-List<KeyRange> listProtectedRanges() { return filteredRanges.isEmpty() ? readRanges : Stream.concat(readRanges.stream(), filteredRanges.stream()).toList(); }
+  List<KeyRange> listProtectedRanges() {
+    return filteredRanges.isEmpty()
+        ? readRanges
+        : Stream.concat(readRanges.stream(), filteredRanges.stream()).toList();
+  }
 
-private List<Lock> listLocksWithoutWrites() {
-    return new PartLocks(List.of(), readRanges, filteredRanges, presentKeys, stagedSpans).listLocks();
+  private List<Lock> listLocksWithoutWrites() {
+    return new PartLocks(List.of(), readRanges, filteredRanges, presentKeys, stagedSpans)
+        .listLocks();
   }
 
   public List<Lock> listLocks() {
@@ -85,7 +98,8 @@ private List<Lock> listLocksWithoutWrites() {
       locks.add(Lock.ofKey(write.key(), write.isDelta() ? LockMode.DELTA : mode));
     }
     readRanges.forEach(range -> locks.add(new Lock(range, LockMode.SHARED)));
-    filteredRanges.forEach(range -> locks.add(new Lock(range, LockMode.FILTERED))); presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));
+    filteredRanges.forEach(range -> locks.add(new Lock(range, LockMode.FILTERED)));
+    presentKeys.forEach(key -> locks.add(Lock.ofKey(key, LockMode.PRESENCE)));
     stagedSpans.forEach(staged -> locks.add(Lock.ofStagedSpan(staged)));
     return locks;
   }

@@ -162,7 +162,8 @@ public final class LatestReader {
    */
   public @Nullable Response validateReads(
       List<ObservedRead> reads, LockHolder holder, LockTable locks) {
-    long remainingBytes = MAX_VALIDATION_BYTES; FilterValidator filters = new FilterValidator(group, log);
+    long remainingBytes = MAX_VALIDATION_BYTES;
+    FilterValidator filters = new FilterValidator(group, log);
     Map<ValidatedRead, Bytes> validatedEnds = new LinkedHashMap<>();
     for (ObservedRead read : reads) {
       if (isLockedSinceRead(read.stamp(), holder)) {
@@ -189,7 +190,11 @@ public final class LatestReader {
       }
       ValidatedRead validated =
           new ValidatedRead(
-              read.range(), read.filter(), timestamp, holder.getGrantId(), group.state().getMergeTimestamp());
+              read.range(),
+              read.filter(),
+              timestamp,
+              holder.getGrantId(),
+              group.state().getMergeTimestamp());
       Bytes start =
           Objects.requireNonNullElse(holder.findValidatedEnd(validated), read.range().start());
       if (start.equals(end)) {
@@ -203,9 +208,13 @@ public final class LatestReader {
               Direction.FORWARD,
               Long.MAX_VALUE,
               Math.max(1, remainingBytes));
-      Span resumeSpan = scan.resumeSpan(); Bytes scannedEnd = resumeSpan == null ? end : resumeSpan.start();
-if (scan.newestTimestamp() > timestamp && !filters.rejectsStoredChanges(read, new Span(start, scannedEnd))) { return CHANGED; }
-validatedEnds.put(validated, scannedEnd);
+      Span resumeSpan = scan.resumeSpan();
+      Bytes scannedEnd = resumeSpan == null ? end : resumeSpan.start();
+      if (scan.newestTimestamp() > timestamp
+          && !filters.rejectsStoredChanges(read, new Span(start, scannedEnd))) {
+        return CHANGED;
+      }
+      validatedEnds.put(validated, scannedEnd);
       if (resumeSpan != null) {
         lockValidatedReads(validatedEnds, holder, locks);
         return new Response.Waiting(false);
@@ -252,6 +261,7 @@ validatedEnds.put(validated, scannedEnd);
       return false;
     }
     return stamp.timestamp() >= group.getLimits().collectionThreshold()
-        && (log.findOverlay(read.range()).timestamp() <= stamp.timestamp() || filters.rejectsUnappliedChanges(read));
+        && (log.findOverlay(read.range()).timestamp() <= stamp.timestamp()
+            || filters.rejectsUnappliedChanges(read));
   }
 }
