@@ -120,3 +120,10 @@ On 6 × 4, mirrors answered 84% of the rounds. Two other causes showed:
 
 With those changes, does throughput grow from 3 to 8 machines of four cores, and from 12 to 24 of two, and does one of them carry the peak without a miss? And which requests did
 the site of 48 send during its stall, 2,400 a second from each node? A cut of 4 s should show them; it did not on two local nodes.
+
+Both 8 × 4 and 24 × 2 carried the peak without a miss, so throughput grows from 12 to 24 machines of two cores. The run of 3 × 4 was stopped before its peak. These were other machines, and the
+generator had twice the connections, since its pool of reads assumes 25 ms each. So the gain of either change alone is not known. Safepoints above 0.1 s fell from 171 to 15, the longest
+from 4.5 to 0.6 s; the first count includes the serial collector's pauses and has ten times the one-core nodes. The remaining long ones were on one core, where the compilers now get batch priority too.
+
+During the cut, each node repeated its reads 1,700 times a second: every blocked session asked a voter each 60 ms. Now one call per group and 50 ms does so. Whether that caused the stall of
+30 s or only accompanied it is not known.

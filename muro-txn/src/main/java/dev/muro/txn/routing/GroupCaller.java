@@ -253,6 +253,9 @@ public final class GroupCaller {
 
     private int heldCount;
 
+    /** Whether the last retry was left to another call to the group. */
+    private boolean hasSkippedAttempt;
+
     /** The last answer, if it was a wait and no attempt has failed since. */
     private Response.@Nullable Waiting lastWait;
 
@@ -508,14 +511,32 @@ public final class GroupCaller {
     }
 
     private void retryAfterBackoff() {
-      node.schedule(Math.min(MAX_BACKOFF_NANOS, failureCount * BACKOFF_STEP_NANOS), this::retryNow);
+      node.schedule(Math.min(MAX_BACKOFF_NANOS, failureCount * BACKOFF_STEP_NANOS), this::endBackoff);
+    }
+
+    private void endBackoff() {
+      if (hasSkippedAttempt && outages.getOutageNanos(request.group()) == 0) {
+        // The leader has answered another call.
+        failureCount = 0;
+      }
+      retry(/* maySkip= */ !hasLeaderChanged());
     }
 
     private void retryNow() {
+      retry(/* maySkip= */ false);
+    }
+
+    private void retry(boolean maySkip) {
+      hasSkippedAttempt = false;
       if (isCancelled() || !shouldRetry()) {
         callback.accept(new Response.Unavailable(findBlockingGroup()));
       } else if (!isRoutedHere()) {
         callback.accept(new Response.WrongGroup(List.of()));
+      } else if (maySkip && !outages.tryAcquireRetry(request.group(), node.getMonotonicNanos())) {
+        hasSkippedAttempt = true;
+        failureCount++;
+        recordFailure();
+        retryAfterBackoff();
       } else {
         sendAttempt();
       }

@@ -10,6 +10,11 @@ final class GroupOutages {
   /** An outage is forgotten if no attempt has failed for this long. */
   private static final long MEMORY_NANOS = 3 * Timeouts.ATTEMPT_NANOS / 2;
 
+  /** A planned leader change takes less, and its calls retry without a limit. */
+  private static final long MIN_PACED_OUTAGE_NANOS = 150 * Timeouts.MILLISECOND;
+
+  private static final long RETRY_INTERVAL_NANOS = 50 * Timeouts.MILLISECOND;
+
   private record Outage(long firstFailureNanos, long lastFailureNanos) {
     long getDurationNanos() {
       return lastFailureNanos - firstFailureNanos;
@@ -20,6 +25,25 @@ final class GroupOutages {
 
   /** When each group was last refused for its unreachable majority. */
   private final Map<GroupId, Long> refusalNanos = new HashMap<>();
+
+  /** When a call last retried at each group during its outage. */
+  private final Map<GroupId, Long> retryNanos = new HashMap<>();
+
+  /**
+   * Returns whether a call may retry at {@code group} now. During an outage one attempt per interval
+   * finds the new leader for all calls. See journal/site-scale-out.md.
+   */
+  boolean tryAcquireRetry(GroupId group, long nowNanos) {
+    if (getOutageNanos(group) < MIN_PACED_OUTAGE_NANOS) {
+      return true;
+    }
+    Long previousNanos = retryNanos.get(group);
+    if (previousNanos != null && nowNanos - previousNanos < RETRY_INTERVAL_NANOS) {
+      return false;
+    }
+    retryNanos.put(group, nowNanos);
+    return true;
+  }
 
   void recordFailure(GroupId group, long nowNanos) {
     outages.merge(
@@ -56,6 +80,7 @@ final class GroupOutages {
 
   void expireRecords(long nowNanos) {
     outages.values().removeIf(outage -> nowNanos - outage.lastFailureNanos() > MEMORY_NANOS);
+    retryNanos.keySet().retainAll(outages.keySet());
     refusalNanos.values().removeIf(nanos -> nowNanos - nanos > Timeouts.ATTEMPT_NANOS);
   }
 }
