@@ -6,10 +6,13 @@ import static dev.muro.sim.BankFixture.NEAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.NEAR_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.net.Service;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +51,35 @@ class FailoverTimeTest {
       cluster.runFor(Duration.ofMillis(20));
     }
 
+    assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
+  }
+
+  @Test
+  void blockedReadsShareTheirRetriesDuringAFailover() {
+    BankFixture fixture = new BankFixture(1);
+    KvCluster cluster = fixture.cluster;
+    cluster.setDetectionDelay(Duration.ofMillis(100));
+    cluster.getNetwork().partition(KvCluster.listSiteNodes(3));
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (int index = 0; index < 200; index++) {
+      reads.add(fixture.bank.readAccount(BankFixture.HOME_NEIGHBOR, BankFixture.FAR_ACCOUNT));
+    }
+    cluster.runFor(Duration.ofMillis(600));
+    AtomicInteger messageCount = new AtomicInteger();
+    cluster
+        .getNetwork()
+        .setMessageFilter(
+            (source, _, service, _) -> {
+              if (source.equals(BankFixture.HOME_NEIGHBOR) && service == Service.TXN) {
+                messageCount.incrementAndGet();
+              }
+              return false;
+            });
+
+    cluster.runFor(Duration.ofMillis(250));
+    assertThat(reads).noneMatch(CompletableFuture::isDone);
+    assertThat(messageCount).hasValueBetween(1, 30);
+    cluster.runFor(Duration.ofMillis(650));
     assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted());
   }
 }

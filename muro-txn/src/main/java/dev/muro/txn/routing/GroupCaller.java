@@ -511,7 +511,8 @@ public final class GroupCaller {
     }
 
     private void retryAfterBackoff() {
-      node.schedule(Math.min(MAX_BACKOFF_NANOS, failureCount * BACKOFF_STEP_NANOS), this::endBackoff);
+      node.schedule(
+          Math.min(MAX_BACKOFF_NANOS, failureCount * BACKOFF_STEP_NANOS), this::endBackoff);
     }
 
     private void endBackoff() {

@@ -30,8 +30,8 @@ final class GroupOutages {
   private final Map<GroupId, Long> retryNanos = new HashMap<>();
 
   /**
-   * Returns whether a call may retry at {@code group} now. During an outage one attempt per interval
-   * finds the new leader for all calls. See journal/site-scale-out.md.
+   * Returns whether a call may retry at {@code group} now. During an outage one attempt per
+   * interval finds the new leader for all calls. See journal/site-scale-out.md.
    */
   boolean tryAcquireRetry(GroupId group, long nowNanos) {
     if (getOutageNanos(group) < MIN_PACED_OUTAGE_NANOS) {
