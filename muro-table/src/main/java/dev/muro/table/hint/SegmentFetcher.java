@@ -28,7 +28,6 @@ import org.slf4j.LoggerFactory;
  * order of identifiers from the root on. Thread-safe.
  */
 final class SegmentFetcher {
-  private static final Logger LOG = LoggerFactory.getLogger(SegmentFetcher.class);
 
   /** A segment then has about 250 KiB, which a commit on a 1 Gbit/s link waits 2 ms for. */
   static final int SEGMENT_ENTRY_COUNT = 32_768;
@@ -104,15 +103,12 @@ final class SegmentFetcher {
             .min(Comparator.comparingLong(LinkStatistics::rttNanos))
             .map(LinkStatistics::peer)
             .orElse(fetch.root());
-    try {
+    // A failure waits for the next refresh. A parent is late when the index's leader is, and all
+    // owners would otherwise read there at once.
       return Optional.ofNullable(
               Futures.await(rpc.call(parent, fetch, TrafficClass.QUERY, FETCH_TIMEOUT_NANOS))
                   .segment())
           .map(HintSegment.Encoded::decode);
-    } catch (MuroException e) {
-      LOG.debug("the parent node has no hints for {}: {}", fetch.span(), e.getMessage());
-      return Optional.empty();
-    }
   }
 
   private HintSegment readIndex(Span span) {
