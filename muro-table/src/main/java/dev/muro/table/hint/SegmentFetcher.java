@@ -2,7 +2,6 @@ package dev.muro.table.hint;
 
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
-import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.net.LinkStatistics;
@@ -19,8 +18,6 @@ import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /**
  * Obtains segments. The leader of an index's group reads them, and is the root of a tree in which
@@ -105,10 +102,10 @@ final class SegmentFetcher {
             .orElse(fetch.root());
     // A failure waits for the next refresh. A parent is late when the index's leader is, and all
     // owners would otherwise read there at once.
-      return Optional.ofNullable(
-              Futures.await(rpc.call(parent, fetch, TrafficClass.QUERY, FETCH_TIMEOUT_NANOS))
-                  .segment())
-          .map(HintSegment.Encoded::decode);
+    return Optional.ofNullable(
+            Futures.await(rpc.call(parent, fetch, TrafficClass.QUERY, FETCH_TIMEOUT_NANOS))
+                .segment())
+        .map(HintSegment.Encoded::decode);
   }
 
   private HintSegment readIndex(Span span) {

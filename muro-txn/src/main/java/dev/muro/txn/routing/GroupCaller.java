@@ -12,11 +12,9 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.state.SortedWrites;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -48,12 +46,6 @@ public final class GroupCaller {
   /** An attempt at a deposed leader gets this long to finish before it is given up. */
   private static final long DEPOSED_GRACE_NANOS = 150 * Timeouts.MILLISECOND;
 
-  /**
-   * A peer that has answered nothing for this long gets no grace. A held request is answered
-   * sooner.
-   */
-  private static final long SILENT_NANOS = 2 * Timeouts.HOLD_NANOS;
-
   /** After a lost attempt, a call asks the other voters and returns to the leader in this time. */
   private static final long VOTER_ROUND_NANOS = 400 * Timeouts.MILLISECOND;
 
@@ -63,9 +55,7 @@ public final class GroupCaller {
   private final NodeServices node;
   private final Set<GroupCall> callsInFlight = new LinkedHashSet<>();
 
-  /** For each peer, the send time of the first attempt since its last answer. */
-  private final Map<NodeId, Long> silentSinceNanos = new HashMap<>();
-
+  private final SilentPeers silentPeers = new SilentPeers();
   private final GroupOutages outages = new GroupOutages();
   private final PauseDetector pauses = new PauseDetector();
   private final CommitWindows commitWindows = new CommitWindows();
@@ -179,7 +169,7 @@ public final class GroupCaller {
     long nowNanos = node.getMonotonicNanos();
     return !node.isReachable(route.leader())
         || outages.getOutageNanos(route.getGroupId()) >= nanos
-        || nowNanos - silentSinceNanos.getOrDefault(route.leader(), nowNanos)
+        || silentPeers.getSilenceNanos(route.leader(), nowNanos)
             >= nanos + node.getRoundTripNanos(route.leader());
   }
 
@@ -193,10 +183,6 @@ public final class GroupCaller {
     for (GroupCall call : List.copyOf(callsInFlight)) {
       call.abandonIfDeposedAndSilent(nowNanos);
     }
-  }
-
-  private boolean isSilent(NodeId peer, long nowNanos) {
-    return nowNanos - silentSinceNanos.getOrDefault(peer, nowNanos) >= SILENT_NANOS;
   }
 
   /** Records in {@link #outages} whether {@code group} has a leader, unless a probe is running. */
@@ -302,7 +288,7 @@ public final class GroupCaller {
       target = chosen;
       sentNanos = node.getMonotonicNanos();
       callsInFlight.add(this);
-      silentSinceNanos.putIfAbsent(chosen, sentNanos);
+      silentPeers.recordAttempt(chosen, sentNanos);
       node.sendRequest(
           chosen,
           isConfirmed ? new Request.Confirmed(request) : request,
@@ -315,7 +301,7 @@ public final class GroupCaller {
               : options.attemptNanos(),
           response -> {
             if (response != null) {
-              silentSinceNanos.remove(chosen);
+              silentPeers.recordAnswer(chosen);
             }
             if (number == attemptNumber) {
               handleResponse(chosen, response);
@@ -338,7 +324,7 @@ public final class GroupCaller {
       if (current != null
           && current.equals(knownLeader)
           && hasLeaderChanged()
-          && isSilent(current, nowNanos)) {
+          && silentPeers.isSilent(current, nowNanos)) {
         handleResponse(current, null);
       }
     }
@@ -362,15 +348,8 @@ public final class GroupCaller {
       }
       // The other voters know of a new leader before the announcement may arrive here.
       List<NodeId> voters = route.descriptor().voters().stream().filter(node::isReachable).toList();
-      // A replaced leader counts as reachable for 2 s, and an attempt there would take its full
-      // timeout.
-      List<NodeId> answering =
-          voters.stream()
-              .filter(
-                  voter ->
-                      voter.equals(route.leader()) || !isSilent(voter, node.getMonotonicNanos()))
-              .toList();
-      List<NodeId> candidates = answering.isEmpty() ? voters : answering;
+      List<NodeId> candidates =
+          silentPeers.selectAnswering(voters, route.leader(), node.getMonotonicNanos());
       return candidates.isEmpty() ? null : candidates.get(failureCount % candidates.size());
     }
 
