@@ -8,6 +8,7 @@ import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.json.Json;
 import java.math.BigDecimal;
+import java.math.BigInteger;
 import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.Objects;
@@ -120,6 +121,18 @@ class ValueEncodingTest {
               .list()
               .ofMaxSize(4)
               .map(list -> Bytes.of(list.stream().mapToInt(Integer::intValue).toArray()));
+      case INET ->
+          Combinators.combine(
+                  Arbitraries.longs(),
+                  Arbitraries.integers().between(0, 128),
+                  Arbitraries.of(32, 128))
+              .as(
+                  (bits, shift, bitCount) ->
+                      new NetworkAddress(BigInteger.ZERO, bitCount, 0, false)
+                          .createInet(
+                              BigInteger.valueOf(bits).shiftLeft(shift % bitCount),
+                              Math.min(shift, bitCount)));
+      case CIDR -> createValues(TypeKind.INET).map(address -> ((NetworkAddress) address).toCidr());
       case FLOAT4 -> Arbitraries.integers().map(Float::intBitsToFloat);
       case NAME, BYTE_CHAR ->
           Arbitraries.strings().withChars(" a\"\\,{").ofMaxLength(kind == TypeKind.NAME ? 4 : 1);
