@@ -1,0 +1,13 @@
+package dev.muro.server.console;
+
+import org.junit.jupiter.params.provider.CsvSource;
+import java.net.InetAddress;
+import org.junit.jupiter.params.ParameterizedTest;
+import static org.assertj.core.api.Assertions.assertThat;
+class ConsoleHandlerTest {
+  @ParameterizedTest
+  @CsvSource({"127.0.0.1, false, true", "::1, false, true", "192.0.2.1, false, false", "192.0.2.1, true, true"})
+  void otherMachinesNeedHttps(String client, boolean isEncrypted, boolean expected) {
+    assertThat(ConsoleHandler.isConfidential(isEncrypted, InetAddress.ofLiteral(client))).isEqualTo(expected);
+  }
+}
