@@ -355,6 +355,7 @@ public final class MuroNode implements AutoCloseable {
     SqlServices sql = startSqlServices(environment, topology, transport, data, columns);
     SqlEngine engine = new SqlEngine(sql.engine());
     StatusOperations.registerOperations(operators, sql.admin());
+    scheduleRefresh("load", sql.admin()::measureLoad);
     scheduleRefresh(
         "scrub schedule",
         new ScrubJob(

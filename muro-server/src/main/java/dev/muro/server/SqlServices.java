@@ -25,7 +25,6 @@ import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.PlacementStore;
 import dev.muro.server.admin.SystemProcedures;
-import dev.muro.server.status.AdminService;
 import dev.muro.server.status.ClusterAdminService;
 import dev.muro.server.status.PeerContext;
 import dev.muro.server.status.SystemViews;
@@ -44,7 +43,7 @@ import java.util.concurrent.Executor;
  * @param refreshTasks by subject, the blocking tasks that the node must repeat every few seconds
  */
 public record SqlServices(
-    EngineServices engine, AdminService admin, Map<String, Runnable> refreshTasks) {
+    EngineServices engine, ClusterAdminService admin, Map<String, Runnable> refreshTasks) {
   /** The key in {@code refreshTasks} of the refresh of the cached catalog. */
   static final String CATALOG_TASK = "catalog";
 
@@ -136,7 +135,6 @@ public record SqlServices(
         new AdvisoryLockService(
             environment, transport, data.client().withoutSampling(), groups::getLayout, executor);
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
-    refreshTasks.put("load", cluster::measureLoad);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
