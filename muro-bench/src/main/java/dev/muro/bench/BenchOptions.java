@@ -1,5 +1,6 @@
 package dev.muro.bench;
 
+import java.nio.file.Path;
 import dev.muro.bench.bank.BankParameters;
 import dev.muro.bench.bank.IdLayout;
 import dev.muro.bench.bank.Profile;
@@ -204,6 +205,12 @@ public final class BenchOptions implements Cloneable {
           "joint, static, sequential or replicate-hot. Default: the cluster's present mode.")
   public @Nullable LayoutMode layoutMode;
 
+  @Option(
+      names = "--latency-log",
+      paramLabel = "FILE",
+      description = "Also write each operation's times as CSV, those of the warm-up included.")
+  public @Nullable Path latencyLogPath;
+
   @Override
   public BenchOptions clone() {
     try {
@@ -228,9 +235,9 @@ public final class BenchOptions implements Cloneable {
     requireAtLeast("--connections", Objects.requireNonNullElse(connectionCount, 1), 1);
     requireAtLeast("--rate", getOperationsPerSecond(), 1);
     requireAtLeast("--load-connections", getLoadConnectionCount(1), 1);
-    if (siteName != null && (alternateAudits || scenario == Scenario.AUDITS)) {
+    if (siteName != null && (alternateAudits || latencyLogPath != null || scenario == Scenario.AUDITS)) {
       throw new IllegalArgumentException(
-          "--alternate-audits and the audits scenario cannot run with --site");
+          "--alternate-audits, --latency-log and the audits scenario cannot run with --site");
     }
     requireAtLeast("--min-warm-up-seconds", minWarmUpSeconds, 0);
     requireAtLeast("--max-warm-up-seconds", maxWarmUpSeconds, 0);

@@ -1,5 +1,8 @@
 package dev.muro.bench;
 
+import dev.muro.bench.site.CompletionLog;
+import dev.muro.bench.driver.Completion;
+import java.util.function.Consumer;
 import dev.muro.bench.bank.Audit;
 import dev.muro.bench.bank.LoadShare;
 import dev.muro.bench.check.BankState;
@@ -40,8 +43,17 @@ public final class Benchmark {
   public static BenchReport run(
       Path clusterPath, BenchOptions options, LocalAccess localAccess, PrintStream output)
       throws IOException, SQLException, InterruptedException {
-    BenchReport report = runPhases(RunSetup.create(clusterPath, options, output), localAccess);
+    CompletionLog log = new CompletionLog();
+    Path logPath = options.latencyLogPath;
+    BenchReport report =
+        runPhases(
+            RunSetup.create(clusterPath, options, output),
+            localAccess,
+            logPath == null ? _ -> {} : log::add);
     new ReportPrinter(report, output).printReport();
+    if (logPath != null) {
+      log.writeCsv(logPath);
+    }
     return report;
   }
 
@@ -60,14 +72,14 @@ public final class Benchmark {
             : List.of(LoadShare.createWhole(siteCount)));
   }
 
-  private static BenchReport runPhases(RunSetup setup, LocalAccess localAccess)
+  private static BenchReport runPhases(RunSetup setup, LocalAccess localAccess, Consumer<Completion> listener)
       throws SQLException, InterruptedException {
     CompletableFuture<List<Audit>> audits = setup.createAudits();
     Double loadSeconds = loadWholeBank(setup);
     BankState initialState = setup.prepareRun();
     try (TrafficRun traffic =
         new TrafficRun(
-            setup, localAccess, audits.join(), initialState.findMaxUpdateId(), _ -> {})) {
+            setup, localAccess, audits.join(), initialState.findMaxUpdateId(), listener)) {
       int connectionCount = traffic.connectTellers();
       BenchReport.WarmUp warmUp =
           traffic.warmUp(System.nanoTime(), setup.options().maxWarmUpSeconds);

@@ -1,5 +1,11 @@
 package dev.muro.bench.site;
 
+import java.util.stream.LongStream;
+import java.util.stream.Collectors;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.io.PrintWriter;
+import java.io.IOException;
 import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.OperationClass;
 import java.nio.LongBuffer;
@@ -35,6 +41,31 @@ public final class CompletionLog {
     List<long[]> chunks = new ArrayList<>(fullChunks);
     chunks.add(Arrays.copyOf(chunk.array(), chunk.position()));
     return chunks;
+  }
+
+  /** Writes one line for each completion. Its intended time is on the host's monotonic clock. */
+  public void writeCsv(Path path) throws IOException {
+    try (PrintWriter output = new PrintWriter(Files.newBufferedWriter(path))) {
+      output.println("class,site_index,intended_us,latency_us,baseline_us,send_lag_us,missed");
+      replayChunks(
+          listChunks(),
+          0,
+          completion ->
+              output.println(
+                  LongStream.of(
+                          completion.siteIndex(),
+                          completion.intendedNanos() / 1_000,
+                          completion.latencyNanos() / 1_000,
+                          completion.baselineNanos() / 1_000,
+                          completion.sendLagNanos() / 1_000,
+                          completion.missed() ? 1 : 0)
+                      .mapToObj(Long::toString)
+                      .collect(
+                          Collectors.joining(",", completion.operationClass().name() + ",", ""))));
+      if (output.checkError()) {
+        throw new IOException("cannot write the latency log " + path);
+      }
+    }
   }
 
   /** Decodes {@code chunks}, and adds {@code offsetNanos} to the intended times. */
