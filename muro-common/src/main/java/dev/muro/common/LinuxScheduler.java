@@ -22,6 +22,9 @@ final class LinuxScheduler {
 
   static final int IDLE_POLICY = 5;
 
+  /** Real-time: a thread preempts those of the other policies, and those of a lower priority. */
+  private static final int ROUND_ROBIN_POLICY = 2;
+
   /** glibc does not wrap sched_setattr before 2.41. */
   private record CallNumbers(
       long getThreadId, long getPriority, long setAttributes, long setAffinity, long getAffinity) {}
@@ -38,6 +41,7 @@ final class LinuxScheduler {
   private static final int FLAGS_OFFSET = 8;
   private static final int NICE_OFFSET = 16;
 
+  private static final int PRIORITY_OFFSET = 20;
   private static final int SLICE_OFFSET = 24;
   private static final long RESET_ON_FORK = 1;
 
@@ -63,6 +67,16 @@ final class LinuxScheduler {
    * @param sliceNanos 0 for the default
    */
   static boolean setPolicy(long threadId, int policy, int addedNiceness, long sliceNanos) {
+    return setAttributes(threadId, policy, addedNiceness, 0, sliceNanos);
+  }
+
+  /** Returns false without CAP_SYS_NICE or an RLIMIT_RTPRIO of {@code realTimePriority}. */
+  static boolean setRealTimePolicy(long threadId, int realTimePriority) {
+    return setAttributes(threadId, ROUND_ROBIN_POLICY, 0, realTimePriority, 0);
+  }
+
+  private static boolean setAttributes(
+      long threadId, int policy, int addedNiceness, int realTimePriority, long sliceNanos) {
 
     CallNumbers numbers = Objects.requireNonNull(CALL_NUMBERS);
     long priority =
@@ -74,6 +88,7 @@ final class LinuxScheduler {
       attributes.set(JAVA_LONG, FLAGS_OFFSET, RESET_ON_FORK);
       attributes.set(JAVA_INT, NICE_OFFSET, PRIORITY_BIAS - (int) priority + addedNiceness);
 
+      attributes.set(JAVA_INT, PRIORITY_OFFSET, realTimePriority);
       attributes.set(JAVA_LONG, SLICE_OFFSET, sliceNanos);
       return CLibrary.callFunction(
               "syscall", numbers.setAttributes(), threadId, attributes.address(), 0)
