@@ -1,6 +1,5 @@
 package dev.muro.bench;
 
-import java.nio.file.Path;
 import dev.muro.bench.bank.BankParameters;
 import dev.muro.bench.bank.IdLayout;
 import dev.muro.bench.bank.Profile;
@@ -14,6 +13,7 @@ import dev.muro.bench.driver.TransferKeys;
 import dev.muro.bench.outage.FaultInjector;
 import dev.muro.bench.outage.FaultKind;
 import dev.muro.bench.outage.OutageRun;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -235,7 +235,8 @@ public final class BenchOptions implements Cloneable {
     requireAtLeast("--connections", Objects.requireNonNullElse(connectionCount, 1), 1);
     requireAtLeast("--rate", getOperationsPerSecond(), 1);
     requireAtLeast("--load-connections", getLoadConnectionCount(1), 1);
-    if (siteName != null && (alternateAudits || latencyLogPath != null || scenario == Scenario.AUDITS)) {
+    if (siteName != null
+        && (alternateAudits || latencyLogPath != null || scenario == Scenario.AUDITS)) {
       throw new IllegalArgumentException(
           "--alternate-audits, --latency-log and the audits scenario cannot run with --site");
     }

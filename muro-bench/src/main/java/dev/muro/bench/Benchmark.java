@@ -1,14 +1,13 @@
 package dev.muro.bench;
 
-import dev.muro.bench.site.CompletionLog;
-import dev.muro.bench.driver.Completion;
-import java.util.function.Consumer;
 import dev.muro.bench.bank.Audit;
 import dev.muro.bench.bank.LoadShare;
 import dev.muro.bench.check.BankState;
+import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.Scenario;
 import dev.muro.bench.report.BenchReport;
 import dev.muro.bench.report.ReportPrinter;
+import dev.muro.bench.site.CompletionLog;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -16,6 +15,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -72,7 +72,8 @@ public final class Benchmark {
             : List.of(LoadShare.createWhole(siteCount)));
   }
 
-  private static BenchReport runPhases(RunSetup setup, LocalAccess localAccess, Consumer<Completion> listener)
+  private static BenchReport runPhases(
+      RunSetup setup, LocalAccess localAccess, Consumer<Completion> listener)
       throws SQLException, InterruptedException {
     CompletableFuture<List<Audit>> audits = setup.createAudits();
     Double loadSeconds = loadWholeBank(setup);

@@ -1,18 +1,18 @@
 package dev.muro.bench.site;
 
-import java.util.stream.LongStream;
-import java.util.stream.Collectors;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.io.PrintWriter;
-import java.io.IOException;
 import dev.muro.bench.driver.Completion;
 import dev.muro.bench.driver.OperationClass;
+import java.io.IOException;
+import java.io.PrintWriter;
 import java.nio.LongBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /** Keeps completions in arrays, which the garbage collector need not trace. Not thread-safe. */
 public final class CompletionLog {

@@ -50,6 +50,8 @@ public final class JvmOptions {
           "-XX:+UseZGC",
           // Each cycle slows the loops for milliseconds. See journal/session-thread-cost.md.
           "-XX:-ZProactive",
+          // On a busy node the default, 2, runs cycles back to back while half of the heap is free.
+          "-XX:ZAllocationSpikeTolerance=1",
           "-Xlog:pagesize=off",
           "-D" + MemoryPages.PREALLOCATION_PROPERTY + "=true");
 
@@ -64,6 +66,8 @@ public final class JvmOptions {
   private static final List<String> EAGER_COMPILATION =
       List.of(
           "-XX:CompileThresholdScaling=0.05",
+          // Keeps compiled code that a few collections have seen unused, as a standby's is.
+          "-XX:NmethodSweepActivity=0",
           "-XX:PerMethodTrapLimit=1",
           "-XX:PerBytecodeTrapLimit=1");
 

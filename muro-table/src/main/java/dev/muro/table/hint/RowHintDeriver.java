@@ -16,12 +16,14 @@ import dev.muro.storage.mvcc.ScanResult;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadResult;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
 
 /**
@@ -37,15 +39,21 @@ final class RowHintDeriver {
   /** The heap of a single hint with a typical suffix. */
   private static final int HINT_BYTES = 36;
 
-  private record PendingRow(HintedTable table, Bytes key, Bytes value) {}
+  private record PendingRow(HintedTable table, Bytes key, Bytes value) {
+    long getSizeBytes() {
+      return (long) PENDING_ROW_OVERHEAD_BYTES + key.length() + value.length();
+    }
+  }
 
   private final HintServices services;
   private final Store store;
   private final long maxPageCount;
 
-  // Guarded by this.
-  private List<PendingRow> pendingRows = new ArrayList<>();
-  private long pendingBytes;
+  /** Lock-free, since the node loop must not wait for a preempted background thread. */
+  private final Queue<PendingRow> pendingRows = new ConcurrentLinkedQueue<>();
+
+  /** A row is counted after it is queued, and until the end of its batch. */
+  private final AtomicLong pendingBytes = new AtomicLong();
 
   /** The spans whose rows have their hints, by the derived key spaces of their table. */
   private final Map<List<Integer>, List<Span>> scannedSpans = new ConcurrentHashMap<>();
@@ -57,17 +65,20 @@ final class RowHintDeriver {
     this.maxPageCount = Math.ceilDiv(maxTableBytes, HINT_BYTES * HintServices.PAGE_ROW_COUNT);
   }
 
-  /** Queues an applied row. If the queue is full, its table is scanned again instead. */
+  /**
+   * Queues an applied row. If the queue is full, its table is scanned again instead. The monitor
+   * keeps the rows counted in the order of the queue, and only the store's writers take it.
+   */
   synchronized void recordRow(HintedTable table, Bytes key, Bytes value) {
-    if (pendingBytes > MAX_PENDING_BYTES) {
+    if (pendingBytes.get() > MAX_PENDING_BYTES) {
       scannedSpans.remove(table.listDerivedKeySpaces());
       return;
     }
-    if (pendingBytes == 0) {
+    PendingRow row = new PendingRow(table, key, value);
+    pendingRows.add(row);
+    if (pendingBytes.getAndAdd(row.getSizeBytes()) == 0) {
       scheduleBatch();
     }
-    pendingRows.add(new PendingRow(table, key, value));
-    pendingBytes += PENDING_ROW_OVERHEAD_BYTES + key.length() + value.length();
   }
 
   private void scheduleBatch() {
@@ -77,21 +88,17 @@ final class RowHintDeriver {
 
   /** Only one call runs at a time, since the bytes of its rows stay counted until it ends. */
   private void derivePendingRows() {
-    List<PendingRow> rows;
-    long batchBytes;
-    synchronized (this) {
-      rows = pendingRows;
-      batchBytes = pendingBytes;
-      pendingRows = new ArrayList<>();
-    }
+    long batchBytes = pendingBytes.get();
+    long derivedBytes = 0;
     try {
-      rows.forEach(row -> row.table().deriveHints(row.key(), row.value()));
+      while (derivedBytes < batchBytes) {
+        PendingRow row = pendingRows.remove();
+        derivedBytes += row.getSizeBytes();
+        row.table().deriveHints(row.key(), row.value());
+      }
     } finally {
-      synchronized (this) {
-        pendingBytes -= batchBytes;
-        if (pendingBytes > 0) {
-          scheduleBatch();
-        }
+      if (pendingBytes.addAndGet(-derivedBytes) > 0) {
+        scheduleBatch();
       }
     }
   }
