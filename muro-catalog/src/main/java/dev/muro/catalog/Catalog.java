@@ -75,6 +75,12 @@ public record Catalog(
     return table.parentKey() == null ? null : getTable(table.parentKey().referencedTableId());
   }
 
+  /** Returns the highest ancestor of {@code table}, or {@code table} if it has none. */
+  public TableDescriptor findRoot(TableDescriptor table) {
+    TableDescriptor parent = findParent(table);
+    return parent == null ? table : findRoot(parent);
+  }
+
   /** Returns the tables whose parent is {@code table}. */
   public List<TableDescriptor> listChildren(TableDescriptor table) {
     return tables.values().stream()

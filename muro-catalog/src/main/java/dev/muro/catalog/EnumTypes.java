@@ -64,6 +64,7 @@ public final class EnumTypes {
             switch (object) {
               case EnumDescriptor old when old.oid() == type.oid() -> EnumDescriptor.of(type);
               case RoutineDescriptor routine -> routine.mapTypes(refreshType);
+              case TriggerDescriptor trigger -> trigger.mapCondition(refreshExpression);
               default -> object;
             });
   }

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param restrictsUpdate whether it has ON UPDATE RESTRICT, under which no other row can take over
  *     a changed key
  * @param restrictsDelete the same for a deleted key
+ * @param storedRules null if a release up to 0.4.0 has stored the key; see {@link #getRules}
  */
 public record ForeignKey(
     String name,
@@ -22,7 +23,42 @@ public record ForeignKey(
     List<Integer> referencedColumns,
     @AddedField boolean isInferred,
     @AddedField boolean restrictsUpdate,
-    @AddedField boolean restrictsDelete) {
+    @AddedField boolean restrictsDelete,
+    @AddedField @Nullable ForeignKeyRules storedRules) {
+  /** Creates a constraint. */
+  ForeignKey(
+      String name,
+      List<Integer> columns,
+      int referencedTableId,
+      List<Integer> referencedColumns,
+      ForeignKeyRules rules) {
+    this(
+        name,
+        columns,
+        referencedTableId,
+        referencedColumns,
+        false,
+        rules.onUpdate() == ReferentialAction.RESTRICT,
+        rules.onDelete() == ReferentialAction.RESTRICT,
+        rules);
+  }
+
+  /** Returns the key that only derives a clustering path from {@code parent}. */
+  public static ForeignKey createInferred(
+      String name, List<Integer> columns, TableDescriptor parent) {
+    return new ForeignKey(
+        name, List.copyOf(columns), parent.id(), parent.primaryKey(), true, false, false, null);
+  }
+
+  public ForeignKeyRules getRules() {
+    return storedRules != null
+        ? storedRules
+        : new ForeignKeyRules(
+            restrictsUpdate ? ReferentialAction.RESTRICT : ReferentialAction.NO_ACTION,
+            restrictsDelete ? ReferentialAction.RESTRICT : ReferentialAction.NO_ACTION,
+            List.of());
+  }
+
   /** Returns whether {@code other} pairs the same columns with the same table. */
   public boolean hasSameReference(@Nullable ForeignKey other) {
     return other != null
@@ -33,6 +69,13 @@ public record ForeignKey(
 
   ForeignKey withTarget(int tableId) {
     return new ForeignKey(
-        name, columns, tableId, referencedColumns, isInferred, restrictsUpdate, restrictsDelete);
+        name,
+        columns,
+        tableId,
+        referencedColumns,
+        isInferred,
+        restrictsUpdate,
+        restrictsDelete,
+        storedRules);
   }
 }

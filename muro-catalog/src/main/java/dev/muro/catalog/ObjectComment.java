@@ -4,7 +4,7 @@ package dev.muro.catalog;
  * The text of COMMENT ON.
  *
  * @param objectName the name of a relation, type or schema, or the signature of a routine
- * @param member a column's index or a constraint's name; empty for other kinds
+ * @param member a column's index or the name of a constraint or trigger; empty for other kinds
  */
 public record ObjectComment(Kind kind, String objectName, String member, String text)
     implements SchemaObject {
@@ -15,7 +15,8 @@ public record ObjectComment(Kind kind, String objectName, String member, String 
     CONSTRAINT,
     ROUTINE,
     TYPE,
-    SCHEMA
+    SCHEMA,
+    TRIGGER
   }
 
   public boolean hasSameTarget(ObjectComment other) {
@@ -32,13 +33,9 @@ public record ObjectComment(Kind kind, String objectName, String member, String 
       case CONSTRAINT ->
           catalog
               .findTable(objectName)
-              .filter(
-                  table ->
-                      table.indexes().stream()
-                              .anyMatch(index -> index.constraint() && index.name().equals(member))
-                          || table.foreignKeys().stream().anyMatch(key -> key.name().equals(member))
-                          || table.checks().stream().anyMatch(check -> check.name().equals(member)))
+              .filter(table -> table.listConstraintNames().contains(member))
               .isPresent();
+      case TRIGGER -> Triggers.findTrigger(catalog, objectName, member).isPresent();
       case ROUTINE -> catalog.findRoutine(objectName).isPresent();
       case TYPE -> EnumTypes.findEnum(catalog, objectName).isPresent();
       case SCHEMA -> objectName.equals("public");

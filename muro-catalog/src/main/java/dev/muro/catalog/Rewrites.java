@@ -84,6 +84,20 @@ public final class Rewrites {
         .toList();
   }
 
+  /** Returns the identifiers of the rewrites that change a clustering path. */
+  public static Stream<Long> streamPathRewrites(Catalog catalog) {
+    return catalog.tables().values().stream()
+        .map(TableDescriptor::shadow)
+        .filter(Objects::nonNull)
+        .filter(Shadow::changesPath)
+        .map(Shadow::rewriteId);
+  }
+
+  /** Returns the roots of the families that contain a table of {@link #listUsedSpans}. */
+  public static List<TableDescriptor> listUsedRoots(Catalog catalog, long rewriteId) {
+    return listUsedTables(catalog, rewriteId).stream().map(catalog::findRoot).toList();
+  }
+
   private static List<TableDescriptor> listUsedTables(Catalog catalog, long rewriteId) {
     Set<TableDescriptor> used = new LinkedHashSet<>();
     for (TableDescriptor table : listTables(catalog, rewriteId)) {

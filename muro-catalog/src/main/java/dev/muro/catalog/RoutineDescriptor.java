@@ -4,12 +4,14 @@ import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.Identifiers;
+import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.Volatility;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -89,6 +91,9 @@ public record RoutineDescriptor(
    * Returns the routine that {@code key}, a result of {@link #getKey}, denotes in {@code catalog}.
    */
   public static RoutineDescriptor resolveKey(Catalog catalog, String key) {
+    if (TriggerFunctions.isTriggerKey(key)) {
+      return TriggerFunctions.resolveKey(catalog, key);
+    }
     return key.startsWith(BLOCK_PREFIX)
         ? ofBlock(key.substring(BLOCK_PREFIX.length()))
         : catalog
@@ -125,6 +130,27 @@ public record RoutineDescriptor(
     return parameters.stream().anyMatch(Parameter::isOutput);
   }
 
+  /** Returns whether {@link #resultColumns} are the fields of one row value. */
+  public boolean returnsFields() {
+    return resultColumns.size() != 1 || resultTableName != null;
+  }
+
+  /** Returns the type of the result, or of each row of a set. */
+  public SqlType getResultType() {
+    return returnsFields()
+        ? new RowType(
+                Objects.requireNonNullElse(resultTableName, ""),
+                resultColumns.stream()
+                    .map(column -> new RowType.Field(column.name(), column.type()))
+                    .toList())
+            .toSqlType()
+        : resultColumns.getFirst().type();
+  }
+
+  public boolean returnsTrigger() {
+    return resultColumns.equals(TriggerFunctions.RESULT);
+  }
+
   public boolean returnsVoid() {
     return resultColumns.equals(VOID_RESULT);
   }
@@ -156,10 +182,7 @@ public record RoutineDescriptor(
   }
 
   RoutineDescriptor mapTypes(UnaryOperator<SqlType> mapper) {
-    return new RoutineDescriptor(
-        name,
-        isProcedure,
-        language,
+    return withInterface(
         parameters.stream()
             .map(
                 old ->
@@ -175,9 +198,20 @@ public record RoutineDescriptor(
         resultColumns.stream()
             .map(old -> new Column(old.name(), mapper.apply(old.type())))
             .toList(),
+        strict);
+  }
+
+  RoutineDescriptor withInterface(
+      List<Parameter> newParameters, List<Column> newResultColumns, boolean isStrict) {
+    return new RoutineDescriptor(
+        name,
+        isProcedure,
+        language,
+        newParameters,
+        newResultColumns,
         returnsSet,
         volatility,
-        strict,
+        isStrict,
         body,
         resultTableName,
         searchPath,

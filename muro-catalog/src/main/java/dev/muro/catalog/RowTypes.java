@@ -2,6 +2,7 @@ package dev.muro.catalog;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.RowType;
 import java.util.List;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -29,6 +30,15 @@ public final class RowTypes {
       }
     }
     return result;
+  }
+
+  /** Returns the type of the visible columns of {@code table}. */
+  public static RowType describeRow(TableDescriptor table) {
+    return new RowType(
+        table.name(),
+        listFields(table).stream()
+            .map(column -> new RowType.Field(column.name(), column.type()))
+            .toList());
   }
 
   static Catalog updateResults(Catalog catalog, TableDescriptor table, TableDescriptor newForm) {

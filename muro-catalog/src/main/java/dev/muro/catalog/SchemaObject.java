@@ -13,7 +13,8 @@ public sealed interface SchemaObject
         InstalledExtension,
         RowRewrite,
         SuspendedCounter,
-        SchemaObject.Access {
+        SchemaObject.Access,
+        TriggerDescriptor {
   /** The roles and grants. A catalog has at most one. */
   record Access(AccessControl control) implements SchemaObject {}
 }

@@ -133,6 +133,8 @@ public final class SchemaObjects {
         Ownership.removeOrphans(result),
         object ->
             object instanceof RelationOid
+                || (object instanceof TriggerDescriptor trigger
+                    && targets.findTable(trigger.tableName()).isEmpty())
                 || (object instanceof RowRewrite rewrite && !rewrite.hasTableIn(targets))
                 || (object instanceof ObjectComment comment && !comment.hasTargetIn(targets)),
         ObjectIdentifiers.listIrregularOids(result));
@@ -156,12 +158,17 @@ public final class SchemaObjects {
                   RelationOid _,
                   RowRewrite _,
                   SuspendedCounter _,
+                  TriggerDescriptor _,
                   TablePlacement _ ->
                   List.of();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }
     }
+    List<TriggerDescriptor> oldTriggers = before.listObjects(TriggerDescriptor.class);
+    Stream.concat(oldTriggers.stream(), after.listObjects(TriggerDescriptor.class).stream())
+        .filter(trigger -> !retained.contains(trigger) || !oldTriggers.contains(trigger))
+        .forEach(trigger -> before.findTable(trigger.tableName()).ifPresent(tables::add));
     // A new overload can take over existing calls.
     if (after.listObjects(RoutineDescriptor.class).stream()
         .anyMatch(
@@ -182,7 +189,10 @@ public final class SchemaObjects {
   static Catalog renameTable(Catalog catalog, String oldName, String newName) {
     Set<ObjectComment.Kind> tableKinds =
         Set.of(
-            ObjectComment.Kind.RELATION, ObjectComment.Kind.COLUMN, ObjectComment.Kind.CONSTRAINT);
+            ObjectComment.Kind.RELATION,
+            ObjectComment.Kind.COLUMN,
+            ObjectComment.Kind.CONSTRAINT,
+            ObjectComment.Kind.TRIGGER);
     return mapObjects(
         replaceObjects(
             TablePlacement.renameTable(
@@ -196,6 +206,9 @@ public final class SchemaObjects {
                   instanceof SequenceDescriptor.Owner(var tableName, var columnIndex, var identity)
               && tableName.equals(oldName)) {
             return sequence.withOwner(new SequenceDescriptor.Owner(newName, columnIndex, identity));
+          }
+          if (object instanceof TriggerDescriptor trigger && trigger.tableName().equals(oldName)) {
+            return trigger.withNames(trigger.name(), newName);
           }
           return object instanceof ObjectComment(var kind, var name, var member, var text)
                   && tableKinds.contains(kind)

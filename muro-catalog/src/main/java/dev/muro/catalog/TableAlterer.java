@@ -95,14 +95,7 @@ final class TableAlterer {
     }
     // A rewrite compares paths by the names of their keys, so a name is never used again.
     ForeignKey key =
-        new ForeignKey(
-            "$inferred_" + catalog.nextKeySpaceId(),
-            List.copyOf(columns),
-            parent.id(),
-            parent.primaryKey(),
-            true,
-            false,
-            false);
+        ForeignKey.createInferred("$inferred_" + catalog.nextKeySpaceId(), columns, parent);
     ForeignKey present = table.parentKey();
     return present != null && present.isInferred() && key.hasSameReference(present) ? present : key;
   }

@@ -20,15 +20,14 @@ public record TableDefinition(
       List<Integer> columns,
       String referencedTable,
       List<String> referencedColumns,
-      boolean restrictsUpdate,
-      boolean restrictsDelete) {
+      ForeignKeyRules rules) {
     /** Creates a key with NO ACTION. */
     public ForeignKeyDefinition(
         String name,
         List<Integer> columns,
         String referencedTable,
         List<String> referencedColumns) {
-      this(name, columns, referencedTable, referencedColumns, false, false);
+      this(name, columns, referencedTable, referencedColumns, ForeignKeyRules.DEFAULT);
     }
   }
 }

@@ -77,6 +77,15 @@ public record TableDescriptor(
     return columns.stream().map(column -> column.hidden() ? "" : column.name()).toList();
   }
 
+  public List<String> listConstraintNames() {
+    return Stream.of(
+            foreignKeys.stream().map(ForeignKey::name),
+            checks.stream().map(CheckConstraint::name),
+            indexes.stream().filter(IndexDescriptor::constraint).map(IndexDescriptor::name))
+        .flatMap(names -> names)
+        .toList();
+  }
+
   boolean containsName(String relationName) {
     return name.equals(relationName)
         || indexes.stream().anyMatch(index -> index.name().equals(relationName));

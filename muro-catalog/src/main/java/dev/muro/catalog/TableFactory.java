@@ -353,14 +353,7 @@ final class TableFactory {
           tableColumns.get(columns.getLast()).type(),
           target.columns().get(referencedColumn).type());
     }
-    return new ForeignKey(
-        key.name(),
-        List.copyOf(columns),
-        target.id(),
-        referenced,
-        false,
-        key.restrictsUpdate(),
-        key.restrictsDelete());
+    return new ForeignKey(key.name(), List.copyOf(columns), target.id(), referenced, key.rules());
   }
 
   private static void checkKeyTypes(String keyName, SqlType sourceType, SqlType targetType) {

@@ -75,6 +75,7 @@ public final class Views {
                 object instanceof RoutineDescriptor routine
                     && dropped.contains(routine.getSignature()),
             List.of());
+    result = Triggers.dropWithoutFunction(result, cascade);
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     return views.keySet().removeAll(dropped) ? replaceViews(result, views) : result;
   }

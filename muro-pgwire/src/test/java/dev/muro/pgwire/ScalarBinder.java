@@ -56,7 +56,7 @@ final class ScalarBinder {
       case Expr.Or(List<Expr> operands) -> new Expression.Or(bindConditions(operands));
       case Expr.Not(Expr operand) ->
           new Expression.Not(bindConditions(List.of(operand)).getFirst());
-      case Expr.IsNull(Expr operand) -> new Expression.IsNull(bindExpression(operand));
+      case Expr.IsNull(Expr operand, var _) -> new Expression.IsNull(bindExpression(operand));
       case Expr.IsDistinct(Expr left, Expr right) ->
           builder.buildComparison(
               ComparisonOperator.IS_DISTINCT_FROM, bindExpression(left), bindExpression(right));

@@ -3,13 +3,14 @@ package dev.muro.planner;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
-import dev.muro.catalog.Shadow;
+import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.modify.RowChanges;
 import dev.muro.exec.modify.RowModifier;
+import dev.muro.exec.modify.WritePipeline;
 import dev.muro.sql.SqlErrors;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
@@ -17,12 +18,12 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.types.PendingRowAccess;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The changes that a statement has computed, which its volatile routines must see. */
-final class PendingChanges implements PendingRowAccess {
+final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeListener {
   /** Carries the error of a pending row past the handlers of its statement's routines. */
   static final class CheckFailedException extends RuntimeException {
     private static final long serialVersionUID = 1L;
@@ -74,7 +75,7 @@ final class PendingChanges implements PendingRowAccess {
             || (isVisible
                 && canRestoreParents
                 && !caller.listModifiers().isEmpty()
-                && findPathRewrite(caller.getCatalog()).isEmpty());
+                && findPathRewrite().isEmpty());
   }
 
   /** Returns whether rows are stored without their parent, so that a routine can read them. */
@@ -82,17 +83,24 @@ final class PendingChanges implements PendingRowAccess {
     return allowsOrphans;
   }
 
-  /** A shadow with another clustering path cannot store such rows. */
-  private static Optional<Shadow> findPathRewrite(Catalog catalog) {
-    return catalog.tables().values().stream()
-        .map(TableDescriptor::shadow)
-        .filter(Objects::nonNull)
-        .filter(Shadow::changesPath)
+  /**
+   * Returns a rewrite of a clustering path in the families that the statement or its routines use.
+   * Its shadow cannot store such rows.
+   */
+  private Optional<Long> findPathRewrite() {
+    Catalog catalog = caller.getCatalog();
+    Predicate<TableDescriptor> isUsed =
+        root ->
+            caller.mayReadKeysOf(root)
+                || caller.listModifiers().stream()
+                    .anyMatch(modifier -> catalog.findRoot(modifier.getTable()).id() == root.id());
+    return Rewrites.streamPathRewrites(catalog)
+        .filter(rewriteId -> Rewrites.listUsedRoots(catalog, rewriteId).stream().anyMatch(isUsed))
         .findFirst();
   }
 
-  /** Adds a modification, whose {@code changes} so far {@code writer} writes. */
-  void addWriter(RowChanges changes, TableWriter checker, Runnable writer) {
+  @Override
+  public void addWriter(RowChanges changes, TableWriter checker, Runnable writer) {
     if (caller.getEffects().needsGateway()) {
       entries.add(new Entry(changes, checker, writer));
     }
@@ -146,23 +154,23 @@ final class PendingChanges implements PendingRowAccess {
       try {
         writeAll();
       } catch (ConstraintViolationException violation) {
-        Optional<Shadow> rewrite = findPathRewrite(plan.getCatalog());
+        Optional<Long> rewrite = findPathRewrite();
         // Without the rewrite, these rows would wait as orphans for their parent.
         throw (canRestoreParents
                 && rewrite.isPresent()
                 && violation.getSqlState() == SqlState.FOREIGN_KEY_VIOLATION)
-            ? new PendingRewriteException(rewrite.get().rewriteId(), violation)
+            ? new PendingRewriteException(rewrite.get(), violation)
             : violation;
       }
     }
     if (canRestoreParents && !allowsOrphans && postponedChecks.hasPendingChecks()) {
       postponedChecks.retryChecks();
-      findPathRewrite(plan.getCatalog())
+      findPathRewrite()
           .filter(_ -> postponedChecks.hasPendingChecks())
           .ifPresent(
-              shadow -> {
+              rewriteId -> {
                 throw new PendingRewriteException(
-                    shadow.rewriteId(),
+                    rewriteId,
                     SqlErrors.createUnsupported(
                         "reading rows without their parent during a rewrite"));
               });

@@ -16,6 +16,7 @@ import dev.muro.exec.modify.WritePipeline;
 import dev.muro.exec.modify.WriteProgram;
 import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.exec.operator.SystemViewSource;
+import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.program.ReadProgram;
 import dev.muro.exec.schedule.SpanSampler;
@@ -34,6 +35,7 @@ import dev.muro.replica.Layout;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.hint.KeyHints;
+import dev.muro.table.read.TableReader;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
@@ -308,6 +310,24 @@ public final class QueryEngine implements AutoCloseable {
             new PostponedChecks(_ -> true),
             outer != null && outer.allowsOrphans()),
         evaluation.withCancellation(cancellationCheck::run));
+  }
+
+  /**
+   * Opens the input of a COPY whose INSERT will run with {@code evaluation} in {@code transaction}.
+   */
+  public CopyInput openCopyInput(
+      Catalog catalog,
+      KvTransaction transaction,
+      EvaluationContext evaluation,
+      Runnable cancellationCheck) {
+    return new CopyInput(
+        new TaskContext(
+            evaluation,
+            new TableReader(catalog, transaction, node.hints()),
+            node.systemViews(),
+            new MemoryAccount(tasks.getMemoryPool()),
+            cancellationCheck::run,
+            null));
   }
 
   /** Returns {@code evaluation} with access to the sequences of {@code catalog}. */

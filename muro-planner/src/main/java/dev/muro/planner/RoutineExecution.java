@@ -2,12 +2,14 @@ package dev.muro.planner;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.TriggerFunctions;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.modify.DeferredConstraints;
 import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.memory.MemoryAccount;
@@ -22,6 +24,7 @@ import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.AttemptAccess;
+import dev.muro.types.ConstraintMode;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.FetchMode;
@@ -68,6 +71,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
 
   private final EvaluationContext evaluation;
   private int callDepth;
+  private int triggerDepth;
 
   /** That of the innermost running routine that has one. */
   private @Nullable RoutineSearchPath searchPath;
@@ -108,6 +112,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     this.parent = callerEvaluation.findAttachment(RoutineExecution.class);
     this.searchPath = callerEvaluation.findAttachment(RoutineSearchPath.class);
     this.callDepth = parent == null ? 0 : parent.callDepth;
+    this.triggerDepth = parent == null ? 0 : parent.triggerDepth;
     this.evaluation =
         (parent == null
                 ? engine
@@ -134,6 +139,8 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     boolean wasVolatile = isVolatile;
     RoutineSearchPath callerPath = searchPath;
     RoutineCache callerCache = cache;
+    int callerTriggerDepth = triggerDepth;
+    triggerDepth += TriggerFunctions.isTriggerKey(routineKey) ? 1 : 0;
     CurrentRole callerDefiner = definer;
     try {
       if (++callDepth > MAX_CALL_DEPTH) {
@@ -161,10 +168,50 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
       throw SqlErrors.createTooComplex("stack depth limit exceeded");
     } finally {
       callDepth--;
+      triggerDepth = callerTriggerDepth;
       isVolatile = wasVolatile;
       searchPath = callerPath;
       cache = callerCache;
       definer = callerDefiner;
+    }
+  }
+
+  @Override
+  public @Nullable Object callTrigger(
+      String routineKey, @Nullable Object[] arguments, @Nullable Integer roleId) {
+    CurrentRole callerDefiner = definer;
+    if (roleId != null) {
+      definer =
+          new CurrentRole(
+              roleId,
+              AccessControl.of(caller.getCatalog()).getRoleName(roleId, evaluation.getSettings()));
+    }
+
+    try {
+      return callRoutine(routineKey, arguments);
+    } finally {
+
+      definer = callerDefiner;
+    }
+  }
+
+  @Override
+  public int getTriggerDepth() {
+    return triggerDepth;
+  }
+
+  @Override
+  public void setConstraints(List<String> constraintNames, ConstraintMode mode) {
+    DeferredConstraints.Owner owner = evaluation.findAttachment(DeferredConstraints.Owner.class);
+    if (owner == null) {
+      return;
+    }
+    if (mode == ConstraintMode.COMMIT) {
+      owner.getDeferredConstraints().runAllChecks(this);
+    } else {
+      owner
+          .getDeferredConstraints()
+          .setMode(constraintNames, mode == ConstraintMode.DEFERRED, this);
     }
   }
 
@@ -291,6 +338,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     Runnable pathRestorer = searchPath == null ? () -> {} : searchPath.createUndoAction();
     ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
     Runnable trackerRestorer = tracker == null ? () -> {} : tracker.createUndoAction();
+    DeferredConstraints.Owner owner = evaluation.findAttachment(DeferredConstraints.Owner.class);
+    Runnable constraintRestorer =
+        owner == null ? () -> {} : owner.getDeferredConstraints().createUndoAction();
     KvSavepoint savepoint =
         source instanceof KvTransaction transaction ? transaction.createSavepoint() : null;
     try {
@@ -315,6 +365,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
         savepoint.undoWrites();
       }
       trackerRestorer.run();
+      constraintRestorer.run();
       settingsRestorer.run();
       pathRestorer.run();
       return error instanceof ConstraintViolationException violation

@@ -45,6 +45,7 @@ import java.util.OptionalInt;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** One execution of a {@link StatementPlan}. It releases what it holds on every failure. */
@@ -223,6 +224,18 @@ final class StatementExecution {
             WriteStrategy.LateFailure.of(deferChecks),
             postponedChecks,
             pendingChanges.allowsOrphans());
+    pipeline.setChangeListener(pendingChanges);
+    try (pipeline) {
+      return executeActions(pipeline, transaction, reader, deferChecks, runsOnDemand);
+    }
+  }
+
+  private ResultCursor executeActions(
+      WritePipeline pipeline,
+      KvTransaction transaction,
+      KvReader reader,
+      boolean deferChecks,
+      boolean runsOnDemand) {
     DeferredUpdate update = plan.getDeferredUpdate();
     OptionalInt rowCount =
         update == null ? OptionalInt.empty() : pipeline.tryUpdateAtLeader(update);
@@ -232,19 +245,37 @@ final class StatementExecution {
 
     Invariants.check(!plan.isDistributed(), "the plan was not made for a read-write transaction");
     TaskContext context = createContext(reader);
+    List<RowModifier> modifiers = plan.listModifiers();
+    boolean hasWritingTriggers =
+        plan.getEffects().writesRows()
+            && modifiers.stream().anyMatch(RowModifier::hasBeforeTriggers);
+    if (hasWritingTriggers) {
+      pipeline.watchRows(
+          context,
+          modifiers.stream().map(each -> each.getTable().id()).collect(Collectors.toSet()));
+    }
+    // A stable trigger function reads the snapshot after the statement's writes.
+    Runnable afterReads =
+        plan.getEffects().stableReadSpans().isEmpty()
+                || modifiers.stream().noneMatch(RowModifier::hasTriggeredActions)
+            ? this::closeSnapshot
+            : () -> {};
     StepPlans steps = plan.getSteps();
     if (steps != null) {
-      return new StepExecution(
-              steps,
-              context,
-              deferChecks,
-              postponedChecks,
-              pendingChanges,
-              pipeline,
-              plan.getEffects(),
-              (pointPlan, arguments) ->
-                  runPointUpdate(pointPlan, arguments, transaction, deferChecks))
-          .runSteps(this::closeSnapshot);
+      ResultCursor result =
+          new StepExecution(
+                  steps,
+                  context,
+                  deferChecks,
+                  postponedChecks,
+                  pendingChanges,
+                  pipeline,
+                  plan.getEffects(),
+                  (pointPlan, arguments) ->
+                      runPointUpdate(pointPlan, arguments, transaction, deferChecks))
+              .runSteps(afterReads);
+      closeSnapshot();
+      return result;
     }
     Operator source = plan.getRoot().createOperator(context);
     RowModifier modifier = plan.getModifier();
@@ -253,20 +284,22 @@ final class StatementExecution {
           ? new ResultCursor(source, 0, this::releaseResources)
           : ResultCursor.ofRows(Rows.readAll(source, context), 0, memory::close);
     }
-    TableWriter writer = pipeline.openWriter(modifier.getShape(plan.getEffects()));
+    TableWriter writer = modifier.openWriter(pipeline, plan.getEffects());
     RowChanges changes =
         modifier.computeChanges(
             source,
             plan.getEffects(),
             context,
+            pipeline,
             writer,
             null,
             pending ->
                 pendingChanges.addWriter(
-                    pending, writer, () -> pending.writePendingRows(writer, false)));
-    closeSnapshot();
-    changes.writePendingRows(writer, false);
+                    pending, writer, () -> pending.writePendingRows(writer, hasWritingTriggers)));
+    afterReads.run();
+    changes.writePendingRows(writer, hasWritingTriggers);
     pipeline.finishStatement();
+    closeSnapshot();
     return ResultCursor.ofRows(changes.getReturnedRows(), changes.getRowCount(), memory::close);
   }
 

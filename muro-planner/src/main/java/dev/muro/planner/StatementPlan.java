@@ -227,7 +227,7 @@ public final class StatementPlan {
   /** Returns whether the statement or its constraints may read or write {@code table}. */
   boolean dependsOnTable(TableDescriptor table) {
     // A seek reads the ancestors of its table only for their keys, which must still match its rows.
-    return ((effects.callsRoutines() || steps != null)
+    return ((effects.callsRoutines() || effects.writesRows() || steps != null)
             ? mayReadKeysOf(table)
             : readColumns.containsKey(table.id()))
         || listModifiers().stream()

@@ -1,5 +1,7 @@
 package dev.muro.planner;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.exec.modify.RowModifier;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
@@ -25,6 +27,9 @@ record StatementPlanner(
     if (action instanceof BoundStatement.Explain(var target, var analyze)) {
       action = target;
       output = analyze ? StatementPlan.Output.EXPLAIN_ANALYZE : StatementPlan.Output.EXPLAIN;
+    }
+    if (action instanceof BoundStatement.CopyFrom copy) {
+      action = requireNonNull(copy.insertion(), "insertion").action();
     }
     if (action instanceof BoundStatement.RoutineCall call) {
       action = new BoundStatement.Query(call.plan(), call.writesRows());
@@ -66,8 +71,9 @@ record StatementPlanner(
           environment, physical, null, null, steps, effects, output, isRepeatable, evaluation);
     }
     BoundStatement.Modification modification = (BoundStatement.Modification) action;
+    boolean isPlain = modification.listTriggeredActions(environment.catalog()).isEmpty();
     UpdateProjection projection =
-        action instanceof BoundStatement.Update update && !loadsWholeRows
+        action instanceof BoundStatement.Update update && !loadsWholeRows && isPlain
             ? UpdateProjection.of(update)
             : new UpdateProjection(modification.source(), null);
     PhysicalPlan physical = planAtGateway(projection.source());
@@ -77,6 +83,7 @@ record StatementPlanner(
         action instanceof BoundStatement.Update update
                 && output == StatementPlan.Output.ROWS
                 && steps == null
+                && isPlain
                 && !effects.callsRoutines()
             ? UpdateDeferral.compileUpdate(
                 environment.catalog(),
@@ -89,7 +96,7 @@ record StatementPlanner(
     return new StatementPlan(
         environment,
         physical,
-        new RowModifier(modification, projection.loadedColumns()),
+        new RowModifier(environment.catalog(), modification, projection.loadedColumns()),
         deferredUpdate,
         steps,
         effects,

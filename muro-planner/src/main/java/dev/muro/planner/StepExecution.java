@@ -130,9 +130,10 @@ final class StepExecution {
     if (modifier == null) {
       return new StepResult(Rows.readAll(source, context), 0, () -> {});
     }
-    TableWriter writer = pipeline.openWriter(modifier.getShape(statementEffects));
+    TableWriter writer = modifier.openWriter(pipeline, statementEffects);
     boolean writesAncestor =
         pendingChanges.allowsOrphans()
+            || statementEffects.writesRows()
             || writesAncestor(modifier.getTable(), step.plan().getCatalog());
     Consumer<RowChanges> changeWriter =
         pending ->
@@ -142,6 +143,7 @@ final class StepExecution {
             source,
             step.plan().getEffects(),
             context,
+            pipeline,
             writer,
             modified,
             pending ->

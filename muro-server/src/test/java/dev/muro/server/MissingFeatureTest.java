@@ -76,8 +76,8 @@ class MissingFeatureTest extends ClusterTestBase {
         "'{{1}}'::int[]",
         "'[2:2]={1}'::int[]",
         "xmax FROM fees",
-        "(SELECT f) FROM fees f",
         "backend_xid FROM pg_stat_activity",
+        "f.ctid FROM fees f",
         "NULL::fees",
         "current_time",
         "hashtext('a')"

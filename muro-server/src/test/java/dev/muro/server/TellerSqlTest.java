@@ -12,7 +12,6 @@ import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.sql.Types;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
@@ -73,16 +72,8 @@ class TellerSqlTest extends ClusterTestBase {
         "assumptions"
       })
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {
-    List<String> script =
-        RecordedAnswersTest.readResource("teller-" + name + ".sql")
-            .replace("\n  ", " ")
-            .lines()
-            .toList();
-    List<String> requests = new ArrayList<>(script);
-    script.stream()
-        .filter(line -> !line.startsWith("#"))
-        .forEach(line -> requests.addAll(List.of("BEGIN", line, "COMMIT")));
-    assertAgreement(requests);
+    assertAgreement(
+        SqlScript.repeatInBlocks(RecordedAnswersTest.readResource("teller-" + name + ".sql")));
   }
 
   @Test

@@ -111,8 +111,11 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
         : labels.get(index).oid() - labels.get(index - 1).oid();
   }
 
-  /** Returns whether {@code type} is this enum or its array, with whichever labels. */
+  /** Returns whether {@code type} is or contains this enum or its array, with whichever labels. */
   public boolean isUsedBy(SqlType type) {
+    if (type.rowType() != null) {
+      return type.getFields().stream().anyMatch(field -> isUsedBy(field.type()));
+    }
     return type.enumType() != null && type.enumType().oid == oid;
   }
 }

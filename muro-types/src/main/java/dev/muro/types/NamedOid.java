@@ -1,6 +1,7 @@
 package dev.muro.types;
 
 import dev.muro.common.AddedField;
+import java.util.Arrays;
 import java.util.Comparator;
 
 /**
@@ -26,6 +27,12 @@ public record NamedOid(long oid, String name, @AddedField String fraction) {
   /** Returns the value of {@code kind} for {@code oid}. Only types have names without a catalog. */
   public static NamedOid of(long oid, TypeKind kind) {
     return SqlType.findByOid((int) oid)
+        .or(
+            () ->
+                Arrays.stream(TypeKind.values())
+                    .filter(candidate -> candidate.getOid() == oid)
+                    .findFirst()
+                    .map(SqlType::of))
         .filter(_ -> kind == TypeKind.REGTYPE)
         .map(type -> new NamedOid(oid, type.toString()))
         .orElseGet(() -> ofUnnamed(oid));

@@ -1,5 +1,6 @@
 package dev.muro.types;
 
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Runs user-defined functions and procedures in the transaction of the calling statement. */
@@ -9,4 +10,18 @@ public interface RoutineAccess {
    * SqlArray}, and so is a set.
    */
   @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments);
+
+  /**
+   * As {@link #callRoutine}, for a trigger function.
+   *
+   * @param roleId the role that runs it, or null for the current one
+   */
+  @Nullable Object callTrigger(
+      String routineKey, @Nullable Object[] arguments, @Nullable Integer roleId);
+
+  /** Returns the number of trigger functions that are running. */
+  int getTriggerDepth();
+
+  /** Executes SET CONSTRAINTS. Empty {@code constraintNames} stand for ALL. */
+  void setConstraints(List<String> constraintNames, ConstraintMode mode);
 }

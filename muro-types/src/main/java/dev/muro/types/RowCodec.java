@@ -14,6 +14,7 @@ import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.List;
 import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +48,7 @@ public final class RowCodec {
   private static final int FRACTIONAL_OID = 22;
   private static final int ZERO_BASED_ARRAY = 23;
   private static final int NETWORK_ADDRESS = 24;
+  private static final int COMPOSITE = 25;
 
   /** Every number with this many decimal digits fits in a long. */
   private static final int MAX_SMALL_NUMERIC_DIGITS = 18;
@@ -156,6 +158,11 @@ public final class RowCodec {
           writer.writeByte(NETWORK_ADDRESS).writeBytes(Bytes.wrap(address.encodeBinary()));
       case Json(String text, boolean isJsonb) ->
           writer.writeByte(isJsonb ? JSONB : JSON).writeString(text);
+      case SqlArray composite when composite.isComposite() -> {
+        composite.checkRoomToEncode();
+        writeRow(writer.writeByte(COMPOSITE), composite.getElements().toArray(), composite.size());
+        composite.getFieldNames().forEach(writer::writeString);
+      }
       case SqlArray array -> {
         array.checkRoomToEncode();
         writeRow(
@@ -221,6 +228,10 @@ public final class RowCodec {
       case ARRAY, VECTOR -> SqlArray.of(Arrays.asList(readRow(reader)), tag == VECTOR);
       case ZERO_BASED_ARRAY -> SqlArray.ofLowerBound(0, Arrays.asList(readRow(reader)));
       case PADDED_STRING -> new PaddedString(reader.readString(), reader.readVarInt());
+      case COMPOSITE -> {
+        List<@Nullable Object> values = Arrays.asList(readRow(reader));
+        yield SqlArray.of(values.stream().map(_ -> reader.readString()).toList(), values);
+      }
       default -> throw createUnknownTagError(tag);
     };
   }
@@ -236,9 +247,13 @@ public final class RowCodec {
         reader.readSignedVarLong();
       }
       case REAL -> reader.skip(Float.BYTES);
-      case ARRAY, VECTOR, ZERO_BASED_ARRAY -> {
-        for (int remaining = reader.readVarInt(); remaining > 0; remaining--) {
+      case ARRAY, VECTOR, ZERO_BASED_ARRAY, COMPOSITE -> {
+        int elementCount = reader.readVarInt();
+        for (int index = 0; index < elementCount; index++) {
           skipValue(reader);
+        }
+        for (int index = 0; tag == COMPOSITE && index < elementCount; index++) {
+          reader.skip(reader.readVarInt());
         }
       }
       case FRACTIONAL_OID -> {

@@ -1,5 +1,7 @@
 package dev.muro.types;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -9,11 +11,12 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** An immutable one-dimensional array, or the fields of a {@link TypeKind#RECORD}. */
+/** An immutable one-dimensional array, or the fields of a record or of a composite value. */
 public final class SqlArray implements Comparable<SqlArray> {
   public static final SqlArray EMPTY = of(List.of());
 
@@ -31,11 +34,18 @@ public final class SqlArray implements Comparable<SqlArray> {
   private final boolean isVector;
   private final boolean isZeroBased;
 
+  /** Present in a {@link TypeKind#COMPOSITE} value, whose output formats need no type. */
+  private final @Nullable List<String> fieldNames;
+
   /** Built on demand. Threads race benignly, because every thread builds an equal set. */
   private volatile @Nullable Set<@Nullable Object> equalityKeys;
 
   private SqlArray(
-      Collection<? extends @Nullable Object> elements, boolean isVector, boolean isZeroBased) {
+      Collection<? extends @Nullable Object> elements,
+      boolean isVector,
+      boolean isZeroBased,
+      @Nullable List<String> fieldNames) {
+    this.fieldNames = fieldNames;
     checkLength(elements.size());
     HeapGuard.PROCESS.checkRoomFor(elements.size() * ELEMENT_HEAP_BYTES);
     this.elements = Collections.unmodifiableList(new ArrayList<@Nullable Object>(elements));
@@ -45,18 +55,24 @@ public final class SqlArray implements Comparable<SqlArray> {
 
   /** Returns an array of a copy of {@code elements}. */
   public static SqlArray of(Collection<? extends @Nullable Object> elements) {
-    return new SqlArray(elements, false, false);
+    return new SqlArray(elements, false, false, null);
+  }
+
+  /** Returns the composite value with {@code fieldNames} and a copy of {@code values}. */
+  public static SqlArray of(
+      List<String> fieldNames, Collection<? extends @Nullable Object> values) {
+    return new SqlArray(values, false, false, fieldNames);
   }
 
   /** Returns an int2vector or oidvector if {@code isVector}, and otherwise an array. */
   public static SqlArray of(Collection<? extends @Nullable Object> elements, boolean isVector) {
-    return new SqlArray(elements, isVector, false);
+    return new SqlArray(elements, isVector, false, null);
   }
 
   /** Returns an array whose first subscript is {@code lowerBound}, which is 0 or 1. */
   public static SqlArray ofLowerBound(
       int lowerBound, Collection<? extends @Nullable Object> elements) {
-    return new SqlArray(elements, false, lowerBound == 0 && !elements.isEmpty());
+    return new SqlArray(elements, false, lowerBound == 0 && !elements.isEmpty(), null);
   }
 
   /** Fails with 54000 if {@code length} exceeds {@link #MAX_LENGTH}. */
@@ -99,6 +115,15 @@ public final class SqlArray implements Comparable<SqlArray> {
 
   public List<@Nullable Object> getElements() {
     return elements;
+  }
+
+  public boolean isComposite() {
+    return fieldNames != null;
+  }
+
+  /** Returns the field names of this composite value. */
+  public List<String> getFieldNames() {
+    return requireNonNull(fieldNames, "fieldNames");
   }
 
   public int size() {
@@ -164,6 +189,7 @@ public final class SqlArray implements Comparable<SqlArray> {
     return other instanceof SqlArray array
         && isVector == array.isVector
         && isZeroBased == array.isZeroBased
+        && Objects.equals(fieldNames, array.fieldNames)
         && elements.equals(array.elements);
   }
 

@@ -1,10 +1,13 @@
 package dev.muro.types;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +17,14 @@ import org.jspecify.annotations.Nullable;
  *     timestamp, or {@link #UNCONSTRAINED}
  * @param scale fractional digits of a numeric that has a precision, otherwise 0
  * @param enumType that of an enum or of its array
+ * @param rowType that of a composite type or of its array
  */
 public record SqlType(
-    TypeKind kind, int precision, int scale, @AddedField @Nullable EnumType enumType) {
+    TypeKind kind,
+    int precision,
+    int scale,
+    @AddedField @Nullable EnumType enumType,
+    @AddedField @Nullable RowType rowType) {
   public static final int UNCONSTRAINED = -1;
 
   public static final SqlType BOOLEAN = new SqlType(TypeKind.BOOLEAN, UNCONSTRAINED, 0);
@@ -47,11 +55,11 @@ public record SqlType(
 
   /** Creates a built-in type. */
   public SqlType(TypeKind kind, int precision, int scale) {
-    this(kind, precision, scale, null);
+    this(kind, precision, scale, null, null);
   }
 
   public static SqlType ofEnum(EnumType enumType) {
-    return new SqlType(TypeKind.ENUM, UNCONSTRAINED, 0, enumType);
+    return new SqlType(TypeKind.ENUM, UNCONSTRAINED, 0, enumType, null);
   }
 
   /** Returns the type of {@code kind} without modifiers. */
@@ -123,7 +131,10 @@ public record SqlType(
       return Optional.of(oid % 2 == 0 ? type : type.getArrayType());
     }
     for (TypeKind kind : TypeKind.values()) {
-      if (kind.getOid() == oid && !kind.isPseudoType() && !kind.hasEnumType()) {
+      if (kind.getOid() == oid
+          && !kind.isPseudoType()
+          && !kind.hasEnumType()
+          && !kind.hasRowType()) {
         return Optional.of(of(kind));
       }
     }
@@ -146,12 +157,37 @@ public record SqlType(
   }
 
   public int getOid() {
+    if (rowType != null && !rowType.isAnonymous()) {
+      return rowType.computeOid() + (kind.isArray() ? 1 : 0);
+    }
     return enumType == null ? kind.getOid() : enumType.oid() + (kind.isArray() ? 1 : 0);
   }
 
   /** Returns this type with the labels of {@code current}, if that is its enum type. */
   public SqlType refreshLabels(EnumType current) {
-    return current.isUsedBy(this) ? new SqlType(kind, precision, scale, current) : this;
+    if (rowType != null) {
+      return withRowType(rowType.mapTypes(type -> type.refreshLabels(current)));
+    }
+    return current.isUsedBy(this) ? new SqlType(kind, precision, scale, current, null) : this;
+  }
+
+  /** Returns this composite type or array of one with {@code newRowType}. */
+  public SqlType withRowType(RowType newRowType) {
+    return new SqlType(kind, precision, scale, null, newRowType);
+  }
+
+  /** Returns the fields of this composite type. */
+  public List<RowType.Field> getFields() {
+    return requireNonNull(rowType, "rowType").fields();
+  }
+
+  /** Returns this type and the types of its fields, at any depth. */
+  public Stream<SqlType> streamNestedTypes() {
+    return rowType == null
+        ? Stream.of(this)
+        : Stream.concat(
+            Stream.of(this),
+            getFields().stream().flatMap(field -> field.type().streamNestedTypes()));
   }
 
   /** Returns whether both types have enum types, and different ones. No cast exists then. */
@@ -161,7 +197,7 @@ public record SqlType(
 
   /** Returns the type of the elements of this array type. The modifiers belong to the elements. */
   public SqlType getElementType() {
-    return new SqlType(kind.getElementKind(), precision, scale, enumType);
+    return new SqlType(kind.getElementKind(), precision, scale, enumType, rowType);
   }
 
   /** Returns the type of the arrays of this type, or fails with 0A000. */
@@ -173,7 +209,7 @@ public record SqlType(
                     new MuroException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "an array of " + this + " is not supported"));
-    return new SqlType(arrayKind, precision, scale, enumType);
+    return new SqlType(arrayKind, precision, scale, enumType, rowType);
   }
 
   public boolean hasModifiers() {
@@ -226,6 +262,9 @@ public record SqlType(
   /** Returns the type as it is written in SQL, such as {@code numeric(18,2)}. */
   @Override
   public String toString() {
+    if (rowType != null && !rowType.isAnonymous()) {
+      return Identifiers.quoteIfNeeded(rowType.name()) + (kind.isArray() ? "[]" : "");
+    }
     if (enumType != null) {
       return Identifiers.quoteIfNeeded(enumType.name()) + (kind.isArray() ? "[]" : "");
     }

@@ -79,7 +79,12 @@ public enum TypeKind {
   INET(869, -1, "inet", "inet"),
   CIDR(650, -1, "cidr", "cidr"),
   INET_ARRAY(1041, INET),
-  CIDR_ARRAY(651, CIDR);
+  CIDR_ARRAY(651, CIDR),
+  /** Any {@link RowType}. */
+  COMPOSITE(2249, -1, "record", "record"),
+  COMPOSITE_ARRAY(2287, COMPOSITE),
+  /** The declared result of a trigger function. */
+  TRIGGER(2279, 4, "trigger", "trigger");
 
   private final int oid;
   private final int lengthBytes;
@@ -163,12 +168,18 @@ public enum TypeKind {
         && this != CIDR
         && !isJson()
         && !isArray()
-        && this != RECORD;
+        && this != RECORD
+        && this != COMPOSITE;
   }
 
   /** Returns whether this is an enum or an array of one. */
   public boolean hasEnumType() {
     return this == ENUM || this == ENUM_ARRAY;
+  }
+
+  /** Returns whether this is a composite type or an array of one. */
+  public boolean hasRowType() {
+    return this == COMPOSITE || this == COMPOSITE_ARRAY;
   }
 
   public boolean isFloat() {
@@ -186,7 +197,7 @@ public enum TypeKind {
 
   /** Returns whether no column, parameter or result can have this kind. */
   public boolean isPseudoType() {
-    return compareTo(RECORD) >= 0 && compareTo(ANY_ARRAY) <= 0;
+    return (compareTo(RECORD) >= 0 && compareTo(ANY_ARRAY) <= 0) || this == TRIGGER;
   }
 
   /** Returns whether this is an array or a vector. */
@@ -206,7 +217,12 @@ public enum TypeKind {
 
   /** Returns whether a computed value can take far more memory than its inputs. */
   public boolean isLarge() {
-    return isCharacter() || this == BYTEA || isJson() || isArray() || this == RECORD;
+    return isCharacter()
+        || this == BYTEA
+        || isJson()
+        || isArray()
+        || this == RECORD
+        || this == COMPOSITE;
   }
 
   /** Returns the kind of the elements of this array kind. */

@@ -50,6 +50,7 @@ final class TypeNames {
                       kind.getCatalogName().equals(name)
                           && !kind.isPseudoType()
                           && !kind.hasEnumType()
+                          && !kind.hasRowType()
                           && kind != TypeKind.UNKNOWN)
               .findFirst()
               .orElseThrow(() -> createUndefinedError(name));

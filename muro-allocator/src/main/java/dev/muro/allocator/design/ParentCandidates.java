@@ -113,6 +113,6 @@ public final class ParentCandidates {
   }
 
   private static ForeignKey createKey(List<Integer> columns, TableDescriptor parent) {
-    return new ForeignKey("", columns, parent.id(), parent.primaryKey(), true, false, false);
+    return ForeignKey.createInferred("", columns, parent);
   }
 }

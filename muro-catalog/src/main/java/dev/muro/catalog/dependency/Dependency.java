@@ -6,6 +6,7 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.Triggers;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import java.util.List;
@@ -61,6 +62,7 @@ public record Dependency(Kind kind, String name) {
         catalog.containsName(name),
         catalog.findTable(name).map(Dependency::describeTable),
         Optional.ofNullable(catalog.views().get(name)),
+        Triggers.listTriggers(catalog, name),
         catalog.findSequence(name));
   }
 

@@ -16,7 +16,7 @@ public enum BaseTable {
   INDEXES(
       "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool"),
   CONSTRAINTS(
-      "oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[]"),
+      "oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[], confupdtype char, confdeltype char, confdelsetcols int2[], condeferrable bool, condeferred bool, convalidated bool"),
   SEQUENCES(
       "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool, owner_oid oid, owner_column int4, is_identity bool"),
   TYPES(
@@ -25,6 +25,8 @@ public enum BaseTable {
   ENUM_LABELS("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
   ROUTINES(
       "oid oid, proname name, prokind char, lanname name, prorettype oid, proretset bool, provolatile char, proisstrict bool, prosecdef bool, input_types oid[], proallargtypes oid[], proargmodes char[], proargnames text[], prosrc text, arguments text, result text, proowner oid, proacl text[]"),
+  TRIGGERS(
+      "oid oid, tgrelid oid, tgname name, tgfoid oid, tgtype int2, tgenabled char, tgconstraint oid, tgdeferrable bool, tginitdeferred bool, tgnargs int2, update_columns int2[], tgargs bytea, tgqual text, event_clause text, firing_clause text, arguments text"),
   COMMENTS("objoid oid, classoid oid, objsubid int4, description text"),
   ROLES(
       "oid oid, rolname name, rolsuper bool, rolcreaterole bool, rolinherit bool, rolcanlogin bool, rolcreatedb bool, rolreplication bool, rolbypassrls bool, rolvaliduntil timestamptz"),

@@ -3,6 +3,7 @@ package dev.muro.catalog.postgres;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.Deferral;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKey;
@@ -12,6 +13,8 @@ import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.Triggers;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Grant;
 import dev.muro.catalog.access.SecuredObject;
@@ -51,7 +54,9 @@ final class CatalogRows {
           "pg_constraint",
           2606L,
           "pg_namespace",
-          2615L);
+          2615L,
+          "pg_trigger",
+          2620L);
   static final long PUBLIC_SCHEMA_OID = 2200;
 
   private final Catalog catalog;
@@ -63,6 +68,8 @@ final class CatalogRows {
 
   /** By table name and constraint name. */
   private final Map<List<String>, Long> constraintOids = new HashMap<>();
+
+  private final Map<List<String>, Long> triggerOids = new HashMap<>();
 
   CatalogRows(
       Catalog catalog,
@@ -87,9 +94,10 @@ final class CatalogRows {
     catalog.listObjects(RoutineDescriptor.class).forEach(this::addRoutine);
     ExtensionRows.addRows(catalog, this::addRow);
     catalog.listObjects(EnumDescriptor.class).forEach(this::addEnum);
+    catalog.listObjects(TriggerDescriptor.class).forEach(this::addTrigger);
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
     Arrays.stream(TypeKind.values())
-        .filter(kind -> !kind.hasEnumType())
+        .filter(kind -> !kind.hasEnumType() && kind != TypeKind.RECORD)
         .forEach(kind -> addType(kind.getCatalogName(), SqlType.of(kind)));
     new TreeMap<>(settings).forEach((name, value) -> addRow(BaseTable.SETTINGS, name, value));
     Identifiers.listKeywords().forEach(word -> addRow(BaseTable.KEYWORDS, word));
@@ -130,7 +138,9 @@ final class CatalogRows {
         table.computeColumnNumber(table.columns().size() - 1),
         table.checks().size(),
         !indexes.isEmpty(),
-        isReferenced || !table.foreignKeys().isEmpty(),
+        isReferenced
+            || !table.foreignKeys().isEmpty()
+            || !Triggers.listTriggers(catalog, table.name()).isEmpty(),
         null,
         access.getOwnerId(SecuredObject.ofTable(table.name())),
         access.formatAcl(SecuredObject.ofTable(table.name()), Grant.WHOLE_OBJECT));
@@ -165,13 +175,12 @@ final class CatalogRows {
           key.name(),
           "f",
           key.columns(),
-          "FOREIGN KEY %s REFERENCES %s%s%s%s"
+          "FOREIGN KEY %s REFERENCES %s%s%s"
               .formatted(
                   Definitions.formatColumns(table, key.columns()),
                   Identifiers.quoteIfNeeded(target.name()),
                   Definitions.formatColumns(target, key.referencedColumns()),
-                  key.restrictsUpdate() ? " ON UPDATE RESTRICT" : "",
-                  key.restrictsDelete() ? " ON DELETE RESTRICT" : ""),
+                  Definitions.formatRules(table, key.getRules())),
           getRelationOid(target.findUniqueIndex(key.referencedColumns()).orElseThrow().name()),
           key);
     }
@@ -272,6 +281,11 @@ final class CatalogRows {
       String definition,
       long indexOid,
       @Nullable ForeignKey key) {
+    Deferral deferral =
+        Triggers.findTrigger(catalog, table.name(), name)
+            .map(TriggerDescriptor::deferral)
+            .orElse(Deferral.NOT_DEFERRABLE);
+    List<Integer> deleteColumns = key == null ? List.of() : key.getRules().deleteColumns();
     addRow(
         BaseTable.CONSTRAINTS,
         constraintOids.computeIfAbsent(
@@ -286,7 +300,38 @@ final class CatalogRows {
         key == null ? 0 : getRelationOid(catalog.getTable(key.referencedTableId()).name()),
         key == null
             ? null
-            : toColumnNumbers(catalog.getTable(key.referencedTableId()), key.referencedColumns()));
+            : toColumnNumbers(catalog.getTable(key.referencedTableId()), key.referencedColumns()),
+        key == null ? " " : key.getRules().onUpdate().getCatalogCode(),
+        key == null ? " " : key.getRules().onDelete().getCatalogCode(),
+        deleteColumns.isEmpty() ? null : toColumnNumbers(table, deleteColumns),
+        deferral.isDeferrable(),
+        deferral == Deferral.INITIALLY_DEFERRED,
+        !definition.endsWith(" NOT VALID"));
+  }
+
+  private void addTrigger(TriggerDescriptor trigger) {
+    TableDescriptor table = catalog.getTable(trigger.tableName());
+    if (trigger.deferral() != null) {
+      addConstraint(
+          table,
+          trigger.name(),
+          "t",
+          List.of(),
+          "TRIGGER" + trigger.deferral().formatClause(),
+          0,
+          null);
+    }
+    List<String> names = List.of(table.name(), trigger.name());
+    long oid = oids.assignOid(getRelationOid(table.name()) + " trigger " + trigger.name());
+    triggerOids.put(names, oid);
+    addRow(
+        BaseTable.TRIGGERS,
+        new TriggerRow(table, trigger)
+            .createValues(
+                oid,
+                getRelationOid(table.name()),
+                getRoutineOid(trigger.getFunctionSignature()),
+                trigger.deferral() == null ? 0 : constraintOids.getOrDefault(names, 0L)));
   }
 
   private void addView(ViewDescriptor view) {
@@ -400,7 +445,7 @@ final class CatalogRows {
           case ENUM -> "E";
           case INTERVAL -> "T";
           case UNKNOWN -> "X";
-          case RECORD, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
+          case COMPOSITE, COMPOSITE_ARRAY, TRIGGER, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
           case UUID, BYTEA, JSON, JSONB -> "U";
           case INET, CIDR -> "I";
           default -> kind.isArray() ? "A" : kind.isCharacter() ? "S" : "N";
@@ -425,6 +470,9 @@ final class CatalogRows {
               Map.entry(
                   "pg_constraint",
                   constraintOids.getOrDefault(List.of(name, comment.member()), 0L));
+          case TRIGGER ->
+              Map.entry(
+                  "pg_trigger", triggerOids.getOrDefault(List.of(name, comment.member()), 0L));
           case ROUTINE -> Map.entry("pg_proc", getRoutineOid(name));
           case TYPE -> Map.entry("pg_type", EnumTypes.findEnum(catalog, name).orElseThrow().oid());
           case SCHEMA -> Map.entry("pg_namespace", PUBLIC_SCHEMA_OID);
@@ -440,7 +488,7 @@ final class CatalogRows {
   }
 
   /** An expression has the number 0. */
-  private static SqlArray toColumnNumbers(TableDescriptor table, List<Integer> columns) {
+  static SqlArray toColumnNumbers(TableDescriptor table, List<Integer> columns) {
     return toArray(columns, column -> column < 0 ? 0L : table.computeColumnNumber(column));
   }
 

@@ -1,6 +1,8 @@
 package dev.muro.catalog.postgres;
 
+import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.types.Identifiers;
@@ -11,6 +13,7 @@ import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 
 /**
@@ -56,6 +59,20 @@ final class Definitions {
                 : " WHERE " + formatExpression(table, index.predicate()));
   }
 
+  static String formatRules(TableDescriptor table, ForeignKeyRules rules) {
+    return formatAction("UPDATE", rules.onUpdate())
+        + formatAction("DELETE", rules.onDelete())
+        + (rules.deleteColumns().isEmpty()
+            ? ""
+            : " " + formatColumns(table, rules.deleteColumns()));
+  }
+
+  private static String formatAction(String event, ReferentialAction action) {
+    return action == ReferentialAction.NO_ACTION
+        ? ""
+        : " ON " + event + " " + action.name().replace('_', ' ');
+  }
+
   static String formatColumns(TableDescriptor table, List<Integer> columns) {
     return columns.stream()
         .map(column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()))
@@ -63,9 +80,12 @@ final class Definitions {
   }
 
   static String formatExpression(TableDescriptor table, Expression expression) {
-    return ExpressionPrinter.print(
-        removeImplicitCasts(expression),
-        column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()));
+    return formatExpression(
+        expression, column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()));
+  }
+
+  static String formatExpression(Expression expression, IntFunction<String> columnNames) {
+    return ExpressionPrinter.print(removeImplicitCasts(expression), columnNames);
   }
 
   /** Tools recognize serial columns and string defaults by PostgreSQL's exact text. */

@@ -77,8 +77,12 @@ public final class CopyLoader implements CopySink {
 
   @Override
   public List<ResultColumn> getColumns() {
+    return listColumns(copy);
+  }
+
+  static List<ResultColumn> listColumns(BoundStatement.CopyFrom copy) {
     return copy.columnIndexes().stream()
-        .map(table.columns()::get)
+        .map(copy.table().columns()::get)
         .map((ColumnDescriptor column) -> new ResultColumn(column.name(), column.type()))
         .toList();
   }

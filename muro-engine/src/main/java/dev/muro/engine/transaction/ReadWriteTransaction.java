@@ -12,6 +12,7 @@ import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.modify.DeferredConstraints;
 import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.EngineSavepoint;
@@ -42,7 +43,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction that locks what it reads and buffers what it writes. */
 public final class ReadWriteTransaction extends AbstractTransaction
-    implements OwnCatalogSource, ReplacedRowTracker.Owner {
+    implements OwnCatalogSource, ReplacedRowTracker.Owner, DeferredConstraints.Owner {
   /** Later replays lock what they read, so that writers of leased rows cannot starve them. */
   private static final int MAX_LEASED_ATTEMPT_COUNT = 2;
 
@@ -78,6 +79,12 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   /** Created by the first COPY. */
   private @Nullable CopyExecutor copies;
+
+  /** Created on first use. */
+  private @Nullable TransactionTriggers triggers;
+
+  /** That of the latest statement with access to {@link #transaction}. */
+  private @Nullable StatementContext lastContext;
 
   public ReadWriteTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
@@ -256,11 +263,15 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public CopySink beginCopy(PreparedStatement prepared, StatementContext context) {
+    CopyExecutor.Access access = beginCopyAccess(prepared, context);
+    if (access.getCopy().insertion() != null) {
+      return getTriggers().beginCopy(access, context);
+    }
     if (copies == null) {
       copies = new CopyExecutor(this);
     }
     return copies.beginCopy(
-        beginCopyAccess(prepared, context),
+        access,
         context.getEvaluationContext(),
         layoutChange -> {
           requireNonNull(transaction).rollback();
@@ -306,7 +317,15 @@ public final class ReadWriteTransaction extends AbstractTransaction
       CompiledStatement statement, StatementContext context, ReadPolicy policy) {
     KvTransaction current = beginAccess(statement, policy);
     current.setLockTimeout(context.getLockTimeout());
+    lastContext = context;
     return current;
+  }
+
+  /** Continues the latest statement, with locking reads at the leaders. */
+  NestedAccess resumeStatement() {
+    requireNonNull(transaction).setReadPolicy(ReadPolicy.LOCK);
+    transaction.setLeasedReads(false);
+    return new NestedAccess(this, transaction, requireNonNull(lastContext));
   }
 
   private KvTransaction beginAccess(CompiledStatement statement, ReadPolicy policy) {
@@ -325,6 +344,18 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public ReplacedRowTracker getReplacedRowTracker() {
     return replacedRows;
+  }
+
+  @Override
+  public DeferredConstraints getDeferredConstraints() {
+    return getTriggers().getDeferredConstraints();
+  }
+
+  TransactionTriggers getTriggers() {
+    if (triggers == null) {
+      triggers = new TransactionTriggers(this);
+    }
+    return triggers;
   }
 
   @Override
@@ -367,7 +398,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public EngineSavepoint createSavepoint() {
-    return savepoints.createSavepoint(transaction);
+    return savepoints.createSavepoint(transaction, getDeferredConstraints());
   }
 
   @Override
@@ -457,6 +488,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void commit() {
+    if (triggers != null) {
+      triggers.runDeferredChecks();
+    }
     releaseMemory();
     long startNanos = services.clock().getMonotonicNanos();
     SchemaTransaction schemaChanges = catalog.findChanges();
@@ -538,6 +572,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   private void releaseMemory() {
+    if (triggers != null) {
+      triggers.releaseMemory();
+    }
     if (copies != null) {
       copies.releaseMemory();
     }

@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.SecuredObject;
@@ -21,7 +22,7 @@ import java.util.function.Supplier;
  * Runs one schema statement of {@code owner}: online if it can, and else under the catalog's lock.
  */
 record SchemaChangeExecutor(
-    AbstractTransaction owner, CompiledStatement statement, StatementContext context) {
+    ReadWriteTransaction owner, CompiledStatement statement, StatementContext context) {
   /**
    * Runs {@code change}, the statement's action. {@code transactionSource} supplies a locking
    * transaction.
@@ -38,8 +39,7 @@ record SchemaChangeExecutor(
           && prefersOnlineRewrite(change)) {
         services.schemaChanger().changeOnline(this::bindChange, change.getCommandTag(), context);
       } else {
-        SchemaTransaction changes = owner.catalog.lockCatalog(transactionSource.get());
-        changes.applyChange(bindChange(changes.getSchema()), context);
+        applyInTransaction(transactionSource.get());
       }
     } catch (RewriteInProgressException e) {
       // The rewrite needs the catalog's lock to go on.
@@ -59,6 +59,19 @@ record SchemaChangeExecutor(
     }
     owner.catalog.unpinCatalog();
     return true;
+  }
+
+  private void applyInTransaction(KvTransaction transaction) {
+    SchemaTransaction changes = owner.catalog.lockCatalog(transaction);
+    Catalog before = changes.getSchema().catalog();
+    BoundStatement.SchemaChange change = bindChange(changes.getSchema());
+    TransactionTriggers triggers = owner.getTriggers();
+    if (change instanceof BoundStatement.Truncate truncate) {
+      triggers.truncateTables(truncate, changes, () -> changes.applyChange(change, context));
+    } else {
+      changes.applyChange(change, context);
+    }
+    triggers.checkNoPendingChecks(before, changes.getSchema().catalog());
   }
 
   private List<String> selectOwnTables(List<String> tableNames) {

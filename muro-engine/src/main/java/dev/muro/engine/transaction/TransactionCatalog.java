@@ -533,7 +533,7 @@ final class TransactionCatalog {
     return new RetryTransactionException("the transaction began with an outdated schema");
   }
 
-  private StoredCatalog getSchema() {
+  StoredCatalog getSchema() {
     return switch (state) {
       case Unbound _ -> throw new IllegalStateException("no statement has pinned a catalog");
       case Pinned pinned -> pinned.schema();

@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.exec.modify.DeferredConstraints;
 import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.schema.SchemaTransaction;
@@ -34,7 +35,9 @@ final class TransactionSavepoints {
   }
 
   /** Creates a savepoint of {@code transaction}, which is null until a statement has begun it. */
-  EngineSavepoint createSavepoint(@Nullable KvTransaction transaction) {
+  EngineSavepoint createSavepoint(
+      @Nullable KvTransaction transaction, DeferredConstraints constraints) {
+    Runnable constraintRestorer = constraints.createUndoAction();
     needsInitialSavepoint |= transaction == null;
     KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
     SchemaTransaction earlierChanges = catalog.findChanges();
@@ -46,6 +49,7 @@ final class TransactionSavepoints {
         Optional.ofNullable(own == null ? initialSavepoint : own)
             .ifPresent(KvSavepoint::undoWrites);
         trackerRestorer.run();
+        constraintRestorer.run();
         Optional.ofNullable(catalog.findChanges())
             .ifPresent(changes -> changes.restoreSchema(ownSchema));
       }

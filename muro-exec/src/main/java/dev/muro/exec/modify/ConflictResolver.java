@@ -73,7 +73,8 @@ final class ConflictResolver {
       Map<Bytes, @Nullable Object[]> storedRows,
       EvaluationContext evaluation,
       ModifiedRows modified,
-      RowChanges changes) {
+      RowChanges changes,
+      WritePipeline pipeline) {
     for (IndexDescriptor index : arbiters) {
       Bytes key = UniqueKeys.encodeKey(index, row);
       if (key == null) {
@@ -93,8 +94,10 @@ final class ConflictResolver {
         System.arraycopy(row, 0, pair, stored.length, row.length);
         if (isUpdate() && condition.isTrue(pair, evaluation)) {
           modified.claimRow(table, stored);
-          modified.addNewRow(
-              table, changes.addReplacement(stored, assignedValues.project(pair, evaluation)));
+          pipeline.checkUnchanged(table, stored);
+          @Nullable Object[] newRow =
+              changes.addReplacement(stored, assignedValues.project(pair, evaluation));
+          modified.addNewRow(table, newRow == null ? stored : newRow);
         }
         return;
       }

@@ -27,13 +27,21 @@ import org.jspecify.annotations.Nullable;
  */
 public final class RowChanges {
   /** The rows that are written at once. Their checks share round trips. */
-  private static final long GROUP_HEAP_BYTES = 2 << 20;
+  static final long GROUP_HEAP_BYTES = 2 << 20;
 
   /** An attempt keeps no replay actions for more rows. */
   private static final int MAX_TRACKED_ROW_COUNT = 4096;
 
   private final TableDescriptor table;
+
+  /** The targets of SET. */
+  private final int[] declaredColumns;
+
+  /** The same, or all columns if a BEFORE trigger can change them. */
   private final int[] assignedColumns;
+
+  private final @Nullable RowEvents insertionEvents;
+  private final @Nullable RowEvents replacementEvents;
   private final @Nullable BitSet loadedColumns;
   private final RowProjector returning;
   private final TaskContext context;
@@ -61,10 +69,20 @@ public final class RowChanges {
       int[] assignedColumns,
       @Nullable BitSet loadedColumns,
       RowProjector returning,
-      TaskContext context) {
+      TaskContext context,
+      @Nullable RowEvents insertionEvents,
+      @Nullable RowEvents replacementEvents) {
+    this.insertionEvents = insertionEvents;
+    this.replacementEvents = replacementEvents;
     this.loadedColumns = loadedColumns;
     this.table = table;
-    this.assignedColumns = assignedColumns;
+    this.declaredColumns = assignedColumns;
+    this.assignedColumns =
+        assignedColumns.length > 0
+                && replacementEvents != null
+                && !replacementEvents.getActions().beforeRow.isEmpty()
+            ? replacementEvents.getActions().visibleColumns
+            : assignedColumns;
     this.returning = returning;
     this.context = context;
     this.returnedRows = returning.getWidth() == 0 ? List.of() : new SpillingRowList(context, 1);
@@ -106,9 +124,7 @@ public final class RowChanges {
         checked.replacements,
         rows -> {
           List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
-          rows.forEach(
-              row ->
-                  newRows.add(assignValues(Arrays.copyOf(row, getRowWidth()), row, getRowWidth())));
+          rows.forEach(row -> newRows.add(assignValues(Arrays.copyOf(row, getRowWidth()), row)));
           writer.checkUpdatedRows(table, newRows, loadedColumns);
         });
     insertedRows.moveGroups(
@@ -223,7 +239,7 @@ public final class RowChanges {
       List<@Nullable Object[]> oldRows, List<@Nullable Object[]> replacements) {
     List<@Nullable Object[]> newRows = new ArrayList<>(oldRows.size());
     for (int index = 0; index < oldRows.size(); index++) {
-      newRows.add(assignValues(oldRows.get(index), replacements.get(index), getRowWidth()));
+      newRows.add(assignValues(oldRows.get(index), replacements.get(index)));
     }
     return newRows;
   }
@@ -270,7 +286,22 @@ public final class RowChanges {
     proposalResolver = resolver;
   }
 
+  /**
+   * Returns {@code row} as the BEFORE INSERT triggers leave it, or null if one of them skips it.
+   */
+  @Nullable Object @Nullable [] prepareInsertion(@Nullable Object[] row) {
+    if (insertionEvents == null) {
+      return row;
+    }
+    @Nullable Object[] newRow = row.clone();
+    return insertionEvents.fireBeforeTriggers(null, newRow) ? newRow : null;
+  }
+
+  /** Inserts a result of {@link #prepareInsertion}. */
   void addInsertion(@Nullable Object[] row) {
+    if (insertionEvents != null) {
+      insertionEvents.recordChange(null, row);
+    }
     insertedRows.addRow(Arrays.copyOf(row, getRowWidth()));
     if (attempt != null && actionCounts.size() < MAX_TRACKED_ROW_COUNT) {
       actionCounts.add(attempt.getReplayActionCount());
@@ -280,13 +311,26 @@ public final class RowChanges {
 
   /**
    * Updates the table row at the start of {@code sourceRow}, or deletes it if there are no {@code
-   * values}. Returns the source row with those values.
+   * values}. Returns the source row with its new values, or null if a trigger skips it.
    */
-  @Nullable Object[] addReplacement(@Nullable Object[] sourceRow, @Nullable Object[] values) {
-    @Nullable Object[] entry = Arrays.copyOf(sourceRow, getRowWidth() + values.length);
-    System.arraycopy(values, 0, entry, getRowWidth(), values.length);
+  @Nullable Object @Nullable [] addReplacement(
+      @Nullable Object[] sourceRow, @Nullable Object[] values) {
+    @Nullable Object[] newRow = sourceRow.clone();
+    for (int index = 0; index < values.length; index++) {
+      newRow[declaredColumns[index]] = values[index];
+    }
+    if (replacementEvents != null) {
+      @Nullable Object[] successor = values.length == 0 ? null : newRow;
+      if (!replacementEvents.fireBeforeTriggers(sourceRow, successor)) {
+        return null;
+      }
+      replacementEvents.recordChange(sourceRow, successor);
+    }
+    @Nullable Object[] entry = Arrays.copyOf(sourceRow, getRowWidth() + assignedColumns.length);
+    for (int index = 0; index < assignedColumns.length; index++) {
+      entry[getRowWidth() + index] = newRow[assignedColumns[index]];
+    }
     replacedRows.addRow(entry);
-    @Nullable Object[] newRow = assignValues(sourceRow, values, 0);
     addResult(newRow);
     return newRow;
   }
@@ -298,11 +342,10 @@ public final class RowChanges {
     }
   }
 
-  private @Nullable Object[] assignValues(
-      @Nullable Object[] row, @Nullable Object[] values, int valueOffset) {
+  private @Nullable Object[] assignValues(@Nullable Object[] row, @Nullable Object[] replacement) {
     @Nullable Object[] updated = row.clone();
     for (int index = 0; index < assignedColumns.length; index++) {
-      updated[assignedColumns[index]] = values[valueOffset + index];
+      updated[assignedColumns[index]] = replacement[getRowWidth() + index];
     }
     return updated;
   }

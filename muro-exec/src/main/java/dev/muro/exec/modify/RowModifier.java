@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.TriggeredActions;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.exec.operator.Operator;
@@ -24,6 +26,7 @@ import dev.muro.types.function.SequenceDemand;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -52,11 +55,25 @@ public final class RowModifier {
   private final SequenceDemand sequenceDemand;
   private final @Nullable BitSet loadedColumns;
   private final @Nullable ConflictResolver conflicts;
+  private final @Nullable CompiledActions insertionActions;
+
+  /** Those of its updates or deletions. */
+  private final @Nullable CompiledActions replacementActions;
+
+  private final boolean hasBeforeTriggers;
 
   /**
    * Compiles {@code modification}, whose source has only {@code loadedColumns} unless that is null.
    */
-  public RowModifier(BoundStatement.Modification modification, @Nullable BitSet loadedColumns) {
+  public RowModifier(
+      Catalog catalog, BoundStatement.Modification modification, @Nullable BitSet loadedColumns) {
+    List<TriggeredActions> actions = modification.listTriggeredActions(catalog);
+    this.insertionActions = compileActions(catalog, actions, true);
+    this.replacementActions = compileActions(catalog, actions, false);
+    this.hasBeforeTriggers =
+        actions.stream()
+            .flatMap(each -> each.triggers().stream())
+            .anyMatch(TriggerDescriptor::isBefore);
     this.table = modification.table();
     this.loadedColumns = loadedColumns;
     this.kind =
@@ -69,7 +86,9 @@ public final class RowModifier {
     this.assignedColumns =
         assignments.stream().mapToInt(BoundStatement.Assignment::columnIndex).toArray();
     List<Expression> values = assignments.stream().map(BoundStatement.Assignment::value).toList();
-    this.changesPrimaryKey = Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains);
+    this.changesPrimaryKey =
+        mayChangeAnyColumn()
+            || Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains);
     this.assignedValues = new RowProjector(values);
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
@@ -88,6 +107,29 @@ public final class RowModifier {
         modification instanceof BoundStatement.Insert insert && insert.onConflict() != null
             ? new ConflictResolver(table, insert.onConflict(), assignedValues)
             : null;
+  }
+
+  private static @Nullable CompiledActions compileActions(
+      Catalog catalog, List<TriggeredActions> actions, boolean isInsertion) {
+    return actions.stream()
+        .filter(each -> (each.event() == TriggerDescriptor.Event.INSERT) == isInsertion)
+        .findFirst()
+        .map(each -> new CompiledActions(catalog, each))
+        .orElse(null);
+  }
+
+  public boolean hasBeforeTriggers() {
+    return hasBeforeTriggers;
+  }
+
+  public boolean hasTriggeredActions() {
+    return insertionActions != null || replacementActions != null;
+  }
+
+  private boolean mayChangeAnyColumn() {
+    return assignedColumns.length > 0
+        && replacementActions != null
+        && !replacementActions.beforeRow.isEmpty();
   }
 
   public TableDescriptor getTable() {
@@ -110,11 +152,16 @@ public final class RowModifier {
 
   /** Returns whether a later row can satisfy a foreign key that an earlier one has violated. */
   public boolean mayRestoreReferences() {
-    return table.isSelfReferencing() || RowChanges.mayChangeUniqueKey(table, assignedColumns);
+    return table.isSelfReferencing()
+        || mayChangeAnyColumn()
+        || RowChanges.mayChangeUniqueKey(table, assignedColumns);
   }
 
   boolean isPlainInsert() {
-    return kind == Kind.INSERT && conflicts == null && returning.getWidth() == 0;
+    return kind == Kind.INSERT
+        && conflicts == null
+        && returning.getWidth() == 0
+        && !hasTriggeredActions();
   }
 
   public boolean resolvesConflicts() {
@@ -129,8 +176,12 @@ public final class RowModifier {
     return effects.needsGateway() && effects.readSpans().isEmpty() && !hasSideEffects;
   }
 
-  /** Returns its shape at the gateway, in a statement with {@code effects}. */
-  public WriteStrategy.Shape getShape(FunctionEffects effects) {
+  /** Opens the writer of its rows, in a statement with {@code effects}. */
+  public TableWriter openWriter(WritePipeline pipeline, FunctionEffects effects) {
+    return pipeline.openWriter(getShape(effects), replacementActions);
+  }
+
+  private WriteStrategy.Shape getShape(FunctionEffects effects) {
     // A routine in the statement would act on rows that ON CONFLICT only assumes to be absent.
     return kind == Kind.INSERT
             && assignedColumns.length == 0
@@ -149,6 +200,7 @@ public final class RowModifier {
         || (parent != null
             && (Arrays.stream(assignedColumns)
                     .anyMatch(table.getClusteredIndex().columns()::contains)
+                || mayChangeAnyColumn()
                 || (kind != Kind.UPDATE && catalog.movesOrphans(table)))
             && mayChangeTable(parent, catalog));
   }
@@ -171,10 +223,15 @@ public final class RowModifier {
       Operator source,
       FunctionEffects effects,
       TaskContext context,
+      WritePipeline pipeline,
       TableWriter writer,
       @Nullable ModifiedRows otherChanges,
       Consumer<RowChanges> onStart) {
-    RowChanges changes = new RowChanges(table, assignedColumns, loadedColumns, returning, context);
+    RowEvents insertions = beginEvents(insertionActions, pipeline, context);
+    RowEvents replacements = beginEvents(replacementActions, pipeline, context);
+    RowChanges changes =
+        new RowChanges(
+            table, assignedColumns, loadedColumns, returning, context, insertions, replacements);
     onStart.accept(changes);
     ModifiedRows modified =
         otherChanges == null && mayRepeatRows
@@ -183,14 +240,32 @@ public final class RowModifier {
     try {
       if (conflicts == null) {
         for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
-          batch.forEach(row -> addChange(row, context.evaluation(), modified, changes));
+          batch.forEach(row -> addChange(row, context.evaluation(), pipeline, modified, changes));
+        }
+      } else if (hasBeforeTriggers) {
+        // A trigger may read or write the rows that the next lookup finds.
+        for (RowBatch batch = source.nextBatch(); batch != null; batch = source.nextBatch()) {
+          for (@Nullable Object[] row : batch) {
+            @Nullable Object[] proposal = changes.prepareInsertion(row);
+            if (proposal != null) {
+              resolveConflicts(
+                  Collections.singletonList(proposal),
+                  context,
+                  pipeline,
+                  writer,
+                  requireNonNull(modified),
+                  changes);
+            }
+          }
         }
       } else {
         addProposals(
             source,
             canMergeLookups(effects),
             changes,
-            rows -> resolveConflicts(rows, context, writer, requireNonNull(modified), changes));
+            rows ->
+                resolveConflicts(
+                    rows, context, pipeline, writer, requireNonNull(modified), changes));
       }
     } catch (MuroException error) {
       if (otherChanges == null && RowFailures.isCausedByRow(error)) {
@@ -199,7 +274,20 @@ public final class RowModifier {
       }
       throw error;
     }
+    if (replacements != null) {
+      pipeline.finishModification(replacements);
+    }
+    if (insertions != null) {
+      pipeline.finishModification(insertions);
+    }
     return changes;
+  }
+
+  private static @Nullable RowEvents beginEvents(
+      @Nullable CompiledActions actions, WritePipeline pipeline, TaskContext context) {
+    return actions == null
+        ? null
+        : pipeline.getTriggerQueue(context).beginModification(actions, null);
   }
 
   private static void addProposals(
@@ -237,6 +325,7 @@ public final class RowModifier {
   private void resolveConflicts(
       List<@Nullable Object[]> rows,
       TaskContext context,
+      WritePipeline pipeline,
       TableWriter writer,
       ModifiedRows modified,
       RowChanges changes) {
@@ -246,7 +335,7 @@ public final class RowModifier {
         writer.checkRow(table, rows.get(index));
       } catch (ConstraintViolationException violation) {
         if (index > 0 && !writer.defersChecks()) {
-          resolveConflicts(rows.subList(0, index), context, writer, modified, changes);
+          resolveConflicts(rows.subList(0, index), context, pipeline, writer, modified, changes);
         }
         // An earlier row may violate a unique key that is no arbiter.
         changes.checkPendingRows(writer, true);
@@ -257,24 +346,27 @@ public final class RowModifier {
         requireNonNull(conflicts)
             .findStoredRows(rows, context.tableReader(), writer.defersChecks());
     for (@Nullable Object[] row : rows) {
-      conflicts.resolveRow(row, storedRows, context.evaluation(), modified, changes);
+      conflicts.resolveRow(row, storedRows, context.evaluation(), modified, changes, pipeline);
     }
   }
 
   private void addChange(
       @Nullable Object[] row,
       EvaluationContext evaluation,
+      WritePipeline pipeline,
       @Nullable ModifiedRows modified,
       RowChanges changes) {
-    @Nullable Object[] newRow = row;
+    @Nullable Object[] newRow = null;
     if (kind == Kind.INSERT) {
-      changes.addInsertion(row);
+      newRow = changes.prepareInsertion(row);
+      if (newRow != null) {
+        changes.addInsertion(newRow);
+      }
     } else if (modified == null || modified.claimRow(table, row)) {
+      pipeline.checkUnchanged(table, row);
       newRow = changes.addReplacement(row, assignedValues.project(row, evaluation));
-    } else {
-      return;
     }
-    if (modified != null && kind != Kind.DELETE) {
+    if (newRow != null && modified != null && kind != Kind.DELETE) {
       modified.addNewRow(table, newRow);
     }
   }

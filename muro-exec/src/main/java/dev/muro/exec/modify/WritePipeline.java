@@ -1,21 +1,46 @@
 package dev.muro.exec.modify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.PendingRewriteException;
+import dev.muro.catalog.ReferentialAction;
+import dev.muro.catalog.Rewrites;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.TriggeredActions;
 import dev.muro.exec.modify.WriteStrategy.LateFailure;
 import dev.muro.exec.modify.WriteStrategy.Shape;
+import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.operator.spill.RowSpool;
+import dev.muro.sql.SqlErrors;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.OptionalInt;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the {@link WriteStrategy} of each write of one statement, and owns its end-of-statement
- * queue.
+ * queue: first the referential actions, then the foreign key checks, then the AFTER triggers.
  */
-public final class WritePipeline {
+public final class WritePipeline implements AutoCloseable {
+  /** Keys that exchange their values can cascade around a cycle of foreign keys without end. */
+  private static final int MAX_UPDATE_CASCADE_COUNT = 100_000;
+
+  /** Learns of the changes that a statement has not yet written, which its routines must see. */
+  @FunctionalInterface
+  public interface ChangeListener {
+    /** {@code writer} writes the {@code changes} so far. */
+    void addWriter(RowChanges changes, TableWriter checker, Runnable writer);
+  }
+
   private final Catalog catalog;
   private final KvTransaction transaction;
   private final KeyHints hints;
@@ -23,6 +48,14 @@ public final class WritePipeline {
   private final LateFailure lateFailure;
   private final PostponedChecks queue;
   private final boolean allowsOrphans;
+  private @Nullable ChangeListener listener;
+
+  /** Null until a modification has triggers or referential actions. */
+  private @Nullable EventState events;
+
+  /** {@code modifications} are those whose referential actions have yet to run. */
+  private record EventState(
+      TaskContext context, TriggerQueue triggers, Deque<RowEvents> modifications) {}
 
   /** With {@code allowsOrphans}, rows are stored without their parent until the statement ends. */
   public WritePipeline(
@@ -84,8 +117,109 @@ public final class WritePipeline {
     return writer;
   }
 
-  /** Runs the queued checks after the statement's last write, and throws the first violation. */
+  /**
+   * As above, without the checks that the referential actions of {@code actions} make redundant.
+   */
+  TableWriter openWriter(Shape shape, @Nullable CompiledActions actions) {
+    TableWriter writer = openWriter(shape);
+    if (actions != null && allowsOrphans) {
+      for (TriggeredActions.Reference reference : actions.definition.references()) {
+        // A default or a trigger can keep the removed key.
+        if (reference.action() != ReferentialAction.SET_DEFAULT
+            && reference.findActions(catalog).triggers().stream()
+                .noneMatch(TriggerDescriptor::isBefore)) {
+          writer.skipRemovedKeyCheck(reference.source(), reference.key());
+        }
+      }
+    }
+    return writer;
+  }
+
+  public void setChangeListener(ChangeListener newListener) {
+    listener = newListener;
+  }
+
+  /**
+   * Makes the statement fail with 27000 if it changes a row of {@code tableIds} that one of its
+   * BEFORE triggers has changed. It must precede the statement's reads.
+   */
+  public void watchRows(TaskContext context, Set<Integer> tableIds) {
+    getTriggerQueue(context).watchRows(tableIds);
+  }
+
+  /** Empties the queue after the statement's last write, and throws the first violation. */
   public void finishStatement() {
+    EventState state = events;
+    if (state != null) {
+      state.triggers().close();
+      runReferentialActions(state);
+    }
     queue.finishChecks();
+    if (state != null) {
+      state.triggers().fireAfterTriggers();
+    }
+  }
+
+  @Override
+  public void close() {
+    if (events != null) {
+      events.triggers().close();
+    }
+  }
+
+  Catalog getCatalog() {
+    return catalog;
+  }
+
+  TriggerQueue getTriggerQueue(TaskContext context) {
+    if (events == null) {
+      events = new EventState(context, new TriggerQueue(context), new ArrayDeque<>());
+    }
+    return events.triggers();
+  }
+
+  /** As {@link TriggerQueue#checkUnchanged}. */
+  void checkUnchanged(TableDescriptor table, @Nullable Object[] row) {
+    if (events != null) {
+      events.triggers().checkUnchanged(table, row);
+    }
+  }
+
+  void publishChanges(RowChanges changes, TableWriter checker, Runnable writer) {
+    requireNonNull(listener, "listener").addWriter(changes, checker, writer);
+  }
+
+  /** Queues what follows a modification whose rows are complete. */
+  void finishModification(RowEvents modification) {
+    requireNonNull(events).triggers().finishModification(modification);
+    events.modifications().add(modification);
+  }
+
+  private void runReferentialActions(EventState state) {
+    int updateCount = 0;
+    while (!state.modifications().isEmpty()) {
+      RowEvents modification = state.modifications().remove();
+      TriggeredActions actions = modification.getActions().definition;
+      boolean isUpdate = actions.event() == TriggerDescriptor.Event.UPDATE;
+      for (int index = 0; index < actions.references().size(); index++) {
+        RowSpool keyChanges = modification.getKeyChanges(index);
+        if (keyChanges.isEmpty()) {
+          continue;
+        }
+        if (isUpdate && ++updateCount > MAX_UPDATE_CASCADE_COUNT) {
+          throw SqlErrors.createTooComplex(
+              "ON UPDATE actions ran more than " + MAX_UPDATE_CASCADE_COUNT + " times");
+        }
+        if (!allowsOrphans && (isUpdate || queue.hasPendingChecks())) {
+          throw new PendingRewriteException(
+              Rewrites.streamPathRewrites(catalog).findFirst().orElseThrow(),
+              SqlErrors.createUnsupported(
+                  "a referential action during the rewrite of a clustering path"));
+        }
+        new ReferentialActionRunner(
+                this, state.context(), actions.table(), actions.references().get(index))
+            .runAction(keyChanges);
+      }
+    }
   }
 }

@@ -23,6 +23,7 @@ import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.Volatility;
@@ -159,8 +160,10 @@ public final class CompiledRoutine {
               public @Nullable Expression findVariable(Expr.Column name) {
                 Integer slot = sql.findSlot(name);
                 if (slot != null && isRecord(slot)) {
-                  throw SqlErrors.createUnsupported(
-                      "the whole record \"" + name.name() + "\" in an expression");
+                  fieldsBySlot.put(slot, frame.getFields(slot));
+                  return Composites.nameFields(
+                      new Expression.Parameter(slot, SqlType.RECORD),
+                      ResultColumn.toRowType("", frame.getFields(slot)));
                 }
                 if (slot != null) {
                   return new Expression.Parameter(slot, slotTypes.get(slot));

@@ -1,11 +1,14 @@
 package dev.muro.exec.routine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.operator.Rows;
 import dev.muro.sql.ast.RoutineBody;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -114,6 +117,12 @@ final class Frame {
 
   void assignValue(RoutineBody.Target target, @Nullable Object value, SqlType type) {
     int slot = target.slot();
+    if (target.field() == null && routine.isRecord(slot) && type.kind() == TypeKind.COMPOSITE) {
+      assignedFields.put(slot, ResultColumn.listFields(type));
+      setValue(
+          slot, convertValue(value, type, ResultColumn.toRowType("", getFields(slot)).toSqlType()));
+      return;
+    }
     if (target.field() == null) {
       setValue(slot, convertValue(value, type, routine.slotTypes.get(slot)));
       return;
@@ -163,7 +172,17 @@ final class Frame {
     if (value == null || source.equals(target)) {
       return value;
     }
-    if (target.kind() == TypeKind.RECORD) {
+    if (source.kind() == TypeKind.COMPOSITE && target.kind() == TypeKind.COMPOSITE) {
+      return SqlArray.of(
+          requireNonNull(target.rowType()).listFieldNames(),
+          Arrays.asList(
+              convertRow(
+                  ((SqlArray) value).getElements().toArray(),
+                  ResultColumn.listFields(source),
+                  target.getFields().stream().map(RowType.Field::type).toList())));
+    }
+    if (target.kind() == TypeKind.RECORD
+        || (target.kind() == TypeKind.COMPOSITE && !source.kind().isString())) {
       throw new MuroException(
           SqlState.DATATYPE_MISMATCH, "cannot assign a value of type " + source + " to a record");
     }

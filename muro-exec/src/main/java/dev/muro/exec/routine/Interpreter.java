@@ -8,13 +8,9 @@ import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.sql.RaisedException;
 import dev.muro.sql.SqlErrors;
-import dev.muro.sql.ast.Expr;
-import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.RoutineBody;
 import dev.muro.sql.ast.RoutineBody.Sql;
 import dev.muro.sql.ast.RoutineBody.Step;
-import dev.muro.sql.ast.SelectItem;
-import dev.muro.sql.ast.Statement;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.EvaluationContext;
@@ -22,6 +18,7 @@ import dev.muro.types.PendingRowAccess;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.UnsupportedUnitException;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.format.TextFormat;
@@ -279,18 +276,13 @@ final class Interpreter {
   }
 
   private void assignVariable(RoutineBody.Target target, @Nullable Sql value) {
-    Integer source = value == null ? null : findRecordSlot(value);
     if (value == null) {
       frame.setValue(target.slot(), null);
-    } else if (source != null) {
-      frame.assignRow(List.of(target), frame.getRow(source), frame.getFields(source));
-    } else {
-      EmbeddedStatement statement = routine.bindStatement(value, frame);
-      frame.assignRow(
-          List.of(target),
-          new @Nullable Object[] {evaluate(statement)},
-          statement.getBound().resultColumns());
+      return;
     }
+    EmbeddedStatement statement = routine.bindStatement(value, frame);
+    Object result = evaluate(statement);
+    frame.assignValue(target, result, statement.getBound().resultColumns().getFirst().type());
   }
 
   private void executeStatement(RoutineBody.Execute execute) {
@@ -337,24 +329,24 @@ final class Interpreter {
   }
 
   private void emitValue(@Nullable Sql value) {
-    Integer slot = value == null ? null : findRecordSlot(value);
     if (value == null) {
       addResult(routine.outputSlots.stream().map(frame::getValue).toArray());
-    } else if (slot != null) {
-      addResult(
-          frame.convertRow(
-              frame.getRow(slot), frame.getFields(slot), matchResultTypes(frame.getFields(slot))));
-    } else if (routine.descriptor.resultColumns().size() == 1) {
-      addResult(
-          new @Nullable Object[] {
-            evaluate(value, routine.descriptor.resultColumns().getFirst().type())
-          });
-    } else if (evaluate(routine.bindStatement(value, frame)) == null) {
-      addResult(new Object[routine.descriptor.resultColumns().size()]);
-    } else {
-      throw new MuroException(
-          SqlState.DATATYPE_MISMATCH, "cannot return a scalar from a function that returns a row");
+      return;
     }
+    EmbeddedStatement statement = routine.bindStatement(value, frame);
+    Object result = evaluate(statement);
+    SqlType type = statement.getBound().resultColumns().getFirst().type();
+    SqlType expected = routine.descriptor.getResultType();
+    if (result != null
+        && expected.kind() == TypeKind.COMPOSITE
+        && (type.kind() != TypeKind.COMPOSITE
+            || type.getFields().size() != expected.getFields().size())) {
+      throw new MuroException(
+          SqlState.DATATYPE_MISMATCH,
+          "function %s must return a row of type %s, not a value of type %s"
+              .formatted(routine.descriptor.name(), expected, type));
+    }
+    addValue(frame.convertValue(result, type, expected));
   }
 
   private void emitRows(Sql query) {
@@ -394,23 +386,12 @@ final class Interpreter {
   }
 
   private void addResult(@Nullable Object[] row) {
-    frame.changeHeapBytes(MemoryAccount.estimateRowBytes(row));
-    results.add(row.length == 1 ? row[0] : SqlArray.of(Arrays.asList(row)));
+    addValue(routine.descriptor.returnsFields() ? SqlArray.of(Arrays.asList(row)) : row[0]);
   }
 
-  /** Returns the slot of the record variable that is the whole of the expression {@code value}. */
-  private @Nullable Integer findRecordSlot(Sql value) {
-    return value.statement() instanceof Statement.Select(Query query)
-            && query.body() instanceof Query.SelectBlock select
-            && select.from().isEmpty()
-            && select.items().size() == 1
-            && select.items().getFirst()
-                instanceof SelectItem.Value(Expr.Column(String table, String name), var _)
-            && table == null
-            && value.slots().containsKey(name)
-            && routine.isRecord(value.slots().get(name))
-        ? value.slots().get(name)
-        : null;
+  private void addValue(@Nullable Object value) {
+    frame.changeHeapBytes(MemoryAccount.estimateRowBytes(new @Nullable Object[] {value}));
+    results.add(value);
   }
 
   private void raiseCondition(RoutineBody.Raise raise) {

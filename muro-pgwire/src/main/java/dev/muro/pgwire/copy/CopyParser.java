@@ -71,7 +71,7 @@ public final class CopyParser {
     parseInput(splitter::finish);
     isInSink = true;
     sink.finish();
-    return rowCount;
+    return rowCount - sink.getSkippedRowCount();
   }
 
   /** Describes where {@code error} arose, such as {@code COPY t, line 3, column id: "x"}. */

@@ -20,4 +20,9 @@ public interface CopySink {
 
   /** Completes the statement after the last row. It is not called if the copy fails. */
   void finish();
+
+  /** Returns, after {@link #finish}, how many rows triggers have kept from being inserted. */
+  default long getSkippedRowCount() {
+    return 0;
+  }
 }

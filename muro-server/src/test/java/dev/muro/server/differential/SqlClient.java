@@ -43,6 +43,7 @@ public final class SqlClient implements AutoCloseable {
 
   private final BaseConnection connection;
   private String lastErrorMessage = "";
+  private boolean showsNoticeText;
 
   /** Connects to the database {@code muro} on a loopback port. */
   public SqlClient(int port, String password) throws SQLException {
@@ -88,6 +89,11 @@ public final class SqlClient implements AutoCloseable {
       throw new IllegalStateException("query failed: " + sql, e);
     }
     return answer.rows;
+  }
+
+  /** Adds the message of each notice to the answers. */
+  public void showNoticeText() {
+    showsNoticeText = true;
   }
 
   String getLastErrorMessage() {
@@ -137,7 +143,7 @@ public final class SqlClient implements AutoCloseable {
     connection.close();
   }
 
-  private static final class AnswerCollector extends ResultHandlerBase {
+  private final class AnswerCollector extends ResultHandlerBase {
     private final boolean ordered;
     private final List<String> parts = new ArrayList<>();
     private List<List<String>> rows = List.of();
@@ -183,7 +189,8 @@ public final class SqlClient implements AutoCloseable {
 
     @Override
     public void handleWarning(SQLWarning warning) {
-      parts.add("notice " + warning.getSQLState());
+      parts.add(
+          "notice " + warning.getSQLState() + (showsNoticeText ? " " + warning.getMessage() : ""));
     }
   }
 }

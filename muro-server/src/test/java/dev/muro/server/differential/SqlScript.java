@@ -26,6 +26,19 @@ public final class SqlScript {
     return recorded;
   }
 
+  /**
+   * Returns the requests of {@code text} twice: as transactions that are known whole, and then each
+   * in a transaction block. An indented line continues a request.
+   */
+  public static List<String> repeatInBlocks(String text) {
+    List<String> script = text.replace("\n  ", " ").lines().toList();
+    List<String> requests = new ArrayList<>(script);
+    script.stream()
+        .filter(line -> !line.startsWith("#"))
+        .forEach(line -> requests.addAll(List.of("BEGIN", line, "COMMIT")));
+    return requests;
+  }
+
   /** Runs {@code requests} on both servers, and describes each answer that differs. */
   public static List<String> compareServers(
       List<String> requests, SqlClient postgres, SqlClient muro) {

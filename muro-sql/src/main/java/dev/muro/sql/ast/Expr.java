@@ -52,8 +52,15 @@ public sealed interface Expr {
   /** NOT. */
   record Not(Expr operand) implements Expr {}
 
-  /** IS NULL. */
-  record IsNull(Expr operand) implements Expr {}
+  /**
+   * IS NULL.
+   *
+   * @param acceptsAnyField whether one NULL field of a row suffices, as inside IS NOT NULL
+   */
+  record IsNull(Expr operand, boolean acceptsAnyField) implements Expr {}
+
+  /** {@code table.*}. Inside {@link Row} it stands for the table's columns. */
+  record WholeRow(String table) implements Expr {}
 
   /** IS TRUE. IS FALSE applies it to the negation. */
   record IsTrue(Expr operand) implements Expr {}

@@ -1,6 +1,7 @@
 package dev.muro.sql.ast;
 
 import dev.muro.catalog.access.Privilege;
+import dev.muro.types.ConstraintMode;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +15,9 @@ public sealed interface Statement {
 
   /** A statement that changes the schema. */
   sealed interface SchemaStatement extends Statement {}
+
+  /** The schema statements about one kind of object, which have a file of their own. */
+  sealed interface ObjectStatement extends SchemaStatement permits TriggerStatement {}
 
   /** SELECT, VALUES or TABLE. */
   record Select(Query query) implements Statement {}
@@ -111,6 +115,9 @@ public sealed interface Statement {
   /** DO with a {@code body} in PL/pgSQL. */
   record Do(String body) implements Statement {}
 
+  /** SET CONSTRAINTS. Empty {@code names} stand for ALL. */
+  record SetConstraints(List<QualifiedName> names, ConstraintMode mode) implements Statement {}
+
   /** CREATE SEQUENCE. */
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
       implements SchemaStatement {}
@@ -153,6 +160,7 @@ public sealed interface Statement {
     SEQUENCE,
     COLUMN,
     CONSTRAINT,
+    TRIGGER,
     FUNCTION,
     PROCEDURE,
     TYPE,

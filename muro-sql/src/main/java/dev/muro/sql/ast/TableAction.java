@@ -1,5 +1,6 @@
 package dev.muro.sql.ast;
 
+import dev.muro.catalog.TriggerDescriptor;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -39,4 +40,8 @@ public sealed interface TableAction {
 
   /** ALTER COLUMN ... DROP IDENTITY. */
   record DropIdentity(String column) implements TableAction {}
+
+  /** ENABLE or DISABLE TRIGGER. A null {@code name} stands for ALL and USER. */
+  record SetTriggerMode(@Nullable String name, TriggerDescriptor.Mode mode)
+      implements TableAction {}
 }

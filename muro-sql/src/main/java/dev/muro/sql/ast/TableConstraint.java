@@ -1,5 +1,6 @@
 package dev.muro.sql.ast;
 
+import dev.muro.catalog.ReferentialAction;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -18,7 +19,7 @@ public sealed interface TableConstraint {
   record Check(@Nullable String name, Expr condition) implements TableConstraint {}
 
   /**
-   * FOREIGN KEY with the action NO ACTION or RESTRICT.
+   * FOREIGN KEY.
    *
    * @param referencedColumns empty for the referenced table's primary key
    */
@@ -27,7 +28,8 @@ public sealed interface TableConstraint {
       List<String> columns,
       QualifiedName referencedTable,
       List<String> referencedColumns,
-      boolean restrictsUpdate,
-      boolean restrictsDelete)
+      ReferentialAction onUpdate,
+      ReferentialAction onDelete,
+      List<String> deleteColumns)
       implements TableConstraint {}
 }

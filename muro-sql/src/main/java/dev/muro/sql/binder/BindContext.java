@@ -99,6 +99,7 @@ public final class BindContext {
   private final ColumnSources columnSources = new ColumnSources();
   private final OuterAggregates outerAggregates = new OuterAggregates();
   private final UnsupportedColumns unsupportedColumns = new UnsupportedColumns();
+  private final WholeRows wholeRows = new WholeRows();
   private final LockedRows lockedRows;
   private final RoutineUsage routineUsage;
   private @Nullable VariableScope variables;
@@ -502,6 +503,10 @@ public final class BindContext {
 
   public UnsupportedColumns getUnsupportedColumns() {
     return unsupportedColumns;
+  }
+
+  public WholeRows getWholeRows() {
+    return wholeRows;
   }
 
   public LockedRows getLockedRows() {

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -94,6 +95,14 @@ public final class Binder {
         context.getPlanHeapBytes());
   }
 
+  /** Returns the statement that calls {@code triggers} for a TRUNCATE. */
+  public static BoundStatement bindTruncateTriggers(
+      List<TriggerDescriptor> triggers, NameResolver resolver) {
+    BindContext context = new BindContext(resolver, List.of(), null);
+    return addEffects(
+        new RoutineCallBinder(context).bindTruncateTriggers(triggers), List.of(), context);
+  }
+
   /** Binds a statement of a routine, whose parameters are the slots of its {@code variables}. */
   public static BoundStatement bindInRoutine(
       Statement statement,
@@ -107,12 +116,17 @@ public final class Binder {
         boundBody == null
             ? bindStatement(statement, context)
             : context.bindRoutineBody(boundBody, () -> bindStatement(statement, context));
+    return addEffects(bound, slotTypes, context);
+  }
+
+  private static BoundStatement addEffects(
+      BoundStatement bound, List<SqlType> parameterTypes, BindContext context) {
     return new BoundStatement(
         bound.action(),
-        slotTypes,
+        parameterTypes,
         bound.resultColumns(),
         List.of(),
-        resolver.getDependencies(),
+        context.getNames().getDependencies(),
         context.getRoutineUsage().getEffects(),
         context.getPlanHeapBytes());
   }
@@ -168,6 +182,7 @@ public final class Binder {
       case Statement.EvaluateArguments arguments ->
           new UtilityBinder(context).bindArguments(arguments);
       case Statement.LockTables lock -> new UtilityBinder(context).bindLock(lock);
+      case Statement.SetConstraints set -> new RoutineCallBinder(context).bindSetConstraints(set);
       case Statement.Do block -> new RoutineCallBinder(context).bindBlock(block);
       case Statement.SessionStatement _ ->
           throw new IllegalArgumentException("statement needs no binding: " + statement);

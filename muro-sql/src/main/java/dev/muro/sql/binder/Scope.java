@@ -2,7 +2,6 @@ package dev.muro.sql.binder;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.sql.SqlErrors;
 import dev.muro.sql.binder.query.CommonTable;
 import dev.muro.types.expr.Expression;
 import java.util.LinkedHashMap;
@@ -84,6 +83,20 @@ public record Scope(
         || (parent != null && parent.hasColumn(table, name));
   }
 
+  public boolean hasTable(String alias) {
+    return tables.containsKey(alias) || (parent != null && parent.hasTable(alias));
+  }
+
+  /** Returns whether the unqualified {@code name} denotes the row of a table. */
+  public boolean isWholeRow(String name) {
+    return hasTable(name) && !hasColumn(null, name) && !isSingleValue(getTableColumns(name));
+  }
+
+  /** The JSON set functions name their column "value", and their alias stands for it too. */
+  private static boolean isSingleValue(List<NamedValue> tableColumns) {
+    return tableColumns.size() == 1 && tableColumns.getFirst().name().equals("value");
+  }
+
   public Expression resolveColumn(@Nullable String table, String name) {
     if (table != null) {
       NamedValue column = findColumn(getTableColumns(table), name);
@@ -99,17 +112,8 @@ public record Scope(
         return column.value();
       }
     }
-    for (Scope level = this; level != null; level = level.parent) {
-      // The JSON set functions name their column "value", and their alias stands for it too.
-      List<NamedValue> tableColumns = level.tables.getOrDefault(name, List.of());
-      if (tableColumns.size() == 1 && tableColumns.getFirst().name().equals("value")) {
-        return tableColumns.getFirst().value();
-      }
-    }
-    for (Scope level = this; level != null; level = level.parent) {
-      if (level.tables.containsKey(name)) {
-        throw SqlErrors.createUnsupported("whole-row reference in an expression");
-      }
+    if (hasTable(name) && isSingleValue(getTableColumns(name))) {
+      return getTableColumns(name).getFirst().value();
     }
     throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
   }

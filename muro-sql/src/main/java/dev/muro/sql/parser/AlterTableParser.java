@@ -48,6 +48,10 @@ record AlterTableParser(
   }
 
   private TableAction parseAction() {
+    TableAction triggerChange = new TriggerParser(tokens, expressions).parseModeChange();
+    if (triggerChange != null) {
+      return triggerChange;
+    }
     if (tokens.accept("add")) {
       return parseAddition();
     }

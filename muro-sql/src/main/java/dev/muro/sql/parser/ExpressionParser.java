@@ -175,7 +175,7 @@ final class ExpressionParser {
     if (lastIndex != null && tokens.isAt("[")) {
       throw SqlArray.createMultidimensionalError();
     }
-    return new Expr.Subscript(array, index, lastIndex);
+    return parseFields(new Expr.Subscript(array, index, lastIndex));
   }
 
   private Expr parseArray() {
@@ -224,16 +224,16 @@ final class ExpressionParser {
 
   private Expr parseIs(Expr operand) {
     if (tokens.accept("isnull")) {
-      return new Expr.IsNull(operand);
+      return new Expr.IsNull(operand, false);
     }
     if (tokens.accept("notnull")) {
-      return new Expr.Not(new Expr.IsNull(operand));
+      return new Expr.Not(new Expr.IsNull(operand, true));
     }
     tokens.expect("is");
     boolean negated = tokens.accept("not");
     Expr test;
     if (tokens.acceptAny("null", "unknown")) {
-      test = new Expr.IsNull(operand);
+      test = new Expr.IsNull(operand, negated);
     } else if (tokens.accept("true")) {
       test = new Expr.IsTrue(operand);
     } else if (tokens.accept("false")) {
@@ -336,16 +336,24 @@ final class ExpressionParser {
     if (number < 1 || number > MAX_PARAMETER_NUMBER) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + digits);
     }
-    return new Expr.Parameter(number);
+    return parseFields(new Expr.Parameter(number));
   }
 
   private Expr parseParenthesized() {
     if (tokens.isAtParenthesizedQuery()) {
-      return new Expr.ScalarSubquery(queries.parseParenthesizedQuery());
+      return parseFields(new Expr.ScalarSubquery(queries.parseParenthesizedQuery()));
     }
     List<Expr> fields = tokens.parseParenthesizedList(this::parseExpression);
-    Expr value = fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields);
-    return tokens.accept(".") ? new Expr.Field(value, tokens.next().text()) : value;
+    return parseFields(fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields));
+  }
+
+  private Expr parseFields(Expr row) {
+    Expr value = row;
+    while (tokens.accept(".")) {
+      tokens.increaseDepth();
+      value = new Expr.Field(value, tokens.accept("*") ? "*" : tokens.parseLabel());
+    }
+    return value;
   }
 
   private Expr parseNamed() {
@@ -377,7 +385,10 @@ final class ExpressionParser {
     }
     if (tokens.isAt("row", "(")) {
       tokens.next();
-      return new Expr.Row(tokens.parseParenthesizedList(this::parseExpression));
+      return new Expr.Row(
+          tokens.accept("(", ")")
+              ? List.of()
+              : tokens.parseParenthesizedList(this::parseExpression));
     }
     if (TypeParser.isAtTypedLiteral(tokens)) {
       return parseTypedLiteral();
@@ -399,8 +410,8 @@ final class ExpressionParser {
     if (!tokens.accept(".")) {
       return new Expr.Column(null, first);
     }
-    if (tokens.isAt("*")) {
-      throw SqlErrors.createUnsupported("whole-row reference in an expression");
+    if (tokens.accept("*")) {
+      return new Expr.WholeRow(first);
     }
     String second = tokens.parseLabel();
     return tokens.accept(".")

@@ -12,6 +12,8 @@ import dev.muro.sql.ast.Statement.ObjectKind;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.List;
@@ -80,7 +82,9 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     if (tokens.accept("comment", "on")) {
       return parseComment();
     }
-    return tokens.accept("do") ? parseDo() : null;
+    return tokens.accept("do")
+        ? parseDo()
+        : new TriggerParser(tokens, expressions).parseIfPresent();
   }
 
   static VariableType parseVariableType(TokenStream tokens) {
@@ -138,7 +142,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
           "COMMENT ON " + tokens.parseLabel().toUpperCase(Locale.ROOT));
     }
     String member = "";
-    if (kind == ObjectKind.CONSTRAINT) {
+    if (kind == ObjectKind.CONSTRAINT || kind == ObjectKind.TRIGGER) {
       member = tokens.parseIdentifier();
       tokens.expect("on");
     }
@@ -203,8 +207,11 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
                       tokens.parseIdentifier(), parseVariableType(tokens), false, true, null)));
     } else if (!isProcedure && !tokens.isAt("returns", "null") && tokens.accept("returns")) {
       returnsSet = tokens.accept("setof");
-      tokens.rejectUnsupported("trigger");
       resultType = parseVariableType(tokens);
+      if (resultType instanceof VariableType.Named(TypeName type)
+          && type.name().equals("trigger")) {
+        resultType = new VariableType.Resolved(SqlType.of(TypeKind.TRIGGER));
+      }
     }
     String language = null;
     String body = null;

@@ -148,6 +148,7 @@ final class RoutineNames {
           Statement.Update _,
           Statement.Delete _,
           Statement.LockTables _,
+          Statement.SetConstraints _,
           Statement.Call _ ->
           createSql(statement, hasSubquery(selected));
       default ->

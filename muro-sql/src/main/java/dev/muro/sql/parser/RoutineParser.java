@@ -284,14 +284,14 @@ public final class RoutineParser {
     List<Step> steps = new ArrayList<>();
     Expr operand = null;
     if (!tokens.isAt("when")) {
-      Sql value = names.createExpression(expressions.parseExpression());
+      Sql value = names.createExpression(new Expr.Row(List.of(expressions.parseExpression())));
       int slot =
           names.declareVariable(
               new Variable(
                   "$case", new VariableType.Named(new TypeName("record", List.of())), false, false),
               null);
       steps.add(new RoutineBody.Assign(new Target(slot, null), value));
-      operand = new Expr.Column("$case", "column1");
+      operand = new Expr.Column("$case", "f1");
     }
     List<Sql> conditions = new ArrayList<>();
     List<List<Step>> branches = new ArrayList<>();

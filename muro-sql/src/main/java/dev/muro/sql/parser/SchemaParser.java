@@ -1,5 +1,6 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.ReferentialAction;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
@@ -9,10 +10,10 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.ast.TypeName;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
-import java.util.Set;
+import java.util.Map;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -201,17 +202,20 @@ final class SchemaParser {
     tokens.rejectUnsupported("match", "full");
     tokens.rejectUnsupported("match", "partial");
     tokens.accept("match", "simple");
-    Set<String> restrictedEvents = new HashSet<>();
+    Map<String, ReferentialAction> actions = new HashMap<>();
+    List<String> deleteColumns = List.of();
     while (tokens.isAt("on", "delete") || tokens.isAt("on", "update")) {
       String event = tokens.peek(1).text();
-      tokens.rejectUnsupported("on", event, "cascade");
-      tokens.rejectUnsupported("on", event, "set", "null");
-      tokens.rejectUnsupported("on", event, "set", "default");
       tokens.expect("on", event);
-      if (tokens.accept("restrict")) {
-        restrictedEvents.add(event);
-      } else {
-        tokens.expect("no", "action");
+      boolean setsColumns = tokens.isAt("set");
+      if (actions.put(event, parseReferentialAction()) != null) {
+        throw tokens.createSyntaxError();
+      }
+      if (setsColumns && tokens.isAt("(")) {
+        if (event.equals("update")) {
+          throw SqlErrors.createUnsupported("a column list in ON UPDATE");
+        }
+        deleteColumns = tokens.parseOptionalColumnList();
       }
     }
     return new TableConstraint.ForeignKey(
@@ -219,8 +223,18 @@ final class SchemaParser {
         columns,
         table,
         referencedColumns,
-        restrictedEvents.contains("update"),
-        restrictedEvents.contains("delete"));
+        actions.getOrDefault("update", ReferentialAction.NO_ACTION),
+        actions.getOrDefault("delete", ReferentialAction.NO_ACTION),
+        deleteColumns);
+  }
+
+  private ReferentialAction parseReferentialAction() {
+    for (ReferentialAction action : ReferentialAction.values()) {
+      if (tokens.accept(action.name().toLowerCase(Locale.ROOT).split("_", -1))) {
+        return action;
+      }
+    }
+    throw tokens.createSyntaxError();
   }
 
   private Statement parseCreateIndex(boolean unique) {

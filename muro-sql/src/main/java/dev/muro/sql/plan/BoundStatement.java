@@ -1,11 +1,14 @@
 package dev.muro.sql.plan;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor.Event;
+import dev.muro.catalog.TriggeredActions;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.SqlState;
@@ -125,6 +128,26 @@ public record BoundStatement(
 
     /** Returns whether two rows of the source may name one stored row. */
     boolean mayRepeatRows();
+
+    /**
+     * Returns what it sets off, for each event that sets off anything. An insertion comes first.
+     */
+    default List<TriggeredActions> listTriggeredActions(Catalog catalog) {
+      List<Event> events =
+          switch (this) {
+            case Insert _ ->
+                assignments().isEmpty()
+                    ? List.of(Event.INSERT)
+                    : List.of(Event.INSERT, Event.UPDATE);
+            case Update _ -> List.of(Event.UPDATE);
+            case Delete _ -> List.of(Event.DELETE);
+          };
+      List<Integer> columns = assignments().stream().map(Assignment::columnIndex).toList();
+      return events.stream()
+          .map(event -> TriggeredActions.find(catalog, table(), event, columns))
+          .filter(actions -> !actions.isEmpty())
+          .toList();
+    }
   }
 
   /**
@@ -215,12 +238,15 @@ public record BoundStatement(
    *
    * @param columnIndexes the table column of each input field
    * @param defaults the values of the other columns that have a default; the rest are NULL
+   * @param insertion present if the rows need the whole write pipeline: an INSERT of the input,
+   *     which the parameter of that step supplies
    */
   public record CopyFrom(
       TableDescriptor table,
       List<Integer> columnIndexes,
       List<Assignment> defaults,
-      CopyOptions options)
+      CopyOptions options,
+      @Nullable Step insertion)
       implements Action {}
 
   /** EXPLAIN of a {@link Query}, {@link Insert}, {@link Update} or {@link Delete}. */

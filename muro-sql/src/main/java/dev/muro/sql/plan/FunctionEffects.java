@@ -6,7 +6,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * What the functions of a statement need beyond their arguments.
+ * What the functions, triggers and referential actions of a statement need beyond their arguments.
+ * An AFTER trigger cannot disturb its statement, and so counts neither for {@code hasSideEffects}
+ * nor for {@code writesRows}.
  *
  * @param needsGateway whether one uses the session, a sequence or a routine
  * @param callsRoutines whether one is a routine

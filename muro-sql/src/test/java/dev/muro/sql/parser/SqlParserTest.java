@@ -107,7 +107,7 @@ class SqlParserTest {
           WITH RECURSIVE x AS (SELECT 1) CYCLE a SET b SELECT 1   | CYCLE
           MERGE INTO t USING u ON true                            | MERGE
           SELECT * FROM t FETCH FIRST ROW WITH TIES               | WITH TIES
-          CREATE TABLE t (a int REFERENCES u ON DELETE CASCADE)   | ON DELETE CASCADE
+          CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)       | MATCH PARTIAL
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE
           CREATE INDEX ON t (a) INCLUDE (b)                       | INCLUDE
           CREATE VIEW v AS SELECT 1 WITH CHECK OPTION             | CREATE VIEW

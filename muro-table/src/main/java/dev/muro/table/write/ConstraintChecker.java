@@ -6,11 +6,13 @@ import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.table.IndexKeys;
 import dev.muro.table.OrphanPaths;
@@ -31,6 +33,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -43,6 +46,9 @@ public final class ConstraintChecker {
   private final ViolationFactory violations;
   private final IdentityHashMap<CheckConstraint, Evaluator> conditions = new IdentityHashMap<>(2);
 
+  /** Selects the foreign keys of a table that a referential action enforces for removed keys. */
+  private BiPredicate<TableDescriptor, ForeignKey> hasAction = (_, _) -> false;
+
   ConstraintChecker(
       Catalog catalog,
       TableReader reader,
@@ -52,6 +58,11 @@ public final class ConstraintChecker {
     this.reader = reader;
     this.evaluation = evaluation;
     this.violations = violations;
+  }
+
+  void skipRemovedKeyCheck(TableDescriptor source, ForeignKey key) {
+    hasAction =
+        hasAction.or((table, candidate) -> table.id() == source.id() && candidate.equals(key));
   }
 
   public void checkValues(TableDescriptor table, List<@Nullable Object[]> rows) {
@@ -195,7 +206,7 @@ public final class ConstraintChecker {
               : Stream.concat(source.foreignKeys().stream(), listShadowForeignKeys(source).stream())
                   .toList();
       for (ForeignKey key : keys) {
-        if (key.referencedTableId() == table.id()) {
+        if (key.referencedTableId() == table.id() && !hasAction.test(source, key)) {
           Map<Bytes, @Nullable Object[]> removedRows =
               indexByKey(selectRemovedRows(key, oldRows, newRows), key);
           if (!isRestricted(key, newRows)) {
@@ -213,7 +224,13 @@ public final class ConstraintChecker {
       TableDescriptor source, ForeignKey key, Map<Bytes, @Nullable Object[]> removedRows) {
     @Nullable Object[] referencedRow = findReferencedRow(source, key, removedRows);
     if (referencedRow != null) {
-      throw violations.createReferencedKeyViolation(source, key, referencedRow);
+      MuroException violation = violations.createReferencedKeyViolation(source, key, referencedRow);
+      // Whether the action applies depends on the outcome of the rewrite.
+      throw source.shadow() != null
+              && !source.foreignKeys().contains(key)
+              && key.getRules().changesRows()
+          ? new PendingRewriteException(source.shadow().rewriteId(), violation)
+          : violation;
     }
   }
 
@@ -265,7 +282,13 @@ public final class ConstraintChecker {
 
   private @Nullable Object @Nullable [] findReferencedRow(
       TableDescriptor source, ForeignKey key, Map<Bytes, @Nullable Object[]> removedRows) {
-    TableCursor cursor = openReferencingRows(source, key, List.copyOf(removedRows.values()));
+    BitSet projection = new BitSet();
+    key.columns().forEach(projection::set);
+    TableCursor cursor =
+        openReferencingRows(
+            new TableScan(source, source.getClusteredIndex(), projection, false, false),
+            key,
+            List.copyOf(removedRows.values()));
     for (var rows = cursor.readNext(1024); rows != null; rows = cursor.readNext(1024)) {
       for (TableCursor.Match match : rows) {
         @Nullable Object[] removedRow = removedRows.get(encodeKey(match.getRow(), key.columns()));
@@ -304,12 +327,10 @@ public final class ConstraintChecker {
         : rows;
   }
 
-  /** Opens a superset of the rows of {@code source} that reference one of {@code targetRows}. */
-  private TableCursor openReferencingRows(
-      TableDescriptor source, ForeignKey key, List<@Nullable Object[]> targetRows) {
-    BitSet projection = new BitSet();
-    key.columns().forEach(projection::set);
-    TableScan scan = new TableScan(source, source.getClusteredIndex(), projection, false, false);
+  /** Opens a superset of the rows of {@code scan} that reference one of {@code targetRows}. */
+  TableCursor openReferencingRows(
+      TableScan scan, ForeignKey key, List<@Nullable Object[]> targetRows) {
+    TableDescriptor source = scan.table();
     if (key.hasSameReference(source.parentKey()) && reader.allowsOrphans()) {
       return reader.seek(
           scan,
@@ -337,7 +358,7 @@ public final class ConstraintChecker {
           && targetColumns.size() == key.columns().size()
           && index.hasAllRowsOf(nonNullConditions)) {
         return reader.seek(
-            new TableScan(source, index, projection, false, false),
+            new TableScan(source, index, scan.projection(), false, scan.forUpdate()),
             selectKeys(targetRows, targetColumns).stream().map(IndexRange::of).toList());
       }
     }

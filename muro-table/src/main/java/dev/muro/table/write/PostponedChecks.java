@@ -3,7 +3,7 @@ package dev.muro.table.write;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
-import dev.muro.catalog.Shadow;
+import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -90,12 +89,10 @@ public final class PostponedChecks {
 
   /** A shadow's children cannot wait for a new parent, so their statement waits for the rewrite. */
   void postponePathConflicts(Catalog catalog, ConstraintViolationException violation) {
-    catalog.tables().values().stream()
-        .flatMap(table -> Stream.ofNullable(table.shadow()))
-        .filter(Shadow::changesPath)
+    Rewrites.streamPathRewrites(catalog)
         .findFirst()
         .ifPresent(
-            shadow -> postponeConflict(new PendingRewriteException(shadow.rewriteId(), violation)));
+            rewriteId -> postponeConflict(new PendingRewriteException(rewriteId, violation)));
   }
 
   private void retainConflict(PendingRewriteException conflict) {

@@ -17,6 +17,7 @@ import dev.muro.common.SqlState;
 import dev.muro.table.IndexKeys;
 import dev.muro.table.OrphanPaths;
 import dev.muro.table.hint.KeyHints;
+import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
 import dev.muro.table.rewrite.ShadowWriter;
@@ -89,6 +90,19 @@ public final class TableWriter {
    */
   public void allowOrphans() {
     reader.allowOrphans();
+  }
+
+  /**
+   * Leaves the rows of {@code source} that reference a removed key by {@code key} to the caller.
+   */
+  public void skipRemovedKeyCheck(TableDescriptor source, ForeignKey key) {
+    checker.skipRemovedKeyCheck(source, key);
+  }
+
+  /** Locks and reads a superset of the rows of {@code source} that reference {@code targetRows}. */
+  public TableCursor lockReferencingRows(
+      TableDescriptor source, ForeignKey key, List<@Nullable Object[]> targetRows) {
+    return checker.openReferencingRows(TableScan.ofWholeRows(source, true), key, targetRows);
   }
 
   public boolean defersChecks() {
@@ -308,7 +322,9 @@ public final class TableWriter {
     } catch (ConstraintViolationException violation) {
       postponed.postponeCheck(
           violation, oldRows, () -> recheckUnreferenced(table, oldRows, newRows));
-      postponed.postponePathConflicts(catalog, violation);
+      if (!reader.allowsOrphans()) {
+        postponed.postponePathConflicts(catalog, violation);
+      }
     }
   }
 

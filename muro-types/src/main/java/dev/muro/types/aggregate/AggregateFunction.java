@@ -91,8 +91,8 @@ public enum AggregateFunction {
           };
       case MIN, MAX ->
           switch (argument) {
-            case BOOLEAN, UUID, UNKNOWN, JSON, JSONB, JSON_ARRAY -> null;
-
+            case BOOLEAN, UUID, UNKNOWN, JSON, JSONB, JSON_ARRAY, COMPOSITE, COMPOSITE_ARRAY ->
+                null;
             case VARCHAR, NAME, BYTE_CHAR -> TypeKind.TEXT;
             default -> argument;
           };

@@ -335,7 +335,7 @@ public final class ExpressionBuilder {
 
   /** Returns a key for sorting or grouping, or fails with 42883 if its type has no order. */
   public Expression requireComparable(Expression key) {
-    if (!key.type().kind().isComparable()) {
+    if (!key.type().streamNestedTypes().allMatch(type -> type.kind().isComparable())) {
       throw new MuroException(
           SqlState.UNDEFINED_FUNCTION,
           "could not identify an ordering operator for type " + key.type());
@@ -358,6 +358,9 @@ public final class ExpressionBuilder {
       throw new MuroException(
           SqlState.CANNOT_COERCE,
           "cannot cast type " + source.withoutModifiers() + " to " + type.withoutModifiers());
+    }
+    if (source.rowType() != null && type.rowType() != null) {
+      return Composites.convertFields(this, expression, type, context);
     }
     if (source.kind() == TypeKind.UNKNOWN && expression instanceof Parameter parameter) {
       listener.onTypeInferred(parameter.index(), type.withoutModifiers());
@@ -439,6 +442,15 @@ public final class ExpressionBuilder {
       kind = left.kind();
     } else {
       throw createOperatorError(operator, left, right);
+    }
+    if (kind.hasRowType()) {
+      SqlType known = left.rowType() == null ? right : left;
+      if (!known.streamNestedTypes().allMatch(type -> type.kind().isComparable())
+          || !(kinds.contains(TypeKind.UNKNOWN)
+              || Composites.haveSameRepresentation(left, right))) {
+        throw createOperatorError(operator, left, right);
+      }
+      return known;
     }
     if (kind.hasEnumType()) {
       return left.enumType() == null ? right : left;

@@ -1,5 +1,7 @@
 package dev.muro.types.expr;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.CancellationScope;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.PlanFunctions;
@@ -44,11 +46,26 @@ public final class ExpressionPrinter {
       case Expression.Comparison(var operator, var left, var right) ->
           printList(List.of(left, right), " " + operator.getSymbol() + " ");
       case Expression.Call call -> printCall(call);
+      case Expression.Cast cast when Composites.findConstructorArguments(cast) != null ->
+          "ROW"
+              + printList(Composites.expandFields(cast), ", ")
+              + (requireNonNull(cast.type().rowType()).isAnonymous() ? "" : "::" + cast.type());
       case Expression.Cast cast -> "CAST(" + printNode(cast.operand()) + " AS " + cast.type() + ")";
       case Expression.And(var operands) -> printList(operands, " AND ");
       case Expression.Or(var operands) -> printList(operands, " OR ");
       case Expression.Not(Expression.IsNull(var operand)) ->
           "(" + printNode(operand) + " IS NOT NULL)";
+      case Expression.Not(Expression.Coalesce(var operands, var _))
+          when operands.size() == 2
+              && operands.getFirst()
+                  instanceof Expression.Comparison(var operator, var left, var right)
+              && operator == ComparisonOperator.EQUAL
+              && operands
+                  .getLast()
+                  .equals(
+                      new Expression.And(
+                          List.of(new Expression.IsNull(left), new Expression.IsNull(right)))) ->
+          printList(List.of(left, right), " IS DISTINCT FROM ");
       case Expression.Not(var operand) -> "(NOT " + printNode(operand) + ")";
       case Expression.Case choice -> printCase(choice);
       case Expression.Coalesce coalesce -> "COALESCE" + printList(coalesce.operands(), ", ");

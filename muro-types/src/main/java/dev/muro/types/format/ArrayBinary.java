@@ -4,6 +4,7 @@ import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -17,19 +18,19 @@ final class ArrayBinary {
 
   private ArrayBinary() {}
 
-  static byte[] encode(SqlArray array, TypeKind elementKind, int elementOid) {
+  static byte[] encode(SqlArray array, SqlType elementType) {
     array.checkRoomToEncode();
     ByteArrayOutputStream output = new ByteArrayOutputStream();
     writeInt(output, array.size() == 0 ? 0 : 1);
     writeInt(output, array.getElements().contains(null) ? 1 : 0);
-    writeInt(output, elementOid);
+    writeInt(output, elementType.getOid());
     if (array.size() > 0) {
       writeInt(output, array.size());
       writeInt(output, array.getLowerBound());
     }
     for (Object element : array.getElements()) {
       CancellationScope.checkCancellation();
-      byte[] bytes = element == null ? new byte[0] : BinaryFormat.encode(element, elementKind);
+      byte[] bytes = element == null ? new byte[0] : BinaryFormat.encodeValue(element, elementType);
       writeInt(output, element == null ? NULL_LENGTH : bytes.length);
       output.writeBytes(bytes);
     }

@@ -46,13 +46,21 @@ public final class BinaryFormat {
    * Encodes {@code value}. An array of an enum names that enum, which its kind does not identify.
    */
   public static byte[] encodeValue(Object value, SqlType type) {
-    return isEnumArray(type)
-        ? ArrayBinary.encode((SqlArray) value, TypeKind.ENUM, type.getElementType().getOid())
+    if (type.kind() == TypeKind.COMPOSITE) {
+      return CompositeFormat.encodeBinary((SqlArray) value, type);
+    }
+    return type.kind().isArray()
+        ? ArrayBinary.encode((SqlArray) value, type.getElementType())
         : encode(value, type.kind());
   }
 
   /** Decodes the result of {@link #encodeValue}, or fails as {@link #decode} does. */
   public static Object decodeValue(byte[] bytes, SqlType type) {
+    if (type.rowType() != null) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "binary input of the composite type " + type + " is not supported");
+    }
     return isEnumArray(type)
         ? ArrayBinary.decode(bytes, 0, bytes.length, type.kind(), type.getElementType().getOid())
         : decode(bytes, 0, bytes.length, type.kind());
@@ -109,9 +117,7 @@ public final class BinaryFormat {
             .putLong(uuid.getLeastSignificantBits())
             .array();
       }
-      default ->
-          ArrayBinary.encode(
-              (SqlArray) value, kind.getElementKind(), kind.getElementKind().getOid());
+      default -> ArrayBinary.encode((SqlArray) value, SqlType.of(kind.getElementKind()));
     };
   }
 

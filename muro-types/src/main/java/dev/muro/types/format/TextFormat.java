@@ -1,5 +1,7 @@
 package dev.muro.types.format;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -61,7 +63,10 @@ public final class TextFormat {
       case NamedOid named -> named.name();
       case NetworkAddress address -> NetworkText.formatAddress(address);
       case Json json -> json.text();
-      case SqlArray array -> ArrayText.format(array, timeZone);
+      case SqlArray array ->
+          array.isComposite()
+              ? CompositeFormat.formatText(array, timeZone)
+              : ArrayText.format(array, timeZone);
       default -> throw Values.createUnsupportedClassError(value);
     };
   }
@@ -94,6 +99,11 @@ public final class TextFormat {
           case REGCLASS, REGTYPE, REGPROC, REGNAMESPACE -> parseNamedOid(text, kind);
           case TIME -> DateTimeParser.parseTime(text, context);
           case JSON, JSONB -> Json.parse(text, kind == TypeKind.JSONB);
+          case COMPOSITE ->
+              CompositeFormat.parseText(text, requireNonNull(type.rowType()), context);
+          case COMPOSITE_ARRAY ->
+              ArrayText.parse(text, TypeKind.TEXT_ARRAY, context)
+                  .mapElements(element -> parse((String) element, type.getElementType(), context));
           default -> ArrayText.parse(text, kind, context);
         };
     return TypeModifiers.apply(value, type, false);

@@ -1,5 +1,7 @@
 package dev.muro.types.function;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.DateTimes;
@@ -10,6 +12,7 @@ import dev.muro.types.NamedOid;
 import dev.muro.types.NetworkAddress;
 import dev.muro.types.Numerics;
 import dev.muro.types.PaddedString;
+import dev.muro.types.RowType;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -24,6 +27,8 @@ import java.math.MathContext;
 import java.math.RoundingMode;
 import java.time.LocalTime;
 import java.time.ZoneId;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
@@ -65,6 +70,9 @@ public final class Casts {
    */
   public static @Nullable Object castValue(
       Object value, TypeKind source, SqlType target, boolean explicit, EvaluationContext context) {
+    if (target.rowType() != null) {
+      return convertComposite(value, target, explicit, context);
+    }
     if (source == TypeKind.BYTE_CHAR && target.kind() == TypeKind.INT4) {
       return (long) ((String) value).chars().findFirst().orElse(0);
     }
@@ -78,6 +86,27 @@ public final class Casts {
     Object converted =
         source == target.kind() ? value : convertOrNull(value, target.kind(), context);
     return converted == null ? null : TypeModifiers.apply(converted, target, explicit);
+  }
+
+  /** Converts a string, the fields of a record, or an array of either. */
+  private static Object convertComposite(
+      Object value, SqlType target, boolean explicit, EvaluationContext context) {
+    if (!(value instanceof SqlArray source)) {
+      return TextFormat.parse(value.toString(), target, context);
+    }
+    if (target.kind().isArray()) {
+      return source.mapElements(
+          element -> convertComposite(element, target.getElementType(), explicit, context));
+    }
+    List<@Nullable Object> values = new ArrayList<>(source.size());
+    for (RowType.Field field : target.getFields()) {
+      Object fieldValue = source.get(values.size());
+      values.add(
+          fieldValue == null
+              ? null
+              : castValue(fieldValue, field.type().kind(), field.type(), explicit, context));
+    }
+    return SqlArray.of(requireNonNull(target.rowType()).listFieldNames(), values);
   }
 
   private static @Nullable Object convertOrNull(

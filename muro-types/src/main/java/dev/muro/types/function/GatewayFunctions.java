@@ -10,6 +10,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.CatalogAccess;
+import dev.muro.types.ConstraintMode;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Identifiers;
@@ -24,6 +25,7 @@ import dev.muro.types.SequenceAccess;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SessionValues;
+import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -55,6 +57,7 @@ public final class GatewayFunctions {
           "set_config",
           "pg_cancel_backend",
           "pg_terminate_backend",
+          "pg_trigger_depth",
           "to_regclass",
           "to_regtype",
           "format_type");
@@ -140,6 +143,26 @@ public final class GatewayFunctions {
             BOOLEAN,
             Volatility.VOLATILE,
             (FunctionBody.NullAware) GatewayFunctions::isRowCurrent));
+    functions.addStable(
+        "pg_trigger_depth",
+        List.of(),
+        TypeKind.INT4,
+        (_, context) -> {
+          RoutineAccess routines = context.findAttachment(RoutineAccess.class);
+          return routines == null ? 0L : (long) routines.getTriggerDepth();
+        });
+    functions.addVolatile(
+        PlanFunctions.PREFIX + "set_constraints",
+        List.of(TypeKind.TEXT_ARRAY, TEXT),
+        TypeKind.VOID,
+        (values, context) -> {
+          context
+              .getAttachment(RoutineAccess.class)
+              .setConstraints(
+                  ((SqlArray) values[0]).getElements().stream().map(String::valueOf).toList(),
+                  ConstraintMode.valueOf((String) values[1]));
+          return "";
+        });
     FunctionBody.NullAware callBody =
         (values, context) ->
             context

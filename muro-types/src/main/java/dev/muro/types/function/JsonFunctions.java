@@ -111,12 +111,13 @@ final class JsonFunctions {
   private static void registerConstructors(FunctionList functions, TypeKind kind) {
     String prefix = kind.getCatalogName();
     boolean isJsonb = kind == JSONB;
-    functions.addStable(
-        "to_" + prefix,
-        List.of(ANY),
-        kind,
+    FunctionBody.Strict converter =
         (values, context) ->
-            Json.parse(Json.formatValue(values[0], context.getTimeZone()), isJsonb));
+            Json.parse(Json.formatValue(values[0], context.getTimeZone()), isJsonb);
+    functions.addStable("to_" + prefix, List.of(ANY), kind, converter);
+    if (!isJsonb) {
+      functions.addStable("row_to_json", List.of(TypeKind.COMPOSITE), kind, converter);
+    }
     FunctionBody.NullAware arrayBuilder =
         (values, context) ->
             Json.parse(formatArray(Arrays.asList(values), context.getTimeZone()), isJsonb);

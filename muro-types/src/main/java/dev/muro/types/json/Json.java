@@ -72,6 +72,14 @@ public record Json(String text, boolean isJsonb) {
       case Number number
           when number instanceof BigDecimal || Double.isFinite(number.doubleValue()) ->
           TextFormat.format(number, zone);
+      case SqlArray composite when composite.isComposite() -> {
+        composite.checkRoomToEncode();
+        List<String> members = new ArrayList<>();
+        for (String name : composite.getFieldNames()) {
+          members.add(quote(name) + ":" + formatValue(composite.get(members.size()), zone));
+        }
+        yield join("{", members, ",", "}");
+      }
       case SqlArray array -> {
         array.checkRoomToEncode();
         yield join(

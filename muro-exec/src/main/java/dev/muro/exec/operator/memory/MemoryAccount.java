@@ -85,6 +85,11 @@ public final class MemoryAccount implements AutoCloseable {
     return bytes;
   }
 
+  /** Returns an empty account of the same pool, which its user closes. */
+  public MemoryAccount createSibling() {
+    return new MemoryAccount(pool);
+  }
+
   /** Records {@code bytes} more, or fails with 53200. Waits while other queries fill the pool. */
   public void allocate(long bytes) {
     usedBytes += bytes;

@@ -8,8 +8,11 @@ import dev.muro.exec.operator.ColumnOperator;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Holds rows until all are known, in memory up to one group of them and then in a spill file. */
@@ -83,6 +86,14 @@ public final class RowSpool {
       group.forEach(target::addRow);
     }
     reset();
+  }
+
+  /** Returns the remaining rows. The iterator takes one group at a time. */
+  public Iterator<@Nullable Object[]> drainRows() {
+    return Stream.generate(() -> Optional.ofNullable(takeGroup()))
+        .takeWhile(Optional::isPresent)
+        .flatMap(group -> group.orElseThrow().stream())
+        .iterator();
   }
 
   /** Returns an empty spool with the same group size. */

@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.access.Privilege;
@@ -15,6 +16,7 @@ import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
+import dev.muro.sql.ast.TriggerStatement;
 import dev.muro.sql.plan.BoundStatement;
 import java.util.List;
 
@@ -47,6 +49,8 @@ public record SchemaPrivileges(AccessContext context) {
       case Statement.CreateExtension _ -> checkCreate();
       case Statement.DropExtensions _, Statement.CommentOnExtension _ ->
           checkOwner(SecuredObject.PUBLIC_SCHEMA);
+      case TriggerStatement.Create _ -> checkTriggerCreation((BoundStatement.ObjectChange) change);
+      case TriggerStatement alter -> checkRelationOwner(alter.table());
       case Statement.CreateRoutine _ -> checkRoutineCreation((BoundStatement.ObjectChange) change);
       case Statement.CreateView create -> {
         checkCreate();
@@ -112,7 +116,8 @@ public record SchemaPrivileges(AccessContext context) {
 
   private void checkOwner(Statement.ObjectKind kind, Statement.ObjectName name) {
     switch (kind) {
-      case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT -> checkRelationOwner(name.name());
+      case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER ->
+          checkRelationOwner(name.name());
       case FUNCTION, PROCEDURE, TYPE, SCHEMA ->
           new ObjectResolver(context)
               .findObject(TargetKind.valueOf(kind.name()), name)
@@ -143,6 +148,23 @@ public record SchemaPrivileges(AccessContext context) {
             .getLast()
             .getSignature();
     catalog.findRoutine(signature).map(SecuredObject::of).ifPresent(this::checkOwner);
+  }
+
+  private void checkTriggerCreation(BoundStatement.ObjectChange change) {
+    TriggerDescriptor trigger =
+        change
+            .edits()
+            .getFirst()
+            .applyTo(context.getCatalog(), _ -> {})
+            .listObjects(TriggerDescriptor.class)
+            .getLast();
+    AccessControl access = context.getAccess();
+    access.checkPrivilege(
+        context.getRoleId(), SecuredObject.ofTable(trigger.tableName()), Privilege.TRIGGER);
+    access.checkPrivilege(
+        context.getRoleId(),
+        new SecuredObject(SecuredObject.Kind.FUNCTION, trigger.getFunctionSignature()),
+        Privilege.EXECUTE);
   }
 
   private void checkAction(TableAction action) {

@@ -3,12 +3,13 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.GeneratedNames;
-import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.Triggers;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -51,11 +52,7 @@ final class AlterTableBinder {
     this.table = table;
     this.columns = new ArrayList<>(table.columns());
     this.tableName = table.name();
-    table.foreignKeys().forEach(key -> constraintNames.add(key.name()));
-    table.checks().forEach(check -> constraintNames.add(check.name()));
-    table.indexes().stream()
-        .filter(IndexDescriptor::constraint)
-        .forEach(index -> constraintNames.add(index.name()));
+    constraintNames.addAll(table.listConstraintNames());
   }
 
   BoundStatement.AlterTable bindActions(List<TableAction> actions) {
@@ -140,6 +137,8 @@ final class AlterTableBinder {
       case TableAction.AddConstraint(TableConstraint constraint) ->
           addedConstraints.add(constraint);
       case TableAction.DropConstraint drop -> dropConstraint(drop);
+      case TableAction.SetTriggerMode set ->
+          definitions.getSequenceEdits().add(TriggerBinder.bindModeChange(table.name(), set));
       case TableAction.AddIdentity(String name, var identity) -> {
         int index = resolveColumn(name);
         ColumnDescriptor column = columns.get(index);
@@ -216,21 +215,34 @@ final class AlterTableBinder {
     cascade |= drop.cascade();
     List<String> readers = ViewColumnUsage.listReadingViews(resolver, table, index);
     if (!readers.isEmpty()) {
-      if (!drop.cascade()) {
-        throw new MuroException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop %s because %s depends on it"
-                .formatted(describeColumn(drop.name()), readers.getFirst()));
+      dropDependent(
+          drop, readers.getFirst(), (current, _) -> Views.dropDefinitions(current, readers, true));
+    }
+    for (TriggerDescriptor trigger : Triggers.listTriggers(catalog, table.name())) {
+      if (trigger.usesColumn(index)) {
+        dropDependent(
+            drop,
+            "trigger " + trigger.name(),
+            (current, _) -> SchemaObjects.replaceObjects(current, trigger::equals, List.of()));
       }
-      definitions
-          .getSequenceEdits()
-          .add((current, _) -> Views.dropDefinitions(current, readers, true));
     }
     // Transactions that still see the column need its default in new rows.
     ColumnDescriptor column = columns.get(index);
     columns.set(
         index,
         new ColumnDescriptor(column.name(), column.type(), false, column.defaultValue(), true));
+  }
+
+  /** Applies {@code removal} if {@code drop} has CASCADE, and otherwise fails with 2BP01. */
+  private void dropDependent(
+      TableAction.DropColumn drop, String dependentName, CatalogEdit removal) {
+    if (!drop.cascade()) {
+      throw new MuroException(
+          SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
+          "cannot drop %s because %s depends on it"
+              .formatted(describeColumn(drop.name()), dependentName));
+    }
+    definitions.getSequenceEdits().add(removal);
   }
 
   private void dropConstraint(TableAction.DropConstraint drop) {

@@ -6,6 +6,7 @@ import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.TriggerFunctions;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
@@ -27,6 +28,7 @@ import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.EnumType;
 import dev.muro.types.NamedOid;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -152,7 +154,20 @@ public record ObjectBinder(BindContext context) {
             specification.isSecurityDefiner(),
             true,
             null);
-    RoutineParser.parseBody(unbound, context.getNames().getCatalog());
+    if (unbound.returnsTrigger()
+        && (!parameters.isEmpty()
+            || unbound.returnsSet()
+            || unbound.language() == RoutineDescriptor.Language.SQL)) {
+      throw createDefinitionError(
+          "trigger function "
+              + unbound.name()
+              + " must be in PL/pgSQL, have no parameters and return no set");
+    }
+    RoutineParser.parseBody(
+        unbound.returnsTrigger()
+            ? TriggerFunctions.specializeFor(unbound, new RowType("", List.of()))
+            : unbound,
+        context.getNames().getCatalog());
     RoutineDescriptor routine =
         specification.hasReturnBody() ? ReturnBodyBinder.bindCreation(unbound, context) : unbound;
     return createChange(
@@ -215,7 +230,7 @@ public record ObjectBinder(BindContext context) {
     SearchPath.checkSchemaExists(target.schema());
     String name =
         switch (statement.kind()) {
-          case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT ->
+          case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER ->
               createTargetResolver().requireRelation(target);
           case TYPE -> requireEnum(target).name();
           case FUNCTION, PROCEDURE, SCHEMA -> target.name();
@@ -249,6 +264,9 @@ public record ObjectBinder(BindContext context) {
                   .orElse(name),
               "",
               text);
+      case TRIGGER ->
+          new ObjectComment(
+              ObjectComment.Kind.TRIGGER, catalog.getTable(name).name(), statement.member(), text);
       case TYPE -> new ObjectComment(ObjectComment.Kind.TYPE, name, "", text);
       case SCHEMA -> new ObjectComment(ObjectComment.Kind.SCHEMA, name, "", text);
     };
@@ -363,7 +381,7 @@ public record ObjectBinder(BindContext context) {
           case TABLE, VIEW, INDEX, SEQUENCE -> SqlState.UNDEFINED_TABLE;
           case COLUMN -> SqlState.UNDEFINED_COLUMN;
           case FUNCTION, PROCEDURE -> SqlState.UNDEFINED_FUNCTION;
-          case CONSTRAINT, TYPE -> SqlState.UNDEFINED_OBJECT;
+          case CONSTRAINT, TRIGGER, TYPE -> SqlState.UNDEFINED_OBJECT;
           case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
         };
     return new MuroException(

@@ -3,6 +3,7 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.GeneratedNames;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
@@ -19,6 +20,7 @@ import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
+import dev.muro.sql.ast.TriggerStatement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
@@ -98,6 +100,7 @@ public final class SchemaBinder {
       case Statement.DropExtensions drop -> new ExtensionBinder(context).bindDrop(drop);
       case Statement.CommentOnExtension comment ->
           new ExtensionBinder(context).bindComment(comment);
+      case TriggerStatement change -> new TriggerBinder(context).bindChange(change);
       case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
       case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);
       case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);
@@ -225,8 +228,7 @@ public final class SchemaBinder {
                     resolveKeyColumns(key.columns()),
                     targets.requireRelation(key.referencedTable()),
                     key.referencedColumns(),
-                    key.restrictsUpdate(),
-                    key.restrictsDelete()));
+                    bindRules(key)));
         case TableConstraint.Check check -> checks.add(bindCheck(check, table, columns));
       }
     }
@@ -242,6 +244,17 @@ public final class SchemaBinder {
         List.copyOf(uniqueKeys),
         List.copyOf(foreignKeys),
         List.copyOf(checks));
+  }
+
+  private ForeignKeyRules bindRules(TableConstraint.ForeignKey key) {
+    List<Integer> deleteColumns =
+        resolveKeyColumns(key.deleteColumns().stream().distinct().toList());
+    if (!key.columns().containsAll(key.deleteColumns())) {
+      throw new MuroException(
+          SqlState.INVALID_COLUMN_REFERENCE,
+          "columns " + key.deleteColumns() + " of ON DELETE SET must be part of the foreign key");
+    }
+    return new ForeignKeyRules(key.onUpdate(), key.onDelete(), deleteColumns);
   }
 
   private void collectNames(Statement.CreateTable create) {

@@ -211,7 +211,7 @@ public final class ViewDefinition {
         && bound.arguments().size() == call.arguments().size()) {
       for (int index = 0; index < call.arguments().size(); index++) {
         TypeKind kind = FunctionRegistry.getFunction(bound.signature()).getParameterKind(index);
-        if (!kind.isPseudoType() && !kind.hasEnumType()) {
+        if (!kind.isPseudoType() && !kind.hasEnumType() && !kind.hasRowType()) {
           castArgument(call.arguments().get(index), SqlType.of(kind));
         }
       }

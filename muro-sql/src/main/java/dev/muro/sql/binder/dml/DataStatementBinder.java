@@ -21,6 +21,7 @@ import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Binds a top-level SELECT, INSERT, UPDATE or DELETE with the data-modifying items of its WITH
@@ -49,6 +50,8 @@ public final class DataStatementBinder {
     if (context.getRoutineUsage().writesRows()) {
       WritingCallValidator.validateAction(main.action());
     }
+    Stream.concat(Stream.of(main.action()), items.stream().map(BoundStatement.Step::action))
+        .forEach(new ModificationBinder(context)::recordTriggeredActions);
     return items.isEmpty()
         ? main
         : new BoundStatement(

@@ -5,6 +5,8 @@ import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.TriggeredActions;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
@@ -19,6 +21,7 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.ExpressionBinder;
+import dev.muro.sql.binder.expression.OuterReferences;
 import dev.muro.sql.binder.query.BlockPlanner;
 import dev.muro.sql.binder.query.FromBinder;
 import dev.muro.sql.binder.query.QueryBinder;
@@ -127,10 +130,13 @@ public final class ModificationBinder {
 
   /** Unlike VALUES elsewhere, each value takes its target column's type and may be DEFAULT. */
   private Relation bindInsertValues(
-      TableDescriptor table, List<String> columns, Query.Values values, Scope scope) {
+      TableDescriptor table, List<String> columns, Query.Values written, Scope scope) {
+    ExpressionBinder binder = new ExpressionBinder(context, scope, "VALUES");
+    Query.Values values =
+        new Query.Values(
+            written.rows().stream().map(binder.createCompositeBinder()::replaceStars).toList());
     List<Integer> targets =
         resolveInsertTargets(table, columns, QueryBinder.getColumnCount(values));
-    ExpressionBinder binder = new ExpressionBinder(context, scope, "VALUES");
     List<List<Expression>> rows = new ArrayList<>();
     for (List<Expr> row : values.rows()) {
       rows.add(completeRow(table, targets, bindColumnValues(table, targets, row, binder)));
@@ -277,8 +283,47 @@ public final class ModificationBinder {
             .filter(i -> !targets.contains(i) && table.columns().get(i).defaultValue() != null)
             .mapToObj(i -> new Assignment(i, getDefault(table, i)))
             .toList();
+    boolean isPlain =
+        TriggeredActions.find(
+                context.getNames().getCatalog(), table, TriggerDescriptor.Event.INSERT, List.of())
+            .isEmpty();
     return createStatement(
-        new BoundStatement.CopyFrom(table, targets, defaults, copy.options()), List.of());
+        new BoundStatement.CopyFrom(
+            table,
+            targets,
+            defaults,
+            copy.options(),
+            isPlain ? null : bindCopyInsertion(table, targets)),
+        List.of());
+  }
+
+  private BoundStatement.Step bindCopyInsertion(TableDescriptor table, List<Integer> targets) {
+    int parameterIndex = OuterReferences.toParameter(context.createColumn(SqlType.RECORD)).index();
+    Relation rows =
+        context.createRelation(
+            new LogicalPlan.ReturnedRows(
+                parameterIndex,
+                targets.stream().map(index -> table.columns().get(index).type()).toList()));
+    BoundStatement.Insert insert =
+        new BoundStatement.Insert(
+            table,
+            planner.project(rows, completeRow(table, targets, rows.columns())).plan(),
+            null,
+            List.of());
+    recordCatalogLookups(table);
+    recordTriggeredActions(insert);
+    return new BoundStatement.Step(insert, parameterIndex);
+  }
+
+  /**
+   * Adds the effects of what {@code action} sets off, if it is a modification, to the statement's.
+   */
+  void recordTriggeredActions(BoundStatement.Action action) {
+    if (action instanceof BoundStatement.Modification modification) {
+      modification
+          .listTriggeredActions(context.getNames().getCatalog())
+          .forEach(context.getRoutineUsage()::recordTriggeredActions);
+    }
   }
 
   private Returning bindReturning(List<SelectItem> items, Scope scope) {

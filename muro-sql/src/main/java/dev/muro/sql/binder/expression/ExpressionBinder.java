@@ -35,6 +35,7 @@ import dev.muro.types.window.WindowFunction;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -136,7 +137,13 @@ public final class ExpressionBinder {
       case Expr.IsTrue(Expr operand) ->
           new Expression.Coalesce(
               List.of(bindCondition(operand, "IS"), Constant.FALSE), SqlType.BOOLEAN);
-      case Expr.IsNull(Expr operand) -> bindIsNull(operand);
+      case Expr.IsNull test -> bindIsNull(test);
+      case Expr.IsDistinct(Expr.Row(var left), Expr.Row(var right))
+          when left.size() == right.size() && !left.isEmpty() ->
+          new Expression.Or(
+              IntStream.range(0, left.size())
+                  .mapToObj(index -> bind(new Expr.IsDistinct(left.get(index), right.get(index))))
+                  .toList());
       case Expr.IsDistinct(Expr left, Expr right) ->
           countNodes(
               new Expression.Not(buildNullSafeEquality(builder, bindOnce(left), bindOnce(right))));
@@ -145,9 +152,10 @@ public final class ExpressionBinder {
       case Expr.Exists(Query query) ->
           context.defer(new DeferredValue.Exists(bindSubquery(query)), SqlType.BOOLEAN);
       case Expr.ScalarSubquery(Query query) -> bindScalarSubquery(query);
-      case Expr.Row _ -> throw SqlErrors.createUnsupported("row value outside a comparison");
+      case Expr.Row row -> createCompositeBinder().bindConstructor(row);
+      case Expr.WholeRow(String table) -> createCompositeBinder().bindWholeRow(table);
       case Expr.Cast cast -> bindCast(cast);
-      case Expr.Field(Expr row, String name) -> SystemCatalogBinder.selectField(bind(row), name);
+      case Expr.Field field -> createCompositeBinder().bindField(field);
       case Expr.Array(List<Expr> elements) -> builder.buildArray(bindAll(elements), null);
       case Expr.ArraySubquery(Query query) ->
           new ArraySubqueries(context).collectRows(bindSubquery(query));
@@ -180,7 +188,13 @@ public final class ExpressionBinder {
         return variable;
       }
     }
-    return context.getUnsupportedColumns().resolveColumn(scope, name);
+    return name.table() == null && scope.isWholeRow(name.name())
+        ? createCompositeBinder().bindWholeRow(name.name())
+        : context.getUnsupportedColumns().resolveColumn(scope, name);
+  }
+
+  public CompositeBinder createCompositeBinder() {
+    return new CompositeBinder(context, scope, this);
   }
 
   /** Returns {@code left IS NOT DISTINCT FROM right}. */
@@ -329,9 +343,12 @@ public final class ExpressionBinder {
     return quantified.all() ? new Expression.Not(any) : any;
   }
 
-  private Expression bindIsNull(Expr operand) {
+  private Expression bindIsNull(Expr.IsNull test) {
     // A parameter keeps the type unknown here, so that another use of it decides its type.
-    Expression value = bind(operand);
+    Expression value = bind(test.operand());
+    if (value.type().kind() == TypeKind.COMPOSITE) {
+      return countNodes(createCompositeBinder().buildNullTest(value, test.acceptsAnyField()));
+    }
     return new Expression.IsNull(value instanceof Constant ? builder.resolveUnknown(value) : value);
   }
 
@@ -339,7 +356,9 @@ public final class ExpressionBinder {
     List<Expr> operands = operator.operands();
     if (operands.size() == 2
         && operands.get(0) instanceof Expr.Row left
-        && operands.get(1) instanceof Expr.Row right) {
+        && operands.get(1) instanceof Expr.Row right
+        && Stream.concat(left.fields().stream(), right.fields().stream())
+            .noneMatch(Expr.WholeRow.class::isInstance)) {
       return countNodes(
           new RowComparisons(builder, this).bindComparison(operator.symbol(), left, right));
     }

@@ -20,6 +20,9 @@ public final class ColumnNames {
     return switch (expr) {
       case Expr.Cast cast -> {
         SqlType type = context.getNames().resolveType(cast.type().getElementType());
+        if (type.rowType() != null) {
+          yield type.rowType().name();
+        }
         yield type.enumType() == null ? type.kind().getCatalogName() : type.enumType().name();
       }
       case Expr.Case _ -> "case";
@@ -35,6 +38,8 @@ public final class ColumnNames {
       case Expr.Field field -> field.name();
       case Expr.Call call -> call.getQualifiedName().name();
       case Expr.Exists _ -> "exists";
+      case Expr.Row _ -> "row";
+      case Expr.WholeRow(String table) -> table;
       case Expr.Array _, Expr.ArraySubquery _ -> "array";
       case Expr.Subscript subscript ->
           findOwnName(

@@ -27,9 +27,12 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.LockWaitPolicy;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.ComparisonOperator;
+import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
@@ -239,6 +242,7 @@ public final class FromBinder {
                     SecuredObject.ofTable(relationName), Privilege.SELECT, columnIndex);
               }));
     }
+    context.getWholeRows().recordType(values, relationName);
     return new Source(source.relation(), outer.createChild(alias.name(), List.copyOf(values)));
   }
 
@@ -308,11 +312,22 @@ public final class FromBinder {
                 outputs.stream().map(SetFunctions.Column::array).toList(),
                 List.copyOf(columns),
                 position);
+    RowType rowType =
+        columns.size() == 1 && columns.getFirst().type().kind() == TypeKind.COMPOSITE
+            ? columns.getFirst().type().rowType()
+            : null;
+    List<Expression> values = new ArrayList<>(columns);
+    if (rowType != null) {
+      values = new ArrayList<>(Composites.expandFields(columns.getFirst()));
+      columns = new ArrayList<>(context.createColumnsFor(values));
+      names = new ArrayList<>(rowType.listFieldNames());
+    }
     if (position != null) {
       names.add("ordinality");
       columns.add(position);
+      values.add(position);
     }
-    return createSource(relation.project(columns, columns), alias, names);
+    return createSource(relation.project(values, columns), alias, names);
   }
 
   private Source bindRoutineRows(FromItem.Function item, RoutineCallBinder.BoundCall call) {
@@ -371,6 +386,14 @@ public final class FromBinder {
           case LEFT, RIGHT -> JoinType.LEFT;
           case FULL -> JoinType.FULL;
         };
+    if (type != JoinType.INNER) {
+      context
+          .getWholeRows()
+          .recordNullableSide(
+              type == JoinType.FULL
+                  ? scope
+                  : (join.kind() == JoinKind.LEFT ? right : left).scope());
+    }
     if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)
         && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
       throw new MuroException(

@@ -1,5 +1,7 @@
 package dev.muro.sql.binder.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -193,10 +195,15 @@ public final class SelectBinder {
             throw SqlErrors.createSyntaxError("SELECT * with no tables specified is not valid");
           }
           List<NamedValue> expanded =
-              star.table() == null ? scope.columns() : scope.getTableColumns(star.table());
+              star.table() == null
+                  ? scope.columns()
+                  : requireNonNull(
+                      values.createCompositeBinder().expandStar(new Expr.WholeRow(star.table())));
           expanded.forEach(column -> column.useListener().run());
           outputs.addAll(expanded);
         }
+        case SelectItem.Value(Expr.Field field, var _) when field.name().equals("*") ->
+            outputs.addAll(requireNonNull(values.createCompositeBinder().expandStar(field)));
         case SelectItem.Value value -> {
           Expression bound = values.bind(value.expression());
           String name =

@@ -1,6 +1,13 @@
 package dev.muro.sql.binder.routine;
 
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Deferral;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.TriggerFunctions;
+import dev.muro.catalog.Triggers;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Requirement;
 import dev.muro.catalog.access.SecuredObject;
@@ -13,21 +20,26 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.ddl.ObjectBinder;
 import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.binder.query.RowSetPlanner;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.ConstraintMode;
 import dev.muro.types.SearchPath;
+import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.PlanFunctions;
+import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -106,6 +118,10 @@ public record RoutineCallBinder(BindContext context) {
           SqlState.WRONG_OBJECT_TYPE,
           routine.getSignature() + (isProcedure ? " is not a procedure" : " is a procedure"));
     }
+    if (routine.returnsTrigger()) {
+      throw SqlErrors.createUnsupported(
+          "calling the trigger function " + routine.name() + " directly");
+    }
     if (call.star() || call.hasAggregateClause() || call.window() != null) {
       throw new MuroException(
           SqlState.WRONG_OBJECT_TYPE,
@@ -136,20 +152,27 @@ public record RoutineCallBinder(BindContext context) {
   /** Returns the value of {@code call} outside FROM. */
   public Expression toValue(BoundCall call, boolean allowsSets) {
     RoutineDescriptor routine = call.routine();
-    if (routine.resultColumns().size() > 1 || (routine.returnsSet() && !allowsSets)) {
+    if (routine.returnsSet() && !allowsSets) {
       throw SqlErrors.createUnsupported("a call of " + routine.name() + " outside FROM");
     }
-    return routine.returnsSet()
-        ? context.defer(
-            new DeferredValue.Element(call.value()), routine.resultColumns().getFirst().type())
-        : call.value();
+    Expression value =
+        routine.returnsSet()
+            ? context.defer(new DeferredValue.Element(call.value()), getRowType(routine))
+            : call.value();
+    return routine.returnsFields()
+        ? Composites.nameFields(value, requireNonNull(routine.getResultType().rowType()))
+        : value;
+  }
+
+  /** Returns the type in which a call delivers one row of {@code routine}. */
+  private static SqlType getRowType(RoutineDescriptor routine) {
+    return routine.returnsFields() ? SqlType.RECORD : routine.getResultType();
   }
 
   /** Returns the result columns of {@code call}, followed by the position of each row. */
   public Relation planRows(BoundCall call) {
     List<RoutineDescriptor.Column> columns = call.routine().resultColumns();
-    ColumnReference row =
-        context.createColumn(columns.size() == 1 ? columns.getFirst().type() : SqlType.RECORD);
+    ColumnReference row = context.createColumn(getRowType(call.routine()));
     ColumnReference position = context.createColumn(SqlType.INT8);
     Expression rows =
         call.routine().returnsSet()
@@ -158,7 +181,9 @@ public record RoutineCallBinder(BindContext context) {
     List<Expression> outputs = new ArrayList<>();
     for (RoutineDescriptor.Column column : columns) {
       outputs.add(
-          columns.size() == 1 ? row : PlanFunctions.getField(row, outputs.size(), column.type()));
+          call.routine().returnsFields()
+              ? PlanFunctions.getField(row, outputs.size(), column.type())
+              : row);
     }
     outputs.add(position);
     return new RowSetPlanner(context)
@@ -194,6 +219,69 @@ public record RoutineCallBinder(BindContext context) {
         "DO", createCall(RoutineDescriptor.ofBlock(statement.body()), List.of()));
   }
 
+  /** Binds SET CONSTRAINTS, which may fire any deferrable trigger. */
+  public BoundStatement bindSetConstraints(Statement.SetConstraints statement) {
+    Catalog catalog = context.getNames().getCatalog();
+    List<TriggerDescriptor> triggers =
+        catalog.listObjects(TriggerDescriptor.class).stream()
+            .filter(trigger -> trigger.deferral() != null)
+            .toList();
+    List<String> names = statement.names().stream().map(QualifiedName::name).toList();
+    for (String name : names) {
+      List<Deferral> deferrals = Triggers.listDeferrals(catalog, name);
+      if (deferrals.isEmpty()) {
+        throw ObjectBinder.createUndefinedError(Statement.ObjectKind.CONSTRAINT, name);
+      }
+      if (statement.mode() == ConstraintMode.DEFERRED
+          && deferrals.contains(Deferral.NOT_DEFERRABLE)) {
+        throw new MuroException(
+            SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
+      }
+    }
+    context.getRoutineUsage().recordTriggerCalls(triggers);
+    return createCallSequence(
+        "SET CONSTRAINTS",
+        List.of(
+            PlanFunctions.call(
+                "set_constraints",
+                List.of(
+                    Expression.Constant.of(SqlArray.of(names), SqlType.TEXT.getArrayType()),
+                    Expression.Constant.of(statement.mode().name(), SqlType.TEXT)),
+                SqlType.of(TypeKind.VOID))));
+  }
+
+  /** Binds the calls of {@code triggers} for a TRUNCATE. */
+  public BoundStatement bindTruncateTriggers(List<TriggerDescriptor> triggers) {
+    context.getRoutineUsage().recordTriggerCalls(triggers);
+    List<Expression> calls = new ArrayList<>();
+    for (TriggerDescriptor trigger : triggers) {
+      List<Expression> arguments = new ArrayList<>();
+      for (Object value :
+          TriggerFunctions.createArguments(
+              context.getNames().getCatalog(), trigger, TriggerDescriptor.Event.TRUNCATE)) {
+        arguments.add(Expression.Constant.of(value, SqlType.of(TypeKind.ANY)));
+      }
+      calls.add(
+          GatewayFunctions.buildRoutineCall(
+              TriggerFunctions.formatRoutineKey(trigger),
+              arguments,
+              SqlType.RECORD,
+              Volatility.VOLATILE,
+              true));
+    }
+    return createCallSequence("TRUNCATE TABLE", calls);
+  }
+
+  private BoundStatement createCallSequence(String commandTag, List<Expression> calls) {
+    return new BoundStatement(
+        new BoundStatement.RoutineCall(
+            commandTag,
+            Relation.SINGLE_ROW.project(calls, context.createColumnsFor(calls)).plan(),
+            true),
+        context.getParameterTypes(),
+        List.of());
+  }
+
   private BoundStatement createStatement(String commandTag, BoundCall call) {
     List<ResultColumn> columns =
         call.routine().returnsVoid()
@@ -212,10 +300,7 @@ public record RoutineCallBinder(BindContext context) {
   }
 
   private BoundCall createCall(RoutineDescriptor routine, List<Expression> inputs) {
-    SqlType type =
-        routine.returnsSet() || routine.resultColumns().size() > 1
-            ? SqlType.RECORD
-            : routine.resultColumns().getFirst().type();
+    SqlType type = routine.returnsSet() ? SqlType.RECORD : getRowType(routine);
     return new BoundCall(
         routine,
         GatewayFunctions.buildRoutineCall(
@@ -223,7 +308,7 @@ public record RoutineCallBinder(BindContext context) {
             inputs,
             type,
             routine.volatility(),
-            context.getRoutineUsage().recordRoutineCall(routine)));
+            context.getRoutineUsage().recordRoutineCall(routine, false)));
   }
 
   private static @Nullable Match matchArguments(

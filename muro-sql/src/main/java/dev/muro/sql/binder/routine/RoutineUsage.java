@@ -3,6 +3,8 @@ package dev.muro.sql.binder.routine;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.TriggeredActions;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
@@ -19,6 +21,7 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -89,12 +92,49 @@ public final class RoutineUsage {
   }
 
   /**
-   * Records a call of {@code routine}, and returns whether it or a routine that it names may write
-   * or lock rows.
+   * Records the triggers and referential actions of a modification, and those that they set off.
    */
-  boolean recordRoutineCall(RoutineDescriptor routine) {
+  public void recordTriggeredActions(TriggeredActions actions) {
+    Catalog catalog = resolver.getCatalog();
+    for (TriggeredActions reached : actions.computeClosure(catalog)) {
+      if (!actions.references().isEmpty()) {
+        addDependencies(reached.table().name());
+        addReadSpans(reached.table(), readSpans);
+        // A default or a check of the table may use a sequence or the catalog.
+        needsGateway = true;
+        hasSideEffects = true;
+        writesRows = true;
+      }
+      for (TriggerDescriptor trigger : reached.triggers()) {
+        RoutineDescriptor function =
+            RoutineDescriptor.resolveKey(catalog, trigger.getFunctionSignature());
+        recordRoutineCall(
+            function, !trigger.isBefore() && function.volatility() == Volatility.VOLATILE);
+      }
+    }
+  }
+
+  /** Records a statement that needs a read-write transaction to call {@code triggers}. */
+  void recordTriggerCalls(List<TriggerDescriptor> triggers) {
+    triggers.forEach(
+        trigger ->
+            recordRoutineCall(
+                RoutineDescriptor.resolveKey(resolver.getCatalog(), trigger.getFunctionSignature()),
+                false));
+    needsGateway = true;
+    callsRoutines = true;
+    hasSideEffects = true;
+    writesRows = true;
+  }
+
+  /**
+   * Returns the words of {@code routine}, of the routines and views that it names, and of the
+   * triggers that it may fire.
+   */
+  private Set<String> collectWords(RoutineDescriptor routine) {
     Catalog catalog = resolver.getCatalog();
     Set<String> words = new TreeSet<>();
+    Set<String> writtenNames = new HashSet<>();
     Deque<RoutineDescriptor> pending = new ArrayDeque<>(List.of(routine));
     while (!pending.isEmpty()) {
       RoutineDescriptor next = pending.remove();
@@ -110,18 +150,54 @@ public final class RoutineUsage {
       if (path.schemas().contains(SearchPath.INFORMATION_SCHEMA)) {
         words.add(SearchPath.INFORMATION_SCHEMA);
       }
-    }
-    for (String word : words) {
-      addDependencies(word);
-      // A seek finds the key of its parent row through the ancestors.
-      for (TableDescriptor table = catalog.findTable(word).orElse(null);
-          table != null;
-          table = catalog.findParent(table)) {
-        readSpans.addAll(table.listSpans());
-        if (routine.volatility() != Volatility.VOLATILE) {
-          stableReadSpans.addAll(table.listSpans());
+      if (!Collections.disjoint(words, WRITING_KEYWORDS)) {
+        for (String word : List.copyOf(words)) {
+          if (writtenNames.add(word)) {
+            catalog.findTable(word).ifPresent(table -> addTriggeredNames(table, words, pending));
+          }
         }
       }
+    }
+    return words;
+  }
+
+  private void addTriggeredNames(
+      TableDescriptor table, Set<String> names, Deque<RoutineDescriptor> pending) {
+    Catalog catalog = resolver.getCatalog();
+    for (TriggeredActions actions : TriggeredActions.findForAllWrites(catalog, table)) {
+      for (TriggeredActions reached : actions.computeClosure(catalog)) {
+        addName(reached.table().name(), names, pending);
+        reached.triggers().forEach(trigger -> addName(trigger.functionName(), names, pending));
+      }
+    }
+  }
+
+  /** A seek finds the key of its parent row through the ancestors. */
+  private void addReadSpans(TableDescriptor table, Set<Span> spans) {
+    for (TableDescriptor member = table;
+        member != null;
+        member = resolver.getCatalog().findParent(member)) {
+      spans.addAll(member.listSpans());
+    }
+  }
+
+  /**
+   * Records a call of {@code routine}, and returns whether it or a routine that it names may write
+   * or lock rows.
+   *
+   * @param runsAfterWrites whether it runs only once the statement has written all its rows
+   */
+  boolean recordRoutineCall(RoutineDescriptor routine, boolean runsAfterWrites) {
+    Catalog catalog = resolver.getCatalog();
+    Set<String> words = collectWords(routine);
+    Set<Span> spans = new LinkedHashSet<>();
+    for (String word : words) {
+      addDependencies(word);
+      catalog.findTable(word).ifPresent(table -> addReadSpans(table, spans));
+    }
+    readSpans.addAll(spans);
+    if (routine.volatility() != Volatility.VOLATILE) {
+      stableReadSpans.addAll(spans);
     }
     if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName)) {
       SystemCatalogBinder.SCHEMA_TABLES.forEach(this::recordCatalogRead);
@@ -133,6 +209,9 @@ public final class RoutineUsage {
             && (!Collections.disjoint(words, WRITING_KEYWORDS) || hasForShare);
     needsGateway = true;
     callsRoutines = true;
+    if (runsAfterWrites) {
+      return writes;
+    }
     hasSideEffects |=
         Stream.concat(
                 Stream.of(routine),

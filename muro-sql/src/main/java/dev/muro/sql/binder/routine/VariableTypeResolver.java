@@ -7,6 +7,7 @@ import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,8 @@ public record VariableTypeResolver(NameResolver names) {
   /** Returns the scalar type, or {@link SqlType#RECORD} for {@code record} and row types. */
   public SqlType resolveType(VariableType type) {
     return switch (type) {
-      case VariableType.Resolved resolved -> resolved.type();
+      case VariableType.Resolved resolved ->
+          resolved.type().kind() == TypeKind.COMPOSITE ? SqlType.RECORD : resolved.type();
       case VariableType.OfColumn(QualifiedName tableName, String column) -> {
         TableDescriptor table = names.resolveTable(tableName);
         yield table.columns().get(table.getColumnIndex(column)).type();
@@ -29,6 +31,10 @@ public record VariableTypeResolver(NameResolver names) {
 
   /** Returns the columns of the table that {@code type} names, or null. */
   public @Nullable List<ResultColumn> findRowType(VariableType type) {
+    if (type instanceof VariableType.Resolved(SqlType resolved)
+        && resolved.kind() == TypeKind.COMPOSITE) {
+      return ResultColumn.listFields(resolved);
+    }
     return type instanceof VariableType.Named(TypeName name)
         ? names
             .findRowType(name)

@@ -32,10 +32,9 @@ CREATE VIEW pg_catalog.pg_index AS
   FROM muro_catalog.indexes;
 
 CREATE VIEW pg_catalog.pg_constraint AS
-  SELECT oid, conname, 2200::oid connamespace, contype, false condeferrable, false condeferred, true convalidated, conrelid,
+  SELECT oid, conname, 2200::oid connamespace, contype, condeferrable, condeferred, convalidated, conrelid,
     0::oid contypid, conindid, 0::oid conparentid, confrelid,
-    CASE WHEN contype <> 'f' THEN ' ' WHEN definition ~ ' ON UPDATE RESTRICT[A-Z ]*$' THEN 'r' ELSE 'a' END::"char" confupdtype,
-    CASE WHEN contype <> 'f' THEN ' ' WHEN definition LIKE '% ON DELETE RESTRICT' THEN 'r' ELSE 'a' END::"char" confdeltype,
+    confupdtype, confdeltype, confdelsetcols,
     CASE contype WHEN 'f' THEN 's' ELSE ' ' END::"char" confmatchtype, true conislocal, conkey, confkey
   FROM muro_catalog.constraints;
 
@@ -121,7 +120,22 @@ CREATE VIEW pg_catalog.pg_range AS SELECT 0::oid rngtypid, 0::oid rngsubtype, 0:
 CREATE VIEW pg_catalog.pg_statistic_ext AS
   SELECT 0::oid oid, 0::oid stxrelid, ''::name stxname, 0::oid stxnamespace, 0 stxstattarget, NULL::"char"[] stxkind WHERE false;
 CREATE VIEW pg_catalog.pg_trigger AS
-  SELECT 0::oid oid, 0::oid tgrelid, 0::oid tgparentid, ''::name tgname, ''::"char" tgenabled, false tgisinternal WHERE false;
+  SELECT oid, tgrelid, 0::oid tgparentid, tgname, tgfoid, tgtype, tgenabled, false tgisinternal, 0::oid tgconstrrelid,
+    0::oid tgconstrindid, tgconstraint, tgdeferrable, tginitdeferred, tgnargs, array_to_string(update_columns, ' ')::int2vector tgattr,
+    tgargs, tgqual, NULL::name tgoldtable, NULL::name tgnewtable
+  FROM muro_catalog.triggers;
+
+CREATE VIEW information_schema.triggers AS
+  SELECT current_database() trigger_catalog, nspname trigger_schema, tgname trigger_name, event::varchar event_manipulation,
+    current_database() event_object_catalog, nspname event_object_schema, relname event_object_table,
+    (rank() OVER (PARTITION BY tgrelid, event, tgtype & 3 ORDER BY tgname))::int action_order, tgqual::varchar action_condition,
+    ('EXECUTE FUNCTION ' || tgfoid::regproc::text || arguments)::varchar action_statement,
+    CASE tgtype & 1 WHEN 1 THEN 'ROW' ELSE 'STATEMENT' END::varchar action_orientation,
+    CASE tgtype & 2 WHEN 2 THEN 'BEFORE' ELSE 'AFTER' END::varchar action_timing,
+    NULL::name action_reference_old_table, NULL::name action_reference_new_table, NULL::name action_reference_old_row,
+    NULL::name action_reference_new_row, NULL::timestamptz created
+  FROM muro_catalog.triggers JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+    JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) e (mask, event) ON tgtype & mask <> 0;
 
 CREATE VIEW information_schema.schemata AS
   SELECT current_database() catalog_name, nspname schema_name, pg_get_userbyid(nspowner) schema_owner FROM pg_catalog.pg_namespace;
@@ -208,13 +222,17 @@ CREATE FUNCTION pg_encoding_to_char(_encoding int) RETURNS name RETURN CASE _enc
 CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_catalog.keywords));
 
 -- The text of an OID is qualified unless the search path finds its object.
--- There are no triggers, statistics objects, publications or partitions.
+-- There are no statistics objects, publications or partitions.
 
 CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN _oid::regclass::text NOT LIKE 'public.%';
 CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN _oid::regtype::text NOT LIKE 'public.%';
 CREATE FUNCTION pg_collation_is_visible(_oid oid) RETURNS bool RETURN true;
 CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN _oid::regproc::text NOT LIKE 'public.%';
-CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text
+  RETURN (SELECT event_clause || CASE WHEN _pretty THEN tgrelid::regclass::text ELSE quote_ident(nspname) || '.' || quote_ident(relname) END
+      || firing_clause || tgfoid::regproc::text || arguments
+    FROM muro_catalog.triggers t JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
+    WHERE t.oid = _oid);
 CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool RETURN false;
 CREATE FUNCTION pg_partition_ancestors(_oid regclass, OUT relid regclass) RETURN unnest('{}'::regclass[]);

@@ -1,0 +1,117 @@
+package dev.muro.catalog;
+
+import dev.muro.catalog.TriggerDescriptor.Event;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * The triggers and referential actions that one kind of change of {@code table} sets off. Only if
+ * it {@link #isEmpty} may rows be written without the gateway's row-by-row pipeline: as a deferred
+ * update, by a write program or in a bulk load.
+ *
+ * @param triggers the enabled ones, in firing order
+ */
+public record TriggeredActions(
+    TableDescriptor table,
+    Event event,
+    List<TriggerDescriptor> triggers,
+    List<Reference> references) {
+  /**
+   * A foreign key of {@code source} whose {@code action} deletes rows or assigns {@code
+   * assignedColumns}.
+   */
+  public record Reference(
+      TableDescriptor source,
+      ForeignKey key,
+      ReferentialAction action,
+      List<Integer> assignedColumns) {
+    /** Returns what the action sets off in turn. */
+    public TriggeredActions findActions(Catalog catalog) {
+      return find(
+          catalog,
+          source,
+          assignedColumns.isEmpty() ? Event.DELETE : Event.UPDATE,
+          assignedColumns);
+    }
+  }
+
+  /** Returns the actions of {@code event}; {@code assignedColumns} are the targets of an UPDATE. */
+  public static TriggeredActions find(
+      Catalog catalog, TableDescriptor table, Event event, Collection<Integer> assignedColumns) {
+    List<TriggerDescriptor> triggers =
+        Triggers.listTriggers(catalog, table.name()).stream()
+            .filter(trigger -> trigger.firesOn(event, assignedColumns))
+            .toList();
+    List<Reference> references = new ArrayList<>(0);
+    if (event == Event.DELETE || event == Event.UPDATE) {
+      boolean affectsAllKeys = event == Event.DELETE || hasBeforeRowTrigger(triggers);
+      for (TableDescriptor source : catalog.tables().values()) {
+        source.foreignKeys().stream()
+            .filter(key -> key.referencedTableId() == table.id())
+            .filter(
+                key ->
+                    affectsAllKeys
+                        || !Collections.disjoint(assignedColumns, key.referencedColumns()))
+            .map(key -> describeReference(source, key, event))
+            .filter(reference -> reference.action().changesRows())
+            .forEach(references::add);
+      }
+    }
+    return new TriggeredActions(table, event, triggers, List.copyOf(references));
+  }
+
+  /** Returns the actions of every INSERT, UPDATE and DELETE of {@code table}. */
+  public static List<TriggeredActions> findForAllWrites(Catalog catalog, TableDescriptor table) {
+    List<Integer> columns = IntStream.range(0, table.columns().size()).boxed().toList();
+    return Stream.of(Event.INSERT, Event.UPDATE, Event.DELETE)
+        .map(event -> find(catalog, table, event, columns))
+        .toList();
+  }
+
+  public boolean isEmpty() {
+    return triggers.isEmpty() && references.isEmpty();
+  }
+
+  /** Returns whether a trigger can skip a row, or change any of its columns. */
+  public boolean hasBeforeRowTrigger() {
+    return hasBeforeRowTrigger(triggers);
+  }
+
+  private static boolean hasBeforeRowTrigger(List<TriggerDescriptor> triggers) {
+    return triggers.stream().anyMatch(trigger -> trigger.isBefore() && trigger.isRowLevel());
+  }
+
+  /** Returns these actions and all that their referential actions can set off. */
+  public Set<TriggeredActions> computeClosure(Catalog catalog) {
+    Set<TriggeredActions> closure = new LinkedHashSet<>();
+    Deque<TriggeredActions> pending = new ArrayDeque<>(List.of(this));
+    while (!pending.isEmpty()) {
+      TriggeredActions next = pending.remove();
+      if (closure.add(next)) {
+        next.references.forEach(reference -> pending.add(reference.findActions(catalog)));
+      }
+    }
+    return closure;
+  }
+
+  private static Reference describeReference(TableDescriptor source, ForeignKey key, Event event) {
+    ForeignKeyRules rules = key.getRules();
+    if (event == Event.UPDATE) {
+      return new Reference(source, key, rules.onUpdate(), key.columns());
+    }
+    List<Integer> columns = rules.deleteColumns().isEmpty() ? key.columns() : rules.deleteColumns();
+    return new Reference(
+        source,
+        key,
+        rules.onDelete(),
+        rules.onDelete() == ReferentialAction.CASCADE ? List.of() : columns);
+  }
+}

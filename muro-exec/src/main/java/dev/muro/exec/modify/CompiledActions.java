@@ -1,0 +1,78 @@
+package dev.muro.exec.modify;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.RowTypes;
+import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.TriggeredActions;
+import dev.muro.types.SqlArray;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The executable form of {@link TriggeredActions}, with the conversions of its rows. Thread-safe.
+ */
+final class CompiledActions {
+  final TriggeredActions definition;
+  final List<CompiledTrigger> beforeStatement;
+  final List<CompiledTrigger> beforeRow;
+  final List<CompiledTrigger> afterRow;
+  final List<CompiledTrigger> afterStatement;
+
+  /** The table's column for each field of NEW and OLD. */
+  final int[] visibleColumns;
+
+  private final List<String> fieldNames;
+
+  CompiledActions(Catalog catalog, TriggeredActions definition) {
+    this.definition = definition;
+    this.beforeStatement = compileTriggers(catalog, definition, true, false);
+    this.beforeRow = compileTriggers(catalog, definition, true, true);
+    this.afterRow = compileTriggers(catalog, definition, false, true);
+    this.afterStatement = compileTriggers(catalog, definition, false, false);
+    List<ColumnDescriptor> columns = definition.table().columns();
+    this.visibleColumns =
+        IntStream.range(0, columns.size()).filter(index -> !columns.get(index).hidden()).toArray();
+    this.fieldNames = RowTypes.describeRow(definition.table()).listFieldNames();
+  }
+
+  /** Returns the value of NEW or OLD for the table row at the start of {@code row}. */
+  @Nullable SqlArray toRecord(@Nullable Object @Nullable [] row) {
+    if (row == null) {
+      return null;
+    }
+    List<@Nullable Object> values = new ArrayList<>(visibleColumns.length);
+    for (int column : visibleColumns) {
+      values.add(row[column]);
+    }
+    return SqlArray.of(fieldNames, values);
+  }
+
+  /** Returns the row that the WHEN conditions read. */
+  @Nullable Object[] createConditionRow(
+      @Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
+    @Nullable Object[] result =
+        new Object
+            [TriggerDescriptor.getConditionColumn(definition.table().columns().size(), false)];
+    for (boolean isNew : List.of(false, true)) {
+      @Nullable Object[] row = isNew ? newRow : oldRow;
+      result[TriggerDescriptor.getConditionColumn(TriggerDescriptor.WHOLE_ROW, isNew)] =
+          toRecord(row);
+      for (int column : visibleColumns) {
+        result[TriggerDescriptor.getConditionColumn(column, isNew)] =
+            row == null ? null : row[column];
+      }
+    }
+    return result;
+  }
+
+  private static List<CompiledTrigger> compileTriggers(
+      Catalog catalog, TriggeredActions actions, boolean isBefore, boolean isRowLevel) {
+    return actions.triggers().stream()
+        .filter(trigger -> trigger.isBefore() == isBefore && trigger.isRowLevel() == isRowLevel)
+        .map(trigger -> new CompiledTrigger(catalog, trigger, actions.event()))
+        .toList();
+  }
+}

@@ -1,0 +1,87 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.server.differential.LedgerScriptGenerator;
+import dev.muro.server.differential.SqlClient;
+import dev.muro.server.differential.SqlScript;
+import dev.muro.testpg.PostgresServer;
+import java.io.IOException;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Compares the features that ledgers' schemas and migrations use with a running PostgreSQL. */
+class LedgerSchemaTest extends ClusterTestBase {
+  private static final long FIRST_SEED = Long.getLong("muro.seed", 1);
+  private static final int SEED_COUNT = Integer.getInteger("muro.seedCount", 4);
+
+  private static PostgresServer server;
+  private SqlClient postgres;
+  private SqlClient muro;
+
+  @BeforeAll
+  static void startPostgres() throws IOException {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stopPostgres() throws IOException {
+    server.close();
+  }
+
+  @BeforeEach
+  void connectClients() throws SQLException {
+    postgres = new SqlClient(server.getPort(), "");
+    muro = cluster.connectClient(3);
+    postgres.showNoticeText();
+    muro.showNoticeText();
+  }
+
+  @AfterEach
+  void closeClients() throws SQLException {
+    postgres.close();
+    muro.close();
+  }
+
+  static Stream<String> streamScriptNames() {
+    return Stream.of(System.getProperty("muro.scripts", "actions,triggers,rows").split(","));
+  }
+
+  /** A script drops what it creates. */
+  @ParameterizedTest
+  @MethodSource("streamScriptNames")
+  void agreesOnWrittenScripts(String name) throws IOException {
+    assertThat(
+            SqlScript.compareServers(
+                SqlScript.repeatInBlocks(
+                    RecordedAnswersTest.readResource("ledger-" + name + ".sql")),
+                postgres,
+                muro))
+        .isEmpty();
+  }
+
+  @Test
+  void agreesOnRandomSchemasAndTransactions() throws IOException {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + SEED_COUNT; seed++) {
+      List<String> script = new LedgerScriptGenerator(seed).generateScript();
+      for (int index = 0; index < script.size(); index++) {
+        String request = script.get(index);
+        if (request.startsWith(LedgerScriptGenerator.LAYOUT_PREFIX)) {
+          assertThat(muro.runRequest(request)).as(request).doesNotContain("error");
+        } else {
+          assertThat(SqlScript.compareServers(List.of(request), postgres, muro))
+              .as("seed %d, after:%n%s%n", seed, String.join("\n", script.subList(0, index)))
+              .isEmpty();
+        }
+      }
+    }
+  }
+}

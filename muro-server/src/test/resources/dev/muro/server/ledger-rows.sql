@@ -1,0 +1,22 @@
+SET client_min_messages = notice
+CREATE TABLE books (id int PRIMARY KEY, name text, opened timestamptz, tags text[], extra jsonb); CREATE TABLE lines (id int PRIMARY KEY, book int)
+INSERT INTO books VALUES (1, 'a "b"', '2020-01-02 03:04:05', '{x,"y z"}', '{"k": [1]}'), (2, NULL, NULL, NULL, NULL), (3, '', NULL, '{}', 'null'); INSERT INTO lines VALUES (1, 1), (2, 1)
+SELECT b::text, to_jsonb(b), row_to_json(b), to_json(b.*), b IS NULL, b IS NOT NULL, (b).name, pg_typeof(b)::text FROM books b
+SELECT (b).* FROM books b
+SELECT b.id, json_agg(l ORDER BY l.id), jsonb_agg(l ORDER BY l), count(l) FROM books b LEFT JOIN lines l ON book = b.id GROUP BY b.id
+SELECT ROW(1, 'a', NULL, ROW(2, 'b c')), (1, 2.5), ROW(), to_json(ROW(1, 'x')), ROW(l.*, 1) FROM lines l
+SELECT row_to_json(q) FROM (SELECT id, (SELECT array_agg(l ORDER BY l.id) FROM lines l WHERE book = b.id) items FROM books b) q
+SELECT (1, NULL) IS NULL, (1, NULL) IS NOT NULL, ROW(NULL, NULL) IS NULL, (1, 2) IS DISTINCT FROM (1, 3)
+SELECT count(DISTINCT (book, 1)), count(DISTINCT l) FROM lines l
+SELECT id FROM books WHERE (id, name) IS NOT DISTINCT FROM (2, NULL)
+SELECT id FROM books WHERE (id, opened) IS DISTINCT FROM (1.0, '2020-01-02 03:04:05')
+SELECT * FROM unnest((SELECT array_agg(l) FROM lines l))
+SELECT (SELECT l FROM lines l WHERE id = 2).book, (ARRAY(SELECT l FROM lines l ORDER BY id))[2].id
+SELECT (b).missing FROM books b
+SELECT (id).x FROM books
+DO $$ DECLARE r record; b books; c books%ROWTYPE; BEGIN RAISE NOTICE '% %', b, b IS NULL;
+  FOR r IN SELECT * FROM books ORDER BY id LOOP b := r; RAISE NOTICE '% % % %', r, to_jsonb(b), b IS DISTINCT FROM c, b = r; c := b; END LOOP;
+  b.id := 9; INSERT INTO books SELECT b.*; b.id := 10; INSERT INTO books VALUES (b.*); b := ROW(11, 'r', NULL, NULL, NULL); INSERT INTO books SELECT (b).*;
+  b := NULL; RAISE NOTICE '%', b; END $$
+TABLE books
+DROP TABLE books, lines

@@ -1,0 +1,41 @@
+package dev.muro.types;
+
+import java.util.List;
+import java.util.function.UnaryOperator;
+
+/**
+ * The fields of a composite type, of a relation's rows or of an anonymous record. A value is a
+ * {@link SqlArray} with field names.
+ *
+ * @param name empty for an anonymous record
+ */
+public record RowType(String name, List<Field> fields) {
+  /** The object identifiers of named row types lie between this and those of enums. */
+  private static final int FIRST_OID = EnumType.FIRST_OID / 2;
+
+  /** An attribute. */
+  public record Field(String name, SqlType type) {}
+
+  public boolean isAnonymous() {
+    return name.isEmpty();
+  }
+
+  public List<String> listFieldNames() {
+    return fields.stream().map(Field::name).toList();
+  }
+
+  public SqlType toSqlType() {
+    return new SqlType(TypeKind.COMPOSITE, SqlType.UNCONSTRAINED, 0, null, this);
+  }
+
+  public RowType mapTypes(UnaryOperator<SqlType> mapper) {
+    return new RowType(
+        name,
+        fields.stream().map(field -> new Field(field.name(), mapper.apply(field.type()))).toList());
+  }
+
+  /** Returns an even number. The array type has the next one. */
+  int computeOid() {
+    return FIRST_OID + 2 * Math.floorMod(name.hashCode(), FIRST_OID / 2);
+  }
+}
