@@ -70,7 +70,7 @@ a thread that keeps the core from halting? An echo server on one core and a clie
 | 20,000 | 200 | Real-time; sleeping | 77; 71% | 25,000; 20,000 |
 
 Each row is one run of 4 s. **My model of 90 µs per packet was wrong.** That is the price of a packet that travels alone. The tunnel batches the packets of one pair of machines, and a
-packet in a batch costs about 5 µs. So a busy flow is cheap, and traffic spread thinly over many peers is dear. A rarely used connection adds a bare acknowledgement to each answer.
+packet in a batch costs about 5 µs. So a busy flow is cheap, and traffic spread thinly over many peers is expensive. A rarely used connection adds a bare acknowledgement to each answer.
 
 ## Fourth question
 
@@ -106,7 +106,7 @@ The defaults stay: the quick compiler's code costs what it saves, and for good, 
 |---|---|---|---|
 | 48 × 1 | 9,600/s | 9,100 to 10,000/s, saturated | 15%, mostly in one stall of 30 s |
 | 12 × 2 | 20,400/s | 13,000 to 17,000/s, saturated | 15% |
-| 6 × 4 | 20,400/s | All, with half of the cores idle; 27,400/s from a backlog | 1.3%, after a dip of 15 s |
+| 6 × 4 | 20,400/s | All, with half of the cores idle; 27,400/s from a backlog | 1.3%, after a dip of 20 s |
 
 Every answer was right. Idle polling was off. **48 one-core machines serve no more than 24.** With 47 peers no two packets share a batch, and the tunnel takes 35% of the core at 200 operations/s.
 On 6 × 4, mirrors answered 84% of the rounds. Two other causes showed:
