@@ -104,9 +104,15 @@ public record SqlServices(
             resources.hintBytes());
     resources.store().addListener(hints);
     StatementRegistry statements = new StatementRegistry();
+    AdvisoryLockService advisoryLocks =
+        new AdvisoryLockService(
+            environment, transport, data.client().withoutSampling(), groups::getLayout, executor);
     ClusterAdminService cluster =
         new ClusterAdminService(
-            new PeerContext(environment, topology, transport, executor), data, statements);
+            new PeerContext(environment, topology, transport, executor),
+            data,
+            statements,
+            advisoryLocks);
     PlacementStore placements = new PlacementStore(catalogStore, data.moves());
     SystemViews views =
         new SystemViews(cluster, data.leases().catalog(), data.moves(), placements, data.status());
@@ -131,9 +137,6 @@ public record SqlServices(
     Map<String, Runnable> refreshTasks = new LinkedHashMap<>();
     refreshTasks.put(CATALOG_TASK, data.leases().catalog()::confirmCache);
     refreshTasks.put("placement constraints", placements::migrateConstraints);
-    AdvisoryLockService advisoryLocks =
-        new AdvisoryLockService(
-            environment, transport, data.client().withoutSampling(), groups::getLayout, executor);
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
     refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);

@@ -75,6 +75,34 @@ class MonitoringViewTest extends ClusterTestBase {
   }
 
   @Test
+  void advisoryLocksAndTheirWaitersAreListed() throws Exception {
+    try (ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor();
+        Connection waiter = cluster.connect(1);
+        Connection holder = cluster.connect(2)) {
+      String holderId =
+          TestCluster.executeSql(
+                  holder, "SELECT pg_advisory_lock(7, -1)", "SELECT pg_backend_pid()")
+              .getFirst();
+      Future<?> wait =
+          executor.submit(
+              () -> TestCluster.executeSql(waiter, "SELECT pg_advisory_xact_lock_shared(7, -1)"));
+
+      assertThat(
+              awaitRow(
+                  "SELECT pg_blocking_pids(pid), host(client_addr) FROM pg_stat_activity WHERE wait_event_type = 'Lock'"))
+          .isEqualTo("{" + holderId + "}|127.0.0.1");
+      String query =
+          "SELECT classid, objid, objsubid, mode, granted FROM pg_locks WHERE locktype = 'advisory' ORDER BY granted";
+      assertThat(executeSql(query))
+          .containsExactly("7|4294967295|2|ShareLock|f", "7|4294967295|2|ExclusiveLock|t");
+      TestCluster.executeSql(holder, "SELECT pg_advisory_unlock_all()");
+      wait.get();
+      TestCluster.executeSql(waiter, "SELECT 1");
+      assertThat(executeSql(query)).isEmpty();
+    }
+  }
+
+  @Test
   void sizesAddUpOverTableAndIndexes() throws Exception {
     executeSql(
         "CREATE TABLE letters (id int PRIMARY KEY, body text UNIQUE)",

@@ -51,6 +51,7 @@ public final class AdvisoryLockService {
   private final LockStore store;
   private final Map<LockClaim, CompletableFuture<Boolean>> awaitedGrants =
       new ConcurrentHashMap<>();
+  private final Set<LockClaim> grantedClaims = ConcurrentHashMap.newKeySet();
   private @Nullable NodeLease lease;
 
   /** When {@link #expireLeases} first saw each record. Only that method uses it. */
@@ -91,9 +92,9 @@ public final class AdvisoryLockService {
     return new Holder(processId, lossListener);
   }
 
-  /** Returns the claims of all nodes. Blocks. */
-  public List<LockQueue> listQueues() {
-    return store.listQueues();
+  /** Returns the claims of this node's sessions on all keys. It needs no other node. */
+  public LockQueue listLocalClaims() {
+    return new LockQueue(List.copyOf(grantedClaims), List.copyOf(awaitedGrants.keySet()));
   }
 
   /** Removes the leases that were not renewed, if this node leads the system group. Blocks. */
@@ -184,6 +185,7 @@ public final class AdvisoryLockService {
       mayBeStored = true;
     }
     for (LeasedClaim leased : claims) {
+      grantedClaims.remove(leased.claim());
       leased.lease().endClaim(leased.claim(), mayBeStored);
     }
   }
@@ -213,6 +215,7 @@ public final class AdvisoryLockService {
           }
           awaitGrant(claim, grant, longWaitListener);
         }
+        grantedClaims.add(claim);
         claims.put(lock, leased);
         return true;
       } catch (MuroException error) {

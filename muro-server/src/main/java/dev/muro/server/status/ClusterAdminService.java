@@ -11,6 +11,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
+import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.jobs.JobRecord;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.planner.workload.StatementRegistry;
@@ -42,7 +43,11 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
   private volatile RelationIndex relations = new RelationIndex(Catalog.EMPTY);
 
   /** Starts to answer other nodes. */
-  public ClusterAdminService(PeerContext peers, DataServices data, StatementRegistry registry) {
+  public ClusterAdminService(
+      PeerContext peers,
+      DataServices data,
+      StatementRegistry registry,
+      AdvisoryLockService advisoryLocks) {
     this.topology = peers.topology();
     this.data = data;
     fragments =
@@ -53,7 +58,7 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
             data.replicas().getAdmin());
     load = new LoadService(peers, data.status());
     statements = new StatementService(peers, registry);
-    sessions = new SessionService(peers, data.locks());
+    sessions = new SessionService(peers, data.locks(), advisoryLocks);
     waits =
         new CachedResult<>(
             peers.environment().clock(),

@@ -1,5 +1,6 @@
 package dev.muro.server.status;
 
+import dev.muro.engine.advisory.LockClaim;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.txn.lock.HolderReport;
 import dev.muro.txn.protocol.TransactionId;
@@ -13,6 +14,8 @@ record SessionReport(
     List<ClientSession.Activity> activities,
     List<Owner> owners,
     List<HolderReport> holders,
+    List<LockClaim> grantedClaims,
+    List<LockClaim> waitingClaims,
     boolean isSignalled) {
   /** The session {@code processId} runs {@code transaction}. */
   record Owner(TransactionId transaction, int processId) {}
@@ -22,6 +25,8 @@ record SessionReport(
         reports.stream().flatMap(report -> report.activities.stream()).toList(),
         reports.stream().flatMap(report -> report.owners.stream()).toList(),
         reports.stream().flatMap(report -> report.holders.stream()).toList(),
+        reports.stream().flatMap(report -> report.grantedClaims.stream()).toList(),
+        reports.stream().flatMap(report -> report.waitingClaims.stream()).toList(),
         false);
   }
 }

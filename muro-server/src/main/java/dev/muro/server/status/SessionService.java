@@ -8,6 +8,8 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.SqlState;
+import dev.muro.engine.advisory.AdvisoryLockService;
+import dev.muro.engine.advisory.LockQueue;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.pgwire.engine.ClientSession;
@@ -52,11 +54,13 @@ public final class SessionService implements SessionDirectory {
   private final ClusterTopology topology;
   private final Executor executor;
   private final LockInspector locks;
+  private final AdvisoryLockService advisoryLocks;
   private final LocalSessionDirectory local;
   private final SiteGather<Request, SessionReport> gather;
 
   /** Starts to answer other nodes. */
-  public SessionService(PeerContext peers, LockInspector locks) {
+  public SessionService(PeerContext peers, LockInspector locks, AdvisoryLockService advisoryLocks) {
+    this.advisoryLocks = advisoryLocks;
     this.topology = peers.topology();
     this.executor = peers.executor();
     this.locks = locks;
@@ -132,7 +136,12 @@ public final class SessionService implements SessionDirectory {
           CompletableFuture.supplyAsync(
               () ->
                   new SessionReport(
-                      List.of(), List.of(), List.of(), local.signalSession(processId, terminates)),
+                      List.of(),
+                      List.of(),
+                      List.of(),
+                      List.of(),
+                      List.of(),
+                      local.signalSession(processId, terminates)),
               executor);
     };
   }
@@ -158,8 +167,14 @@ public final class SessionService implements SessionDirectory {
                         || !activity.state().equals("idle")
                         || ownerIds.contains(activity.processId()))
             .toList();
+    LockQueue claims = advisoryLocks.listLocalClaims();
     return new SessionReport(
-        activities, owners, holders.stream().map(SessionService::dropSimilarLocks).toList(), false);
+        activities,
+        owners,
+        holders.stream().map(SessionService::dropSimilarLocks).toList(),
+        claims.granted(),
+        claims.waiting(),
+        false);
   }
 
   private static HolderReport dropSimilarLocks(HolderReport holder) {

@@ -5,15 +5,19 @@ import static dev.muro.types.SqlType.TEXT;
 import static dev.muro.types.SqlType.TIMESTAMPTZ;
 
 import dev.muro.catalog.access.Authorizer;
+import dev.muro.engine.advisory.LockClaim;
 import dev.muro.txn.lock.HolderReport;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockMode;
 import dev.muro.txn.protocol.TransactionId;
+import dev.muro.types.AdvisoryLock;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.DateTimes;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.format.TextFormat;
 import java.time.Instant;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -23,16 +27,48 @@ import org.jspecify.annotations.Nullable;
 
 /** Defines {@code pg_stat_activity} and {@code pg_locks} over all nodes. */
 final class SessionViews {
+  private static final SqlType INET = SqlType.of(TypeKind.INET);
   private static final SqlType OID = SqlType.of(TypeKind.OID);
 
-  /** A lock on {@code relationOid}, or else on the transaction {@code transactionNumber}. */
+  /**
+   * A lock on {@code relationOid} or the transaction {@code transactionNumber}, or an advisory one.
+   */
   record LockRow(
       @Nullable Long relationOid,
       @Nullable Long transactionNumber,
-      TransactionId holder,
+      @Nullable AdvisoryLock advisory,
+      String virtualTransaction,
       @Nullable Integer processId,
       String mode,
-      boolean isGranted) {}
+      boolean isGranted) {
+    LockRow(
+        @Nullable Long relationOid,
+        @Nullable Long transactionNumber,
+        TransactionId holder,
+        @Nullable Integer processId,
+        String mode,
+        boolean isGranted) {
+      this(
+          relationOid,
+          transactionNumber,
+          null,
+          holder.gateway().value() + "/" + holder.sequence(),
+          processId,
+          mode,
+          isGranted);
+    }
+
+    LockRow(LockClaim claim, boolean isGranted) {
+      this(
+          null,
+          null,
+          claim.lock(),
+          claim.lease().node().value() + "/0",
+          claim.processId(),
+          claim.lock().getModeName(),
+          isGranted);
+    }
+  }
 
   private SessionViews() {}
 
@@ -60,7 +96,7 @@ final class SessionViews {
         .addColumn("query", TEXT, row -> row.activity().query())
         .addColumn("backend_type", TEXT, _ -> "client backend")
         .addColumn("node_name", TEXT, SessionInfo::nodeName)
-        .addColumn("client_addr", TEXT, row -> row.activity().clientAddress())
+        .addColumn("client_addr", INET, row -> parseAddress(row.activity().clientAddress()))
         .addColumn("wait_event_type", TEXT, row -> describeWait(row, "Lock", "Client"))
         .addColumn("wait_event", TEXT, row -> describeWait(row, "transactionid", "ClientRead"));
   }
@@ -84,21 +120,35 @@ final class SessionViews {
             "pg_locks",
             _ -> listLocks(sessions.gatherReport(SessionService.Scope.HELD_LOCKS), relations.get()))
         .addColumn(
-            "locktype", TEXT, row -> row.relationOid() == null ? "transactionid" : "relation")
+            "locktype",
+            TEXT,
+            row ->
+                row.advisory() != null
+                    ? "advisory"
+                    : row.relationOid() == null ? "transactionid" : "relation")
         .addColumn(
-            "database", OID, row -> row.relationOid() == null ? null : CatalogAccess.DATABASE_OID)
+            "database",
+            OID,
+            row -> row.transactionNumber() != null ? null : CatalogAccess.DATABASE_OID)
         .addColumn("relation", OID, LockRow::relationOid)
         .addColumn("page", INT4, _ -> null)
         .addColumn("tuple", SqlType.INT2, _ -> null)
         .addColumn("virtualxid", TEXT, _ -> null)
         .addColumn("transactionid", SqlType.INT8, LockRow::transactionNumber)
-        .addColumn("classid", OID, _ -> null)
-        .addColumn("objid", OID, _ -> null)
-        .addColumn("objsubid", SqlType.INT2, _ -> null)
         .addColumn(
-            "virtualtransaction",
-            TEXT,
-            row -> row.holder().gateway().value() + "/" + row.holder().sequence())
+            "classid",
+            OID,
+            row -> row.advisory() == null ? null : row.advisory().key() >>> Integer.SIZE)
+        .addColumn(
+            "objid",
+            OID,
+            row ->
+                row.advisory() == null ? null : Integer.toUnsignedLong((int) row.advisory().key()))
+        .addColumn(
+            "objsubid",
+            SqlType.INT2,
+            row -> row.advisory() == null ? null : (row.advisory().isPair() ? 2L : 1L))
+        .addColumn("virtualtransaction", TEXT, LockRow::virtualTransaction)
         .addColumn("pid", INT4, row -> row.processId() == null ? null : (long) row.processId())
         .addColumn("mode", TEXT, LockRow::mode)
         .addColumn("granted", SqlType.BOOLEAN, LockRow::isGranted)
@@ -130,7 +180,16 @@ final class SessionViews {
                         new LockRow(null, toNumber(blocker), id, processId, "ShareLock", false)));
       }
     }
+    report.grantedClaims().forEach(claim -> rows.add(new LockRow(claim, true)));
+    report.waitingClaims().forEach(claim -> rows.add(new LockRow(claim, false)));
     return List.copyOf(rows);
+  }
+
+  /** An inet has no IPv6 zone. */
+  private static @Nullable Object parseAddress(@Nullable String address) {
+    return address == null || address.isEmpty()
+        ? null
+        : TextFormat.parse(address.replaceFirst("%.*", ""), INET, EvaluationContext.EMPTY);
   }
 
   private static long toNumber(TransactionId id) {

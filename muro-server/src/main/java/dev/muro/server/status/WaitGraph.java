@@ -3,6 +3,7 @@ package dev.muro.server.status;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
+import dev.muro.engine.advisory.LockClaim;
 import dev.muro.txn.lock.HolderReport;
 import dev.muro.txn.protocol.TransactionId;
 import java.util.Collections;
@@ -13,6 +14,8 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Which sessions wait for which others. Immutable. */
@@ -40,6 +43,23 @@ final class WaitGraph {
             blockersByWaiter.computeIfAbsent(waiter, _ -> new TreeSet<>());
         holder.blockers().forEach(id -> blockers.add(processIds.getOrDefault(id, NO_SESSION)));
         awaitedKeys.put(waiter, requireNonNull(holder.awaitedKey()));
+      }
+    }
+    addAdvisoryWaits(report);
+  }
+
+  private void addAdvisoryWaits(SessionReport report) {
+    Function<LockClaim, Map.Entry<Long, Boolean>> toKey =
+        claim -> Map.entry(claim.lock().key(), claim.lock().isPair());
+    Map<Map.Entry<Long, Boolean>, List<LockClaim>> holders =
+        report.grantedClaims().stream().collect(Collectors.groupingBy(toKey));
+    for (LockClaim waiter : report.waitingClaims()) {
+      for (LockClaim holder : holders.getOrDefault(toKey.apply(waiter), List.of())) {
+        if (holder.processId() != waiter.processId()) {
+          blockersByWaiter
+              .computeIfAbsent(waiter.processId(), _ -> new TreeSet<>())
+              .add(holder.processId());
+        }
       }
     }
   }
