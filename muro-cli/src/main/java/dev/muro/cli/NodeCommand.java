@@ -47,7 +47,7 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    MemoryPages.populateHeap();
+    
 
     NodeConfig config = NodeConfig.read(configFile);
     if (token != null) {
@@ -79,7 +79,9 @@ final class NodeCommand implements Callable<Integer> {
                 },
                 "node-shutdown"));
 
-    Path warmUpDirectory = new DataDirectory(Path.of(config.dataDirectory())).getWarmUpDirectory();
+    MemoryPages.populatePages();
+
+ Path warmUpDirectory = new DataDirectory(Path.of(config.dataDirectory())).getWarmUpDirectory();
     ClusterDirectory.deleteRecursively(warmUpDirectory);
     if (warmUpLimit.isPositive()) {
       new CodeWarmUp(warmUpLimit, () -> node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)

@@ -1,5 +1,9 @@
 package dev.muro.common;
 
+import org.jspecify.annotations.Nullable;
+import java.util.Objects;
+import java.util.ArrayList;
+import java.util.List;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
@@ -30,6 +34,14 @@ public final class MemoryPages {
 
   private static final Pattern RESIDENT_SIZE = Pattern.compile("VmRSS:\\s+(\\d+) kB");
 
+  /** The kernel blocks other changes of the memory map during each call, so calls stay short. */
+  private static final long POPULATION_STEP_BYTES = 2 << 20;
+
+  private record Range(long address, long sizeBytes) {}
+
+  /** The cache ranges that wait for {@link #populatePages}, or null after it. Guarded by the class. */
+  private static @Nullable List<Range> pendingRanges = new ArrayList<>();
+
   private MemoryPages() {}
 
   /** Returns the resident set size of this process, or 0 on other systems. */
@@ -46,11 +58,39 @@ public final class MemoryPages {
     }
   }
 
-  /** Requests huge pages for a private range, and makes it resident if the node preallocates. */
-  public static void prepareCacheRange(long address, long sizeBytes) {
+  /** Requests huge pages for a private range, and makes it resident if the node preallocates, but not before {@link #populatePages}. */
+ public static synchronized void prepareCacheRange(long address, long sizeBytes) {
     adviseRange(address, sizeBytes, ADVISE_HUGE_PAGES);
-    if (Boolean.getBoolean(PREALLOCATION_PROPERTY)) {
+    if (!Boolean.getBoolean(PREALLOCATION_PROPERTY)) {
+      return;
+    }
+    if (pendingRanges == null) {
       adviseRange(address, sizeBytes, ADVISE_POPULATE_WRITE);
+    } else {
+      pendingRanges.add(new Range(address, sizeBytes));
+    }
+  }
+
+  /**
+   * Makes the heap and the caches resident. That can take over 10 s on a virtual machine, so a node
+   * calls it once it serves.
+   */
+  public static void populatePages() throws IOException {
+    populateHeap();
+    takePendingRanges().forEach(range -> adviseInSteps(range, ADVISE_POPULATE_WRITE));
+  }
+
+  private static synchronized List<Range> takePendingRanges() {
+    List<Range> ranges = Objects.requireNonNullElse(pendingRanges, List.of());
+    pendingRanges = null;
+    return ranges;
+  }
+
+  private static void adviseInSteps(Range range, int... advices) {
+    for (long offset = 0; offset < range.sizeBytes(); offset += POPULATION_STEP_BYTES) {
+      for (int advice : advices) {
+        adviseRange(range.address() + offset, Math.min(POPULATION_STEP_BYTES, range.sizeBytes() - offset), advice);
+      }
     }
   }
 
@@ -58,7 +98,7 @@ public final class MemoryPages {
    * Makes ZGC's initial heap resident on huge pages. It is shared memory, which by default gets
    * them only from an explicit collapse (Linux 6.1).
    */
-  public static void populateHeap() throws IOException {
+  private static void populateHeap() throws IOException {
     if (!IS_LINUX) {
       return;
     }
@@ -66,8 +106,7 @@ public final class MemoryPages {
     while (mapping.find()) {
       long address = Long.parseLong(mapping.group(1), 16);
       long sizeBytes = Long.parseLong(mapping.group(2), 16) - address;
-      adviseRange(address, sizeBytes, ADVISE_COLLAPSE);
-      adviseRange(address, sizeBytes, ADVISE_POPULATE_WRITE);
+      adviseInSteps(new Range(address, sizeBytes), ADVISE_COLLAPSE, ADVISE_POPULATE_WRITE);
     }
   }
 
