@@ -33,7 +33,7 @@ final class CompactionBacklog {
   void measureIfDue(long nowNanos) throws RocksDBException {
     if (nowNanos - nextMeasurementNanos >= 0) {
       nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
-      int fileCount = Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+      int fileCount = countLevel0Files(database);
       isExcessive =
           fileCount > MAX_LEVEL_0_FILE_COUNT
               || (fileCount >= MIN_MEASURED_FILE_COUNT
@@ -44,7 +44,11 @@ final class CompactionBacklog {
     }
   }
 
-  /** Thread-safe. */
+  static int countLevel0Files(RocksDB database) throws RocksDBException {
+ return Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+ }
+
+ /** Thread-safe. */
   boolean isExcessive() {
     return isExcessive;
   }

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import dev.muro.common.PriorityGovernor;
 import dev.muro.common.IdlePolling;
 import dev.muro.storage.WriteBatch;
 import java.util.concurrent.TimeUnit;
@@ -15,7 +16,10 @@ import org.rocksdb.RocksDBException;
 final class LoadMode {
   static final int LEVEL_0_FILE_COUNT = 32;
 
-  /** A batch with more writes belongs to a load. */
+  /** With more files above the trigger, the probes of point reads cost more than the compaction. */
+ private static final int MAX_EXCESS_FILE_COUNT = 16;
+
+ /** A batch with more writes belongs to a load. */
   static final int MAX_SMALL_WRITE_COUNT = 512;
 
   /** The mode lasts while such batches reach this size once per {@link #TIMEOUT_NANOS}. */
@@ -34,7 +38,11 @@ final class LoadMode {
     this.tuning = tuning;
   }
 
-  /** Thread-safe. */
+  private static int getTriggerFileCount(boolean isLoading) {
+ return isLoading ? LEVEL_0_FILE_COUNT : RocksOptions.LEVEL_0_FILE_COUNT;
+ }
+
+ /** Thread-safe. */
   void recordWrite(WriteBatch batch) {
     if (batch.getPointWrites().size() > MAX_SMALL_WRITE_COUNT) {
       loadedBytes.addAndGet(batch.getSizeBytes());
@@ -46,8 +54,11 @@ final class LoadMode {
     return isActive;
   }
 
-  /** Starts or ends the mode. Blocking; one thread at a time. */
-  void updateOptions(long nowNanos) throws RocksDBException {
+  /** Starts or ends the mode, and has the files that a load leaves compacted first. Blocking. */
+  synchronized void updateOptions(long nowNanos) throws RocksDBException {
+    if (CompactionBacklog.countLevel0Files(database) > getTriggerFileCount(isActive) + MAX_EXCESS_FILE_COUNT) {
+      PriorityGovernor.prioritizeCompaction(TIMEOUT_NANOS);
+    }
     boolean isLoading = loadedBytes.get() >= MIN_LOADED_BYTES;
     if (!isLoading && nowNanos - countStartNanos < TIMEOUT_NANOS) {
       return;
@@ -60,7 +71,7 @@ final class LoadMode {
     if (isLoading != isActive) {
       database.setOptions(
           tuning.createLevelOptions(
-              isLoading ? LEVEL_0_FILE_COUNT : RocksOptions.LEVEL_0_FILE_COUNT));
+              getTriggerFileCount(isLoading)));
       isActive = isLoading;
     }
   }

@@ -1,5 +1,6 @@
 package dev.muro.storage.rocks;
 
+import java.util.function.LongConsumer;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Span;
@@ -61,7 +62,7 @@ final class StoreCompactor {
   private final CompactRangeOptions options =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
   private final ScheduledExecutorService executor =
-      Executors.newSingleThreadScheduledExecutor(
+      Executors.newScheduledThreadPool(2, 
           Thread.ofPlatform().name("store-compactor").daemon().factory());
   private long fullCompactionNanos = System.nanoTime();
 
@@ -73,12 +74,19 @@ final class StoreCompactor {
   }
 
   void startPolling() {
-    var _ =
-        executor.scheduleWithFixedDelay(
-            () -> compactIfDue(System.nanoTime()),
-            POLL_INTERVAL_SECONDS,
-            POLL_INTERVAL_SECONDS,
-            TimeUnit.SECONDS);
+    // A compaction can take minutes, so the load mode has a thread of its own.
+    for (LongConsumer task : List.<LongConsumer>of(this::compactIfDue, this::updateLoadMode)) {
+      var _ = executor.scheduleWithFixedDelay(() -> task.accept(System.nanoTime()), POLL_INTERVAL_SECONDS, POLL_INTERVAL_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+
+  void updateLoadMode(long nowNanos) {
+    runLogged("change of the compaction options", () -> {
+      // RocksDB writes its options to a file.
+      if (measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
+        loadMode.updateOptions(nowNanos);
+      }
+    });
   }
 
   /** Records range deletions. Those that exceed the queue wait for the next full compaction. */
@@ -89,8 +97,12 @@ final class StoreCompactor {
   }
 
   synchronized void compactIfDue(long nowNanos) {
+    runLogged("compaction", () -> runDueCompactions(nowNanos));
+  }
+
+  private void runLogged(String operationName, RocksStore.NativeCall call) {
     try {
-      store.runNative("compaction", () -> runDueCompactions(nowNanos));
+      store.runNative(operationName, call);
     } catch (StoreException e) {
       if (!executor.isShutdown()) {
         LOG.warn("Cannot compact the store", e);
@@ -100,8 +112,7 @@ final class StoreCompactor {
 
   private void runDueCompactions(long nowNanos) throws RocksDBException, IOException {
     // After a flush that finds the disk full, RocksDB would refuse all writes.
-    if (measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
-      loadMode.updateOptions(nowNanos);
+    if (!deletedRanges.isEmpty() && measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
       List<Span> ranges = new ArrayList<>();
       deletedRanges.drainTo(ranges);
       for (Span range : SpanSets.normalize(ranges)) {

@@ -86,7 +86,7 @@ final class StoreCompactorTest {
   }
 
   private static int pollLevel0Trigger(RocksStore store, long delayNanos) throws RocksDBException {
-    store.getCompactor().compactIfDue(System.nanoTime() + delayNanos);
+    store.getCompactor().updateLoadMode(System.nanoTime() + delayNanos);
     return store.getDatabase().getOptions().level0FileNumCompactionTrigger();
   }
 
