@@ -47,7 +47,6 @@ final class NodeCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    
 
     NodeConfig config = NodeConfig.read(configFile);
     if (token != null) {
@@ -81,7 +80,7 @@ final class NodeCommand implements Callable<Integer> {
 
     MemoryPages.populatePages();
 
- Path warmUpDirectory = new DataDirectory(Path.of(config.dataDirectory())).getWarmUpDirectory();
+    Path warmUpDirectory = new DataDirectory(Path.of(config.dataDirectory())).getWarmUpDirectory();
     ClusterDirectory.deleteRecursively(warmUpDirectory);
     if (warmUpLimit.isPositive()) {
       new CodeWarmUp(warmUpLimit, () -> node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)

@@ -1,15 +1,15 @@
 package dev.muro.common;
 
-import org.jspecify.annotations.Nullable;
-import java.util.Objects;
-import java.util.ArrayList;
-import java.util.List;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Advice to Linux about the pages of this process. It affects only speed, so it does nothing on
@@ -39,7 +39,9 @@ public final class MemoryPages {
 
   private record Range(long address, long sizeBytes) {}
 
-  /** The cache ranges that wait for {@link #populatePages}, or null after it. Guarded by the class. */
+  /**
+   * The cache ranges that wait for {@link #populatePages}, or null after it. Guarded by the class.
+   */
   private static @Nullable List<Range> pendingRanges = new ArrayList<>();
 
   private MemoryPages() {}
@@ -58,8 +60,11 @@ public final class MemoryPages {
     }
   }
 
-  /** Requests huge pages for a private range, and makes it resident if the node preallocates, but not before {@link #populatePages}. */
- public static synchronized void prepareCacheRange(long address, long sizeBytes) {
+  /**
+   * Requests huge pages for a private range, and makes it resident if the node preallocates, but
+   * not before {@link #populatePages}.
+   */
+  public static synchronized void prepareCacheRange(long address, long sizeBytes) {
     adviseRange(address, sizeBytes, ADVISE_HUGE_PAGES);
     if (!Boolean.getBoolean(PREALLOCATION_PROPERTY)) {
       return;
@@ -89,7 +94,10 @@ public final class MemoryPages {
   private static void adviseInSteps(Range range, int... advices) {
     for (long offset = 0; offset < range.sizeBytes(); offset += POPULATION_STEP_BYTES) {
       for (int advice : advices) {
-        adviseRange(range.address() + offset, Math.min(POPULATION_STEP_BYTES, range.sizeBytes() - offset), advice);
+        adviseRange(
+            range.address() + offset,
+            Math.min(POPULATION_STEP_BYTES, range.sizeBytes() - offset),
+            advice);
       }
     }
   }

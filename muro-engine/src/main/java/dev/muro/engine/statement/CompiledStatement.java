@@ -224,6 +224,10 @@ public final class CompiledStatement implements PreparedStatement {
     return bound.effects().needsGateway();
   }
 
+  public BoundStatement getBound() {
+    return bound;
+  }
+
   public Collection<String> getRelationNames() {
     return bound.relationNames();
   }

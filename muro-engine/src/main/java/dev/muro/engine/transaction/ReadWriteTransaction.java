@@ -112,6 +112,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       CompiledStatement bound = bindStatement(prepared);
       CompiledStatement statement = context.isCursor() ? bound.getCursorForm() : bound;
       checkPrivileges(statement, context);
+      boolean mayHaveWrites = isLocking && transaction != null;
       if (!statement.isReadOnly() || hasOutdatedSnapshot) {
         beginLocking(context);
       }
@@ -127,6 +128,17 @@ public final class ReadWriteTransaction extends AbstractTransaction
       hasDeferredChecks |= deferChecks;
       long startedAtNanos = services.clock().getMonotonicNanos();
       StatementPlan plan = statement.getPlan(true, context.getEvaluationContext());
+      WriteSizeCheck sizeCheck =
+          mayHaveWrites
+              ? null
+              : WriteSizeCheck.createIfLarge(
+                  statement, plan, services.client().getMaxTransactionBytes());
+      if (sizeCheck != null) {
+        sizeCheck.checkSize(
+            services.queries(),
+            createEvaluation(context),
+            context.getCancellation()::throwIfCancelled);
+      }
       ReadPolicy policy = isLocking ? ReadPolicy.LOCK : ReadPolicy.SNAPSHOT;
       boolean opensSnapshot = policy == ReadPolicy.SNAPSHOT && transaction == null;
       if (opensSnapshot

@@ -45,10 +45,10 @@ final class CompactionBacklog {
   }
 
   static int countLevel0Files(RocksDB database) throws RocksDBException {
- return Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
- }
+    return Integer.parseInt(database.getProperty("rocksdb.num-files-at-level0"));
+  }
 
- /** Thread-safe. */
+  /** Thread-safe. */
   boolean isExcessive() {
     return isExcessive;
   }

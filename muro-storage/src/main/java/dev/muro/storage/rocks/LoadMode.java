@@ -1,7 +1,7 @@
 package dev.muro.storage.rocks;
 
-import dev.muro.common.PriorityGovernor;
 import dev.muro.common.IdlePolling;
+import dev.muro.common.PriorityGovernor;
 import dev.muro.storage.WriteBatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -17,10 +17,12 @@ final class LoadMode {
   static final int LEVEL_0_FILE_COUNT = 32;
 
   /** With more files above the trigger, the probes of point reads cost more than the compaction. */
- private static final int MAX_EXCESS_FILE_COUNT = 16;
+  private static final int MAX_EXCESS_FILE_COUNT = 16;
 
- /** A batch with more writes belongs to a load. */
-  static final int MAX_SMALL_WRITE_COUNT = 512;
+  /**
+   * A batch with more writes belongs to a load. Smaller ones often read the rows that they change.
+   */
+  static final int MAX_SMALL_WRITE_COUNT = 1024;
 
   /** The mode lasts while such batches reach this size once per {@link #TIMEOUT_NANOS}. */
   static final long MIN_LOADED_BYTES = 8 << 20;
@@ -39,10 +41,10 @@ final class LoadMode {
   }
 
   private static int getTriggerFileCount(boolean isLoading) {
- return isLoading ? LEVEL_0_FILE_COUNT : RocksOptions.LEVEL_0_FILE_COUNT;
- }
+    return isLoading ? LEVEL_0_FILE_COUNT : RocksOptions.LEVEL_0_FILE_COUNT;
+  }
 
- /** Thread-safe. */
+  /** Thread-safe. */
   void recordWrite(WriteBatch batch) {
     if (batch.getPointWrites().size() > MAX_SMALL_WRITE_COUNT) {
       loadedBytes.addAndGet(batch.getSizeBytes());
@@ -56,7 +58,8 @@ final class LoadMode {
 
   /** Starts or ends the mode, and has the files that a load leaves compacted first. Blocking. */
   synchronized void updateOptions(long nowNanos) throws RocksDBException {
-    if (CompactionBacklog.countLevel0Files(database) > getTriggerFileCount(isActive) + MAX_EXCESS_FILE_COUNT) {
+    if (CompactionBacklog.countLevel0Files(database)
+        > getTriggerFileCount(isActive) + MAX_EXCESS_FILE_COUNT) {
       PriorityGovernor.prioritizeCompaction(TIMEOUT_NANOS);
     }
     boolean isLoading = loadedBytes.get() >= MIN_LOADED_BYTES;
@@ -69,9 +72,7 @@ final class LoadMode {
       IdlePolling.suspendPolling(TIMEOUT_NANOS);
     }
     if (isLoading != isActive) {
-      database.setOptions(
-          tuning.createLevelOptions(
-              getTriggerFileCount(isLoading)));
+      database.setOptions(tuning.createLevelOptions(getTriggerFileCount(isLoading)));
       isActive = isLoading;
     }
   }

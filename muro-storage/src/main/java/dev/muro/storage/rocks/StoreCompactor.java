@@ -1,6 +1,5 @@
 package dev.muro.storage.rocks;
 
-import java.util.function.LongConsumer;
 import dev.muro.common.Bytes;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Span;
@@ -18,6 +17,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
+import java.util.function.LongConsumer;
 import org.rocksdb.CompactRangeOptions;
 import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
@@ -62,8 +62,8 @@ final class StoreCompactor {
   private final CompactRangeOptions options =
       new CompactRangeOptions().setExclusiveManualCompaction(false);
   private final ScheduledExecutorService executor =
-      Executors.newScheduledThreadPool(2, 
-          Thread.ofPlatform().name("store-compactor").daemon().factory());
+      Executors.newScheduledThreadPool(
+          2, Thread.ofPlatform().name("store-compactor").daemon().factory());
   private long fullCompactionNanos = System.nanoTime();
 
   StoreCompactor(RocksStore store, RocksDB database, Path directory, LoadMode loadMode) {
@@ -76,17 +76,24 @@ final class StoreCompactor {
   void startPolling() {
     // A compaction can take minutes, so the load mode has a thread of its own.
     for (LongConsumer task : List.<LongConsumer>of(this::compactIfDue, this::updateLoadMode)) {
-      var _ = executor.scheduleWithFixedDelay(() -> task.accept(System.nanoTime()), POLL_INTERVAL_SECONDS, POLL_INTERVAL_SECONDS, TimeUnit.SECONDS);
+      var _ =
+          executor.scheduleWithFixedDelay(
+              () -> task.accept(System.nanoTime()),
+              POLL_INTERVAL_SECONDS,
+              POLL_INTERVAL_SECONDS,
+              TimeUnit.SECONDS);
     }
   }
 
   void updateLoadMode(long nowNanos) {
-    runLogged("change of the compaction options", () -> {
-      // RocksDB writes its options to a file.
-      if (measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
-        loadMode.updateOptions(nowNanos);
-      }
-    });
+    runLogged(
+        "change of the compaction options",
+        () -> {
+          // RocksDB writes its options to a file.
+          if (measureSpaceAfter(0) != DiskSpace.EXHAUSTED) {
+            loadMode.updateOptions(nowNanos);
+          }
+        });
   }
 
   /** Records range deletions. Those that exceed the queue wait for the next full compaction. */

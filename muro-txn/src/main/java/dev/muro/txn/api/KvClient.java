@@ -139,4 +139,9 @@ public interface KvClient {
 
   /** Returns a client whose work is not reported to the {@link WorkloadObserver}. */
   KvClient withoutSampling();
+
+  /** Returns the size from which the writes of a transaction fail with 54000. */
+  default long getMaxTransactionBytes() {
+    return StagingLimits.DEFAULT.totalBytes();
+  }
 }

@@ -1,5 +1,8 @@
 package dev.muro.txn.api;
 
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+
 /**
  * The sizes at which a gateway treats a transaction as large.
  *
@@ -13,4 +16,13 @@ public record StagingLimits(
     int bufferBytes, int chunkWriteCount, int keyLockCount, long totalBytes) {
   /** A full buffer of narrow rows takes about 30 MiB of heap, and a chunk 1 to 2 ms. */
   public static final StagingLimits DEFAULT = new StagingLimits(8 << 20, 512, 16_384, 4L << 30);
+
+  /** Returns the error 54000 for writes that exceed {@code totalBytes}. */
+  public static MuroException createSizeError(long totalBytes) {
+    return new MuroException(
+        SqlState.PROGRAM_LIMIT_EXCEEDED,
+        "the transaction's writes exceed the limit of "
+            + totalBytes
+            + " bytes; divide them into several transactions, as muro.run_batch does");
+  }
 }

@@ -242,6 +242,11 @@ public final class Gateway implements KvClient {
   }
 
   @Override
+  public long getMaxTransactionBytes() {
+    return context.spillArea().getLimits().totalBytes();
+  }
+
+  @Override
   public KvClient withoutSampling() {
     return new Gateway(
         transformer,

@@ -11,6 +11,7 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
@@ -476,11 +477,7 @@ final class WriteBuffer {
     long movedBytes =
         SortedWrites.computeSizeBytes(moved) + (long) moved.size() * KEY_OVERHEAD_BYTES;
     if (spilledBytes + movedBytes > spillArea.getLimits().totalBytes()) {
-      throw new MuroException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "the transaction's writes exceed the limit of "
-              + spillArea.getLimits().totalBytes()
-              + " bytes");
+      throw StagingLimits.createSizeError(spillArea.getLimits().totalBytes());
     }
     spillArea.checkDiskSpace();
     spillArea.awaitCapacity();

@@ -1,0 +1,44 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.txn.api.StagingLimits;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class OversizedStatementTest {
+  private static final int MAX_TRANSACTION_BYTES = 100_000;
+
+  private final SqlCluster cluster =
+      new SqlCluster(1, new StagingLimits(50_000, 512, 16_384, MAX_TRANSACTION_BYTES));
+
+  @Test
+  void statementThatCannotFitFailsBeforeItLocks() {
+    cluster.runStatement(0, "CREATE TABLE notes (id int PRIMARY KEY, version int, body text)");
+    cluster.runStatement(0, "CREATE TABLE copies (id int PRIMARY KEY, body text)");
+    for (int first = 0; first < 1000; first += 200) {
+      cluster.runStatement(
+          0,
+          "INSERT INTO notes SELECT n, 0, md5(n::text) || md5('a' || n) || md5('b' || n) FROM generate_series(%d, %d) n"
+              .formatted(first, first + 199));
+    }
+    cluster.runStatement(0, "ANALYZE notes");
+
+    for (String sql :
+        List.of(
+            "UPDATE notes SET version = version + 1",
+            "INSERT INTO copies SELECT id, body FROM notes")) {
+      assertThatThrownBy(() -> cluster.runStatement(0, sql))
+          .hasMessageContaining("muro.run_batch")
+          .hasStackTraceContaining("WriteSizeCheck");
+    }
+
+    cluster.runStatement(
+        0, "UPDATE notes SET version = CASE WHEN id < 500 THEN 1 ELSE version END");
+    assertThat(cluster.runStatement(0, "SELECT version FROM notes WHERE id = 7").rows())
+        .containsExactly(new Object[] {1L});
+    cluster.runStatement(0, "DELETE FROM notes");
+    assertThat(cluster.runStatement(0, "SELECT version FROM notes WHERE id = 7").rows()).isEmpty();
+  }
+}
