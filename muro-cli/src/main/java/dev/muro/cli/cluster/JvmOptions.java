@@ -34,6 +34,9 @@ public final class JvmOptions {
   private static final long SMALL_NODE_MIB = 1000;
   private static final int MAX_WARM_UP_SECONDS = 45;
 
+  /** One core can need 45 s just to start the scratch cluster. See journal/250-machines.md. */
+  private static final int MAX_ONE_CORE_WARM_UP_SECONDS = 180;
+
   private static final List<String> COMMON =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -99,7 +102,11 @@ public final class JvmOptions {
     // The JVM would otherwise count the CPUs of whichever thread asks.
     System.out.print(
         "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors() + ' ');
-    System.out.println(String.join(" ", createSized(getMachineMib(), List.of(overrides))));
+    System.out.println(
+        String.join(
+            " ",
+            createSized(
+                getMachineMib(), Runtime.getRuntime().availableProcessors(), List.of(overrides))));
   }
 
   /**
@@ -135,14 +142,16 @@ public final class JvmOptions {
     String overrides = System.getenv().getOrDefault("MURO_NODE_JAVA_OPTIONS", "").strip();
     options.addAll(
         createSized(
-            memoryMib, overrides.isEmpty() ? List.of() : List.of(overrides.split("\\s+", -1))));
+            memoryMib,
+            coreCount,
+            overrides.isEmpty() ? List.of() : List.of(overrides.split("\\s+", -1))));
     return options;
   }
 
   /**
    * Returns the options of a node with {@code memoryMib} of memory, followed by {@code overrides}.
    */
-  static List<String> createSized(long memoryMib, List<String> overrides) {
+  static List<String> createSized(long memoryMib, int coreCount, List<String> overrides) {
     long heapMib = (long) (memoryMib * HEAP_SHARE);
     List<String> options = new ArrayList<>(COMMON);
     // The SQL port schedules its own virtual threads.
@@ -166,7 +175,11 @@ public final class JvmOptions {
     }
     if (memoryMib >= MIN_CONCURRENT_MIB) {
       options.addAll(EAGER_COMPILATION);
-      options.add("-D" + CodeWarmUp.SECONDS_PROPERTY + "=" + MAX_WARM_UP_SECONDS);
+      options.add(
+          "-D"
+              + CodeWarmUp.SECONDS_PROPERTY
+              + "="
+              + (coreCount == 1 ? MAX_ONE_CORE_WARM_UP_SECONDS : MAX_WARM_UP_SECONDS));
     }
     options.addAll(overrides);
     return options;

@@ -37,6 +37,9 @@ public final class CodeWarmUp {
 
   private static final long MIN_TRANSACTION_COUNT = 10_000;
 
+  /** With cold code on one core, the scratch cluster can lose its leases during the setup. */
+  private static final int MAX_ATTEMPT_COUNT = 3;
+
   private final BooleanSupplier isCancelled;
   private final long deadlineNanos;
   private final LongAdder transactionCount = new LongAdder();
@@ -56,17 +59,27 @@ public final class CodeWarmUp {
    */
   public long runWorkload(Path directory) throws InterruptedException {
     LOG.info("warming up the code on a scratch cluster, whose nodes are named warmup-N");
+    for (int attempt = 1; attempt <= MAX_ATTEMPT_COUNT; attempt++) {
+      if (tryRunCluster(directory.resolve("attempt-" + attempt)) || mustEnd()) {
+        break;
+      }
+    }
+    LOG.info("the warm-up has ended after {} transactions", transactionCount);
+    return transactionCount.sum();
+  }
+
+  private boolean tryRunCluster(Path directory) throws InterruptedException {
     try (ScratchCluster cluster = new ScratchCluster()) {
       cluster.startNodes(directory);
       try (Connection connection = cluster.openConnection(0)) {
         WarmUpClient.createTables(connection, this::mustEnd);
       }
       runClients(cluster);
+      return true;
     } catch (IOException | SQLException | RuntimeException e) {
       LOG.warn("the warm-up of the code failed", e);
+      return false;
     }
-    LOG.info("the warm-up has ended after {} transactions", transactionCount);
-    return transactionCount.sum();
   }
 
   private boolean mustEnd() {
