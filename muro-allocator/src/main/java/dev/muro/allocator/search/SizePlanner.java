@@ -52,6 +52,7 @@ final class SizePlanner {
   /** The keys that a single loader has just written. A move of their groups would pause it. */
   private final List<Bytes> activeKeys;
 
+  private final Map<NodeId, Integer> copyCounts = new HashMap<>();
   private final Map<NodeId, Integer> ledGroupCounts = new HashMap<>();
 
   SizePlanner(RoundContext round, Workload workload) {
@@ -89,6 +90,10 @@ final class SizePlanner {
             group ->
                 ledGroupCounts.merge(
                     round.cluster.getPlannedAssignment(group).leader(), 1, Integer::sum));
+    round
+        .cluster
+        .groups()
+        .forEach(group -> addCopies(round.cluster.getPlannedAssignment(group), 1));
   }
 
   /**
@@ -181,7 +186,14 @@ final class SizePlanner {
             .filter(site -> maySpreadAcrossSites || site.equals(leaderSite))
             .flatMap(site -> round.cluster.listResponsiveNodes(site).stream())
             .filter(node -> round.disks.hasFreeSpace(node, group.sizeBytes()))
-            .min(Comparator.comparingInt(this::getLedGroupCount))
+            .min(
+                Comparator.comparingInt(this::getLedGroupCount)
+                    .thenComparingInt(
+                        node ->
+                            favorsLoader
+                                    || round.cluster.isLargeSite(round.topology.getSiteOf(node))
+                                ? 0
+                                : countOtherCopies(node, group)))
             .orElse(leader);
     if (getLedGroupCount(target) + 1 >= getLedGroupCount(leader)) {
       return;
@@ -191,6 +203,7 @@ final class SizePlanner {
             .findNearestPlacement(round.topology.getSiteOf(target))
             .flatMap(placement -> round.nodeChooser.assignNodes(group, placement))
             .map(nodes -> nodes.replaceNode(nodes.leader(), target))
+            .map(nodes -> favorsLoader ? nodes : spreadFollowers(group, nodes))
             .orElse(null);
     String reason = "spread loaded rows to " + round.topology.getNode(target).name();
     if (assignment != null
@@ -198,9 +211,47 @@ final class SizePlanner {
       if (maySpreadAcrossSites) {
         round.histories.getHistory(group).recordSpreading();
       }
+      addCopies(group.assignment(), -1);
+      addCopies(assignment, 1);
       ledGroupCounts.merge(leader, -1, Integer::sum);
       ledGroupCounts.merge(target, 1, Integer::sum);
     }
+  }
+
+  /**
+   * The first node of a central site would otherwise apply the loads of all sites and all indexes.
+   * {@link BulkLoadPlanner} spreads the followers in large sites.
+   */
+  private Assignment spreadFollowers(GroupState group, Assignment nodes) {
+    Assignment spread = nodes;
+    for (NodeId voter : nodes.voters()) {
+      if (!voter.equals(nodes.leader())
+          && !round.cluster.isLargeSite(round.topology.getSiteOf(voter))) {
+        List<NodeId> voters = spread.voters();
+        NodeId emptiest =
+            Stream.concat(
+                    Stream.of(voter),
+                    round
+                        .cluster
+                        .listResponsiveNodes(round.topology.getSiteOf(voter))
+                        .reversed()
+                        .stream()
+                        .filter(node -> !voters.contains(node))
+                        .filter(node -> round.disks.hasFreeSpace(node, group.sizeBytes())))
+                .min(Comparator.comparingInt(node -> countOtherCopies(node, group)))
+                .orElseThrow();
+        spread = spread.replaceNode(voter, emptiest);
+      }
+    }
+    return spread;
+  }
+
+  private int countOtherCopies(NodeId node, GroupState group) {
+    return copyCounts.getOrDefault(node, 0) - (group.assignment().voters().contains(node) ? 1 : 0);
+  }
+
+  private void addCopies(Assignment assignment, int count) {
+    assignment.voters().forEach(node -> copyCounts.merge(node, count, Integer::sum));
   }
 
   private int getLedGroupCount(NodeId node) {

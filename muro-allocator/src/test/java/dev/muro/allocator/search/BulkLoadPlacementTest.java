@@ -44,6 +44,27 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void followersOfAnIndexAvoidTheNodesThatFollowTheRegions() {
+    createBank(SITE_COUNT, 5_000_000);
+
+    cluster.run(
+        30, IntStream.range(0, SITE_COUNT).mapToObj(site -> createLoader(site, site)).toList());
+
+    // The last node of a site leads its region, and follows no other.
+    assertThat(
+            LongStream.range(0, 10)
+                .mapToObj(
+                    step -> SyntheticBank.createKey(SyntheticBank.ACCOUNT_INDEX, step * 100_000))
+                .map(key -> cluster.getOwner(key).assignment())
+                .flatMap(
+                    nodes -> nodes.voters().stream().filter(node -> !node.equals(nodes.leader()))))
+        .anyMatch(
+            node ->
+                node.equals(
+                    cluster.topology.getNodesOf(cluster.topology.getSiteOf(node)).getLast()));
+  }
+
+  @Test
   void regionThatGrowsAtItsLoaderIsSpreadOverDisjointNodes() {
     createBank(SITE_COUNT, 5_000_000);
     cluster.setCoreCount(1);
