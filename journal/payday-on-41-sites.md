@@ -75,7 +75,7 @@ now has its fixed, wait-free table, which has not run on 41 sites.
 
 ## The tail on one machine
 
-With 7 × 2 nodes on one machine, p99 is [worse than that of 0.2.0](../docs/reference/performance.md#against-020). Two guesses were needless moves, and
+With 7 × 2 nodes on one machine, p99 is [worse than that of 0.2.0](release-comparisons.md#against-020). Two guesses were needless moves, and
 real-time loops that starve the generator. So the same command ran on the code of d8776dd5, alternately without and with `CAP_SYS_NICE` for the
 nodes. The first run of each exceeded a 170 s timeout that was set too low, and left no output. That leaves two runs each, all with right answers.
 

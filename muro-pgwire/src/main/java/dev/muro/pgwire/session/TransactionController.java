@@ -275,7 +275,10 @@ final class TransactionController {
     }
   }
 
-  /** A rewind would restart other portals. */
+  /**
+   * Returns whether writes may run before their checks. A failed check rewinds the transaction,
+   * which would restart other portals.
+   */
   private boolean canDeferWrites() {
     return options != null
         && !options.readOnly()
