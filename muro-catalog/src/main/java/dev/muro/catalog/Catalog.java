@@ -373,7 +373,7 @@ public record Catalog(
     return tables.values().stream().flatMap(table -> table.listStoredIndexes().stream());
   }
 
-  List<ForeignKey> listForeignKeysTo(TableDescriptor target) {
+  public List<ForeignKey> listForeignKeysTo(TableDescriptor target) {
     return tables.values().stream()
         .flatMap(table -> table.foreignKeys().stream())
         .filter(key -> key.referencedTableId() == target.id())

@@ -56,7 +56,8 @@ public record ForeignKey(
         : new ForeignKeyRules(
             restrictsUpdate ? ReferentialAction.RESTRICT : ReferentialAction.NO_ACTION,
             restrictsDelete ? ReferentialAction.RESTRICT : ReferentialAction.NO_ACTION,
-            List.of());
+            List.of(),
+            false);
   }
 
   /** Returns whether {@code other} pairs the same columns with the same table. */

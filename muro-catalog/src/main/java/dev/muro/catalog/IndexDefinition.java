@@ -12,11 +12,12 @@ public record IndexDefinition(
     String tableName,
     List<Column> columns,
     boolean unique,
-    @Nullable Expression predicate) {
+    @Nullable Expression predicate,
+    @Nullable IndexOptions options) {
   /** Creates the definition of an index of all rows. */
   public IndexDefinition(
       @Nullable String name, String tableName, List<Column> columns, boolean unique) {
-    this(name, tableName, columns, unique, null);
+    this(name, tableName, columns, unique, null, null);
   }
 
   /**

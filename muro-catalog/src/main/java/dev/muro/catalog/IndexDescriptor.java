@@ -42,7 +42,8 @@ public record IndexDescriptor(
     @AddedField List<Expression> expressions,
     @AddedField @Nullable Expression predicate,
     @AddedField int undeclaredColumnCount,
-    @AddedField boolean isValid) {
+    @AddedField boolean isValid,
+    @AddedField @Nullable IndexOptions options) {
   /**
    * The entry of {@code columns} for the first expression; further ones descend. Elsewhere, -1
    * means no column.
@@ -104,6 +105,17 @@ public record IndexDescriptor(
         .toList();
   }
 
+  public boolean isInverted() {
+    return options != null && options.isInverted();
+  }
+
+  /** Returns the columns whose drop also drops the index. */
+  List<Integer> listUsedColumns() {
+    return options == null
+        ? listReadColumns()
+        : TableFactory.concatDistinct(listReadColumns(), options.includedColumns());
+  }
+
   /** Returns whether it has neither an expression nor a predicate. */
   public boolean isPlain() {
     return expressions.isEmpty() && predicate == null;
@@ -152,13 +164,18 @@ public record IndexDescriptor(
         expressions,
         predicate,
         undeclaredColumnCount,
-        areValid);
+        areValid,
+        options);
   }
 
   IndexDescriptor mapExpressions(UnaryOperator<Expression> mapper) {
+    return withDefinition(name, mapper);
+  }
+
+  IndexDescriptor withDefinition(String newName, UnaryOperator<Expression> mapper) {
     return new IndexDescriptor(
         keySpaceId,
-        name,
+        newName,
         kind,
         columns,
         descending,
@@ -168,7 +185,8 @@ public record IndexDescriptor(
         expressions.stream().map(mapper).toList(),
         predicate == null ? null : mapper.apply(predicate),
         undeclaredColumnCount,
-        isValid);
+        isValid,
+        options);
   }
 
   /** Returns whether every release computes the same entries for this index. */

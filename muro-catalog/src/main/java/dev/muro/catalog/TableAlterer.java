@@ -172,7 +172,7 @@ final class TableAlterer {
                     index ->
                         index.kind() == IndexDescriptor.Kind.CLUSTERED
                             || isKept.test(
-                                index.constraint() ? index.name() : "", index.listReadColumns()))
+                                index.constraint() ? index.name() : "", index.listUsedColumns()))
                 .toList())
         .withConstraints(
             table.foreignKeys().stream()

@@ -294,7 +294,10 @@ public record TableDescriptor(
         .withConstraints(
             foreignKeys,
             checks.stream()
-                .map(check -> new CheckConstraint(check.name(), mapper.apply(check.condition())))
+                .map(
+                    check ->
+                        new CheckConstraint(
+                            check.name(), mapper.apply(check.condition()), check.isNotValid()))
                 .toList());
   }
 
@@ -366,9 +369,13 @@ public record TableDescriptor(
         && foreignKeys.stream().noneMatch(key -> newIds.containsKey(key.referencedTableId()))) {
       return this;
     }
-    UnaryOperator<ForeignKey> redirect =
+    return mapForeignKeys(
         key ->
-            key.withTarget(newIds.getOrDefault(key.referencedTableId(), key.referencedTableId()));
+            key.withTarget(newIds.getOrDefault(key.referencedTableId(), key.referencedTableId())));
+  }
+
+  /** Maps the foreign keys and the parent key, in the shadow too. */
+  TableDescriptor mapForeignKeys(UnaryOperator<ForeignKey> redirect) {
     return new TableDescriptor(
         id,
         name,
@@ -380,7 +387,7 @@ public record TableDescriptor(
         foreignKeys.stream().map(redirect).toList(),
         checks,
         layout,
-        shadow == null ? null : shadow.withTable(shadow.table().redirectForeignKeys(newIds)));
+        shadow == null ? null : shadow.withTable(shadow.table().mapForeignKeys(redirect)));
   }
 
   TableDescriptor withConstraints(List<ForeignKey> keys, List<CheckConstraint> newChecks) {

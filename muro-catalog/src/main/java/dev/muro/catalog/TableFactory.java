@@ -134,7 +134,8 @@ final class TableFactory {
                 index.unique(),
                 index.constraint(),
                 index.expressions(),
-                index.predicate());
+                index.predicate(),
+                index.options());
       }
     }
     return result.withConstraints(table.foreignKeys(), table.checks());
@@ -191,7 +192,8 @@ final class TableFactory {
             List.of(),
             null,
             0,
-            /* isValid= */ true);
+            /* isValid= */ true,
+            null);
     TableDescriptor table =
         new TableDescriptor(
             clustered.keySpaceId(),
@@ -208,7 +210,15 @@ final class TableFactory {
     return enforcesPrimaryKey
         ? table
         : appendIndex(
-            table, primaryKey.name(), primaryKey.columns(), Set.of(), true, true, List.of(), null);
+            table,
+            primaryKey.name(),
+            primaryKey.columns(),
+            Set.of(),
+            true,
+            true,
+            List.of(),
+            null,
+            null);
   }
 
   private TableDescriptor appendUniqueKeys(TableDescriptor table, TableDefinition definition) {
@@ -216,7 +226,8 @@ final class TableFactory {
     for (TableDefinition.KeyDefinition key : definition.uniqueKeys()) {
       checkNameIsFree(table.name(), key.name());
       result =
-          appendIndex(result, key.name(), key.columns(), Set.of(), true, true, List.of(), null);
+          appendIndex(
+              result, key.name(), key.columns(), Set.of(), true, true, List.of(), null, null);
     }
     return result;
   }
@@ -251,7 +262,8 @@ final class TableFactory {
         definition.unique(),
         false,
         List.copyOf(expressions),
-        definition.predicate());
+        definition.predicate(),
+        definition.options());
   }
 
   private TableDescriptor appendIndex(
@@ -262,7 +274,8 @@ final class TableFactory {
       boolean unique,
       boolean constraint,
       List<Expression> expressions,
-      @Nullable Expression predicate) {
+      @Nullable Expression predicate,
+      @Nullable IndexOptions options) {
 
     List<Integer> parentColumns =
         table.parentKey() == null ? List.of() : table.parentKey().columns();
@@ -287,7 +300,8 @@ final class TableFactory {
             expressions,
             predicate,
             columns.size() - leading.size(),
-            /* isValid= */ true));
+            /* isValid= */ true,
+            options));
     return table.withIndexes(indexes);
   }
 
@@ -317,6 +331,7 @@ final class TableFactory {
   boolean canDerivePath(List<ColumnDescriptor> columns, ForeignKey key) {
     TableDescriptor target = catalog.tables().get(key.referencedTableId());
     return target != null
+        && !key.getRules().isNotValid()
         && key.columns().stream().allMatch(column -> columns.get(column).notNull())
         && key.referencedColumns().equals(target.primaryKey());
   }
@@ -356,7 +371,7 @@ final class TableFactory {
     return new ForeignKey(key.name(), List.copyOf(columns), target.id(), referenced, key.rules());
   }
 
-  private static void checkKeyTypes(String keyName, SqlType sourceType, SqlType targetType) {
+  static void checkKeyTypes(String keyName, SqlType sourceType, SqlType targetType) {
     TypeKind source = sourceType.kind();
     TypeKind target = targetType.kind();
     boolean hasOtherEnum = source.hasEnumType() && sourceType.getOid() != targetType.getOid();

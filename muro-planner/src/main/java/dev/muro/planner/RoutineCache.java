@@ -20,6 +20,8 @@ final class RoutineCache {
   /** The same for the plans, which views can make far larger than their text. */
   private static final long MAX_PLAN_BYTES = 32 << 20;
 
+  private static final long PLAN_OVERHEAD_BYTES = 8 << 10;
+
   private record Key(String routineKey, SearchPath callerPath) {}
 
   private final Catalog catalog;
@@ -36,6 +38,10 @@ final class RoutineCache {
       "ReferenceEquality") // The private catalog of a transaction has no version of its own.
   boolean belongsTo(Catalog other) {
     return catalog == other;
+  }
+
+  Catalog getCatalog() {
+    return catalog;
   }
 
   CompiledRoutine getRoutine(
@@ -61,7 +67,14 @@ final class RoutineCache {
       EmbeddedStatement statement, QueryEngine engine, EvaluationContext evaluation) {
     StatementPlan plan = plans.get(statement);
     if (plan == null || !engine.isCurrent(plan, evaluation)) {
-      planBytes.addAndGet(plan == null ? statement.getBound().planHeapBytes() : 0);
+      // Each EXECUTE adds a plan.
+      if (planBytes.addAndGet(
+              plan == null ? PLAN_OVERHEAD_BYTES + statement.getBound().planHeapBytes() : 0)
+          > 2 * MAX_PLAN_BYTES) {
+        planBytes.set(0);
+        routines.clear();
+        plans.clear();
+      }
       plan = engine.plan(statement.getBound(), catalog, true, evaluation);
       plans.put(statement, plan);
     }

@@ -16,8 +16,10 @@ import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.routine.CompiledRoutine;
 import dev.muro.exec.routine.EmbeddedStatement;
 import dev.muro.exec.routine.RoutineHost;
+import dev.muro.exec.routine.SchemaChangeHost;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.binder.ddl.ViewDefinition;
+import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
@@ -34,6 +36,7 @@ import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -196,6 +199,34 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
   }
 
   @Override
+  public Catalog getCatalog() {
+    Catalog latest = isVolatile ? findOwnCatalog() : null;
+    if (latest != null && !cache.belongsTo(latest)) {
+      cache = engine.getRoutineCache(latest);
+    }
+    return cache.getCatalog();
+  }
+
+  @Override
+  public long changeSchema(
+      BiFunction<Catalog, EvaluationContext, BoundStatement.SchemaChange> binder,
+      @Nullable Object[] values) {
+    SchemaChangeHost host = evaluation.findAttachment(SchemaChangeHost.class);
+    SessionAccess session = evaluation.findAttachment(SessionAccess.class);
+    if (host == null || (session != null && session.isReadOnly())) {
+      throw new MuroException(
+          SqlState.READ_ONLY_SQL_TRANSACTION,
+          "cannot change the schema in a read-only transaction");
+    }
+    EvaluationContext arguments = createEvaluation(values);
+    long rowCount = host.changeSchema(catalog -> binder.apply(catalog, arguments), arguments);
+    for (RoutineExecution execution = this; execution != null; execution = execution.parent) {
+      execution.caller.checkCanContinueIn(getCatalog());
+    }
+    return rowCount;
+  }
+
+  @Override
   public int getTriggerDepth() {
     return triggerDepth;
   }
@@ -338,9 +369,8 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     Runnable pathRestorer = searchPath == null ? () -> {} : searchPath.createUndoAction();
     ReplacedRowTracker tracker = ReplacedRowTracker.findActive(evaluation);
     Runnable trackerRestorer = tracker == null ? () -> {} : tracker.createUndoAction();
-    DeferredConstraints.Owner owner = evaluation.findAttachment(DeferredConstraints.Owner.class);
-    Runnable constraintRestorer =
-        owner == null ? () -> {} : owner.getDeferredConstraints().createUndoAction();
+    SchemaChangeHost host = evaluation.findAttachment(SchemaChangeHost.class);
+    Runnable schemaRestorer = host == null ? () -> {} : host.createUndoAction();
     KvSavepoint savepoint =
         source instanceof KvTransaction transaction ? transaction.createSavepoint() : null;
     try {
@@ -365,7 +395,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
         savepoint.undoWrites();
       }
       trackerRestorer.run();
-      constraintRestorer.run();
+      schemaRestorer.run();
       settingsRestorer.run();
       pathRestorer.run();
       return error instanceof ConstraintViolationException violation

@@ -5,7 +5,9 @@ import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.modify.RowModifier;
 import dev.muro.exec.modify.WriteProgram;
@@ -237,6 +239,25 @@ public final class StatementPlan {
                     own.id() == table.id()
                         || hasForeignKey(own, table)
                         || hasForeignKey(table, own));
+  }
+
+  /**
+   * Fails with 55006 unless a running execution stays correct after a routine has made {@code
+   * changed}.
+   */
+  void checkCanContinueIn(Catalog changed) {
+    // A write also depends on the tables that reference its own or are stored with it.
+    boolean writes = !listModifiers().isEmpty();
+    for (TableDescriptor table : catalog.tables().values()) {
+      if ((writes || readColumns.containsKey(table.id()))
+          && (!table.equals(changed.tables().get(table.id()))
+              || (writes
+                  && !catalog.listForeignKeysTo(table).equals(changed.listForeignKeysTo(table))))) {
+        throw new MuroException(
+            SqlState.OBJECT_IN_USE,
+            "cannot change table \"" + table.name() + "\" during a statement that depends on it");
+      }
+    }
   }
 
   boolean mayReadKeysOf(TableDescriptor table) {

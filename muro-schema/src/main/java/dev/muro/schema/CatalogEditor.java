@@ -47,6 +47,7 @@ record CatalogEditor(
           ifNotExists && reportIfExisting(definition.name())
               ? catalog
               : applyEdits(catalog.createTable(definition, tableSizes), sequenceEdits);
+      case BoundStatement.CreateTableAs create -> editCatalog(create.creation());
       case BoundStatement.ObjectChange objectChange -> applyEdits(catalog, objectChange.edits());
       case BoundStatement.CreateIndex(IndexDefinition definition, boolean ifNotExists) -> {
         // An index that is being built may still fail, and so does not count as existing.
@@ -107,6 +108,11 @@ record CatalogEditor(
         yield result;
       }
       case BoundStatement.Maintenance _ -> catalog;
+      case BoundStatement.EditAndRewrite rewrite -> rewrite.edit().applyTo(catalog, notices);
+      case BoundStatement.AlterTypes alter ->
+          applyEdits(alter.change().applyTo(catalog), alter.sequenceEdits());
+      case BoundStatement.AlterInSteps _ ->
+          throw new IllegalArgumentException("change must be applied step by step");
     };
   }
 

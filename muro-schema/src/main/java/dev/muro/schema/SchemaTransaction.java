@@ -11,6 +11,7 @@ import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TypeChange;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.catalog.access.Authorizer;
@@ -38,9 +39,11 @@ import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
 import dev.muro.table.rewrite.RowChecksums;
+import dev.muro.table.rewrite.RowConversion;
 import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.CurrentRole;
+import dev.muro.types.EvaluationContext;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +135,18 @@ public final class SchemaTransaction {
   }
 
   private void editSchema(BoundStatement.SchemaChange change, StatementContext context) {
+    if (change instanceof BoundStatement.AlterInSteps(var steps)) {
+      steps.forEach(step -> editSchema(step.apply(current.catalog()), context));
+      return;
+    }
+    if (change instanceof BoundStatement.AlterTypes(TypeChange types, var _)) {
+      for (var layout = types.findPreparation(current.catalog());
+          layout.isPresent();
+          layout = types.findPreparation(current.catalog())) {
+        rewriteTables(RewriteTarget.of(current.catalog().applyLayoutChange(layout.get())), context);
+      }
+    }
+    Catalog before = current.catalog();
     if (change
             instanceof
             BoundStatement.AlterTable(
@@ -179,6 +194,13 @@ public final class SchemaTransaction {
           SchemaObjects.removeOrphans(
               ObjectIdentifiers.assignNewOids(
                   current.catalog(), target.catalog(), rewrites.getMonotonicNanos())));
+    }
+    if (change instanceof BoundStatement.AlterTypes(TypeChange types, var _)
+        && !types.conversions().isEmpty()) {
+      EvaluationContext evaluation =
+          PostgresCatalog.attachCatalog(context.getEvaluationContext(), current.catalog())
+              .withCancellation(context.getCancellation()::throwIfCancelled);
+      new RowConversion(types, before, current.catalog(), transaction, evaluation).convertRows();
     }
   }
 

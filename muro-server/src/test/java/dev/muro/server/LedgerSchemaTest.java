@@ -52,7 +52,8 @@ class LedgerSchemaTest extends ClusterTestBase {
   }
 
   static Stream<String> streamScriptNames() {
-    return Stream.of(System.getProperty("muro.scripts", "actions,triggers,rows").split(","));
+    return Stream.of(
+        System.getProperty("muro.scripts", "actions,triggers,rows,migrations,indexes").split(","));
   }
 
   /** A script drops what it creates. */
@@ -83,5 +84,21 @@ class LedgerSchemaTest extends ClusterTestBase {
         }
       }
     }
+  }
+
+  @Test
+  void seeksInvertedIndexes() throws SQLException {
+    executeSql(
+        "CREATE EXTENSION pg_trgm",
+        "CREATE TABLE memos AS SELECT md5(i::text) title, jsonb_build_object('n', i) body, ARRAY[i] tags FROM generate_series(1, 1000) i",
+        "CREATE INDEX terms ON memos USING gin (title gin_trgm_ops, body, tags)",
+        "ANALYZE memos");
+    for (String condition :
+        List.of("title ILIKE '%C4CA4%'", "body @> '{\"n\": 1}'", "tags @> '{1}'")) {
+      assertThat(executeSql("EXPLAIN SELECT tags FROM memos WHERE " + condition))
+          .anyMatch(line -> line.contains("using terms key"));
+      assertThat(executeSql("SELECT tags FROM memos WHERE " + condition)).containsExactly("{1}");
+    }
+    executeSql("DROP TABLE memos", "DROP EXTENSION pg_trgm");
   }
 }

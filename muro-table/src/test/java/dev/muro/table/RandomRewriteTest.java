@@ -402,7 +402,12 @@ class RandomRewriteTest {
     Expression predicate = new Expression.IsNull(new Expression.ColumnReference(3, SqlType.INT8));
     return catalog.createIndex(
         new IndexDefinition(
-            null, table, List.of(new IndexDefinition.Column(column, false)), false, predicate));
+            null,
+            table,
+            List.of(new IndexDefinition.Column(column, false)),
+            false,
+            predicate,
+            null));
   }
 
   private static Catalog addIndex(

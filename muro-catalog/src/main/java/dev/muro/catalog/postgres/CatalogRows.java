@@ -164,7 +164,9 @@ final class CatalogRows {
           check.name(),
           "c",
           check.listColumns(),
-          "CHECK (" + Definitions.formatExpression(table, check.condition()) + ")",
+          "CHECK ("
+              + Definitions.formatExpression(table, check.condition())
+              + (check.isNotValid() ? ") NOT VALID" : ")"),
           0,
           null);
     }

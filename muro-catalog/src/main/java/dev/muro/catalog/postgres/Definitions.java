@@ -2,6 +2,7 @@ package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.IndexOptions;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.TableDescriptor;
@@ -20,7 +21,7 @@ import java.util.stream.Collectors;
  * Formats the definitions of objects as PostgreSQL's {@code pg_get_*} functions do. Expressions are
  * equivalent, but may be spelled differently.
  */
-final class Definitions {
+public final class Definitions {
   private Definitions() {}
 
   /** Returns the keys of {@code index} that the user declared. */
@@ -43,17 +44,29 @@ final class Definitions {
 
   static String formatIndex(TableDescriptor table, IndexDescriptor index) {
     List<Expression> keys = index.listKeys(table);
-    return "CREATE %sINDEX %s ON public.%s USING btree (%s)%s"
+    IndexOptions options = index.options();
+    List<Integer> declared = listDeclaredKeys(table, index);
+    List<String> items = new ArrayList<>();
+    for (Expression key :
+        index.isInverted()
+            ? Expressions.getChildren(keys.getFirst())
+            : declared.stream().map(column -> keys.get(index.columns().indexOf(column))).toList()) {
+      String clause =
+          options != null
+              ? options.keyClauses().get(items.size())
+              : isDescending(index, declared.get(items.size())) ? " DESC" : "";
+      items.add(formatExpression(table, key) + clause);
+    }
+    return "CREATE %sINDEX %s ON public.%s USING %s (%s)%s%s"
         .formatted(
             index.unique() ? "UNIQUE " : "",
             Identifiers.quoteIfNeeded(index.name()),
             Identifiers.quoteIfNeeded(table.name()),
-            listDeclaredKeys(table, index).stream()
-                .map(
-                    column ->
-                        formatExpression(table, keys.get(index.columns().indexOf(column)))
-                            + (isDescending(index, column) ? " DESC" : ""))
-                .collect(Collectors.joining(", ")),
+            options == null ? "btree" : options.method(),
+            String.join(", ", items),
+            options == null || options.includedColumns().isEmpty()
+                ? ""
+                : " INCLUDE " + formatColumns(table, options.includedColumns()),
             index.predicate() == null
                 ? ""
                 : " WHERE " + formatExpression(table, index.predicate()));
@@ -62,9 +75,8 @@ final class Definitions {
   static String formatRules(TableDescriptor table, ForeignKeyRules rules) {
     return formatAction("UPDATE", rules.onUpdate())
         + formatAction("DELETE", rules.onDelete())
-        + (rules.deleteColumns().isEmpty()
-            ? ""
-            : " " + formatColumns(table, rules.deleteColumns()));
+        + (rules.deleteColumns().isEmpty() ? "" : " " + formatColumns(table, rules.deleteColumns()))
+        + (rules.isNotValid() ? " NOT VALID" : "");
   }
 
   private static String formatAction(String event, ReferentialAction action) {
@@ -79,7 +91,7 @@ final class Definitions {
         .collect(Collectors.joining(", ", "(", ")"));
   }
 
-  static String formatExpression(TableDescriptor table, Expression expression) {
+  public static String formatExpression(TableDescriptor table, Expression expression) {
     return formatExpression(
         expression, column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()));
   }

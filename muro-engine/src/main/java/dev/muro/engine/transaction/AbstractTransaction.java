@@ -107,6 +107,16 @@ public abstract sealed class AbstractTransaction
   }
 
   @Override
+  public int getReplayActionCount() {
+    return replayActions.getActionCount();
+  }
+
+  @Override
+  public void runReplayActions(int firstIndex) {
+    replayActions.runActions(firstIndex);
+  }
+
+  @Override
   public boolean abandonStatement() {
     return !isRolledBack;
   }

@@ -1,12 +1,17 @@
 package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.planner.StatementPlan;
+import dev.muro.schema.SchemaTransaction;
+import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
+import java.util.OptionalLong;
+import java.util.function.Function;
 
 /** Runs further statements on behalf of a client's statement, whose {@code context} they share. */
 record NestedAccess(
@@ -36,6 +41,50 @@ record NestedAccess(
                 context.getCancellation()::throwIfCancelled)) {
       cursor.skipRemainingRows();
       return cursor.getAffectedRowCount();
+    }
+  }
+
+  /**
+   * Locks the catalog, and applies the change that {@code binder} returns for it.
+   *
+   * @return the row count, if the change has run a query
+   */
+  OptionalLong applyChange(Function<StoredCatalog, BoundStatement.SchemaChange> binder) {
+    SchemaTransaction changes = owner.catalog.lockCatalog(transaction);
+    Catalog before = changes.getSchema().catalog();
+    BoundStatement.SchemaChange change = binder.apply(changes.getSchema());
+    TransactionTriggers triggers = owner.getTriggers();
+    if (change instanceof BoundStatement.Truncate truncate) {
+      triggers.truncateTables(truncate, changes, () -> changes.applyChange(change, context));
+    } else {
+      changes.applyChange(change, context);
+    }
+    Catalog after = changes.getSchema().catalog();
+    triggers.checkNoPendingChecks(before, after);
+    if (change instanceof BoundStatement.CreateTableAs create
+        && create.query() != null
+        && after.tables().size() > before.tables().size()) {
+      create.query().dependencies().getRequirements().checkRole(owner.createEvaluation(context));
+      return OptionalLong.of(
+          executeStatement(
+              create.createInsertion(after.getTable(create.creation().definition().name())),
+              after));
+    }
+    return OptionalLong.empty();
+  }
+
+  /** As {@link SchemaChangeHost#changeSchema}. */
+  long applyRoutineChange(
+      Function<Catalog, BoundStatement.SchemaChange> binder, EvaluationContext evaluation) {
+    // A change may scan or copy rows, which an attempt with assumed writes does not have yet.
+    owner.prepareIrreversibleEffect();
+    owner.audit.recordNestedSchemaChange();
+    try {
+      return new NestedAccess(owner, transaction, new RoutineStatementContext(context, evaluation))
+          .applyChange(locked -> binder.apply(locked.catalog()))
+          .orElse(0);
+    } catch (RewriteInProgressException e) {
+      throw SchemaChangeExecutor.awaitRewrite(owner, e, null);
     }
   }
 }

@@ -14,6 +14,7 @@ import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.modify.DeferredConstraints;
 import dev.muro.exec.modify.ReplacedRowTracker;
+import dev.muro.exec.routine.SchemaChangeHost;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -32,6 +33,7 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -43,7 +45,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction that locks what it reads and buffers what it writes. */
 public final class ReadWriteTransaction extends AbstractTransaction
-    implements OwnCatalogSource, ReplacedRowTracker.Owner, DeferredConstraints.Owner {
+    implements OwnCatalogSource,
+        ReplacedRowTracker.Owner,
+        DeferredConstraints.Owner,
+        SchemaChangeHost {
   /** Later replays lock what they read, so that writers of leased rows cannot starve them. */
   private static final int MAX_LEASED_ATTEMPT_COUNT = 2;
 
@@ -80,7 +85,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
   /** Created by the first COPY. */
   private @Nullable CopyExecutor copies;
 
-  /** Created on first use. */
   private @Nullable TransactionTriggers triggers;
 
   /** That of the latest statement with access to {@link #transaction}. */
@@ -117,9 +121,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
         beginLocking(context);
       }
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
-        new SchemaChangeExecutor(this, statement, context)
-            .executeChange(change, () -> beginStatement(bound, context, ReadPolicy.LOCK));
-        return StatementResult.ofTag(change.getCommandTag());
+        return StatementResult.ofTag(
+            new SchemaChangeExecutor(this, statement, context)
+                .executeChange(change, () -> beginStatement(bound, context, ReadPolicy.LOCK)));
       }
       if (statement.getAction() instanceof BoundStatement.Call call) {
         return services.procedures().callProcedure(call, context, options.singleStatement());
@@ -363,6 +367,17 @@ public final class ReadWriteTransaction extends AbstractTransaction
     return getTriggers().getDeferredConstraints();
   }
 
+  @Override
+  public long changeSchema(
+      Function<Catalog, BoundStatement.SchemaChange> binder, EvaluationContext evaluation) {
+    return resumeStatement().applyRoutineChange(binder, evaluation);
+  }
+
+  @Override
+  public Runnable createUndoAction() {
+    return savepoints.createUndoAction(getDeferredConstraints());
+  }
+
   TransactionTriggers getTriggers() {
     if (triggers == null) {
       triggers = new TransactionTriggers(this);
@@ -378,16 +393,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public boolean tryConfirmReads() {
     return transaction == null || transaction.tryConfirmReads(CONFIRMATION_TIMEOUT).join();
-  }
-
-  @Override
-  public int getReplayActionCount() {
-    return replayActions.getActionCount();
-  }
-
-  @Override
-  public void runReplayActions(int firstIndex) {
-    replayActions.runActions(firstIndex);
   }
 
   @Override

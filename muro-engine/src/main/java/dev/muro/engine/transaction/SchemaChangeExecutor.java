@@ -1,22 +1,23 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.common.MuroException;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.schema.SchemaChanger;
-import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.CurrentRole;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Runs one schema statement of {@code owner}: online if it can, and else under the catalog's lock.
@@ -26,8 +27,10 @@ record SchemaChangeExecutor(
   /**
    * Runs {@code change}, the statement's action. {@code transactionSource} supplies a locking
    * transaction.
+   *
+   * @return the command tag
    */
-  void executeChange(
+  String executeChange(
       BoundStatement.SchemaChange change, Supplier<KvTransaction> transactionSource) {
     EngineServices services = owner.services;
     boolean isSingleStatement = owner.options.singleStatement();
@@ -39,14 +42,30 @@ record SchemaChangeExecutor(
           && prefersOnlineRewrite(change)) {
         services.schemaChanger().changeOnline(this::bindChange, change.getCommandTag(), context);
       } else {
-        applyInTransaction(transactionSource.get());
+        OptionalLong rowCount =
+            new NestedAccess(owner, transactionSource.get(), context).applyChange(this::bindChange);
+        if (rowCount.isPresent()) {
+          return "SELECT " + rowCount.getAsLong();
+        }
       }
+      return change.getCommandTag();
     } catch (RewriteInProgressException e) {
-      // The rewrite needs the catalog's lock to go on.
-      owner.rollback();
-      services.rewrites().awaitConflictingJob(e.getRewriteId(), isSingleStatement ? change : null);
-      throw new RetryTransactionException(e.getMessage());
+      throw awaitRewrite(owner, e, isSingleStatement ? change : null);
     }
+  }
+
+  /**
+   * Ends {@code owner}, waits for the rewrite of {@code conflict}, and returns the error that
+   * replays it.
+   */
+  static MuroException awaitRewrite(
+      ReadWriteTransaction owner,
+      RewriteInProgressException conflict,
+      BoundStatement.@Nullable SchemaChange standaloneChange) {
+    // The rewrite needs the catalog's lock to go on.
+    owner.rollback();
+    owner.services.rewrites().awaitConflictingJob(conflict.getRewriteId(), standaloneChange);
+    return new RetryTransactionException(conflict.getMessage());
   }
 
   /** Returns true with the catalog unpinned, since a rewrite commits in transactions of its own. */
@@ -59,19 +78,6 @@ record SchemaChangeExecutor(
     }
     owner.catalog.unpinCatalog();
     return true;
-  }
-
-  private void applyInTransaction(KvTransaction transaction) {
-    SchemaTransaction changes = owner.catalog.lockCatalog(transaction);
-    Catalog before = changes.getSchema().catalog();
-    BoundStatement.SchemaChange change = bindChange(changes.getSchema());
-    TransactionTriggers triggers = owner.getTriggers();
-    if (change instanceof BoundStatement.Truncate truncate) {
-      triggers.truncateTables(truncate, changes, () -> changes.applyChange(change, context));
-    } else {
-      changes.applyChange(change, context);
-    }
-    triggers.checkNoPendingChecks(before, changes.getSchema().catalog());
   }
 
   private List<String> selectOwnTables(List<String> tableNames) {

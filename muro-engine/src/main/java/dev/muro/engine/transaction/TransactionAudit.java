@@ -35,6 +35,12 @@ final class TransactionAudit {
     }
   }
 
+  /** Reports the last statement, one of whose routines changes the schema. */
+  void recordNestedSchemaChange() {
+    needsOutcome = true;
+    log.recordEvent("statement", describeSession());
+  }
+
   /** Returns the settings of the last statement. */
   Map<String, String> getSettings() {
     return settings;

@@ -37,11 +37,10 @@ final class TransactionSavepoints {
   /** Creates a savepoint of {@code transaction}, which is null until a statement has begun it. */
   EngineSavepoint createSavepoint(
       @Nullable KvTransaction transaction, DeferredConstraints constraints) {
-    Runnable constraintRestorer = constraints.createUndoAction();
+    Runnable schemaRestorer = createUndoAction(constraints);
     needsInitialSavepoint |= transaction == null;
     KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
-    SchemaTransaction earlierChanges = catalog.findChanges();
-    StoredCatalog ownSchema = earlierChanges == null ? null : earlierChanges.getSchema();
+
     Runnable trackerRestorer = replacedRows.createUndoAction();
     return new EngineSavepoint() {
       @Override
@@ -49,9 +48,7 @@ final class TransactionSavepoints {
         Optional.ofNullable(own == null ? initialSavepoint : own)
             .ifPresent(KvSavepoint::undoWrites);
         trackerRestorer.run();
-        constraintRestorer.run();
-        Optional.ofNullable(catalog.findChanges())
-            .ifPresent(changes -> changes.restoreSchema(ownSchema));
+        schemaRestorer.run();
       }
 
       @Override
@@ -66,6 +63,18 @@ final class TransactionSavepoints {
           own.release();
         }
       }
+    };
+  }
+
+  /** Returns the action that restores the present schema and the state of {@code constraints}. */
+  Runnable createUndoAction(DeferredConstraints constraints) {
+    Runnable constraintRestorer = constraints.createUndoAction();
+    SchemaTransaction earlierChanges = catalog.findChanges();
+    StoredCatalog ownSchema = earlierChanges == null ? null : earlierChanges.getSchema();
+    return () -> {
+      constraintRestorer.run();
+      Optional.ofNullable(catalog.findChanges())
+          .ifPresent(changes -> changes.restoreSchema(ownSchema));
     };
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.RoutineBody;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.routine.VariableScope;
@@ -139,9 +140,12 @@ public final class CompiledRoutine {
         : new Interpreter(this, new Frame(this, arguments, host), host).runRoutine();
   }
 
+  @SuppressWarnings("ReferenceEquality") // A private catalog has no version of its own.
   EmbeddedStatement bindStatement(RoutineBody.Sql sql, Frame frame) {
     List<EmbeddedStatement> variants =
-        statements.computeIfAbsent(sql.index(), _ -> new CopyOnWriteArrayList<>());
+        frame.getCatalog() != catalog
+            ? new ArrayList<>()
+            : statements.computeIfAbsent(sql.index(), _ -> new CopyOnWriteArrayList<>());
     SearchPath path = frame.getSearchPath();
     for (EmbeddedStatement variant : variants) {
       if (variant.isValidFor(frame, path)) {
@@ -149,51 +153,88 @@ public final class CompiledRoutine {
       }
     }
     Map<Integer, List<ResultColumn>> fieldsBySlot = new HashMap<>();
-    BoundStatement bound =
-        Binder.bindInRoutine(
-            sql.statement(),
-            new NameResolver(catalog, systemViews, path),
-            slotTypes,
-            descriptor.boundBody(),
-            new VariableScope() {
-              @Override
-              public @Nullable Expression findVariable(Expr.Column name) {
-                Integer slot = sql.findSlot(name);
-                if (slot != null && isRecord(slot)) {
-                  fieldsBySlot.put(slot, frame.getFields(slot));
-                  return Composites.nameFields(
-                      new Expression.Parameter(slot, SqlType.RECORD),
-                      ResultColumn.toRowType("", frame.getFields(slot)));
-                }
-                if (slot != null) {
-                  return new Expression.Parameter(slot, slotTypes.get(slot));
-                }
-                Integer recordSlot = name.table() == null ? null : sql.slots().get(name.table());
-                if (recordSlot == null || !isRecord(recordSlot)) {
-                  return null;
-                }
-                int fieldIndex = frame.getFieldIndex(recordSlot, name.name());
-                fieldsBySlot.put(recordSlot, frame.getFields(recordSlot));
-                return PlanFunctions.getField(
-                    new Expression.Parameter(recordSlot, SqlType.RECORD),
-                    fieldIndex,
-                    frame.getFields(recordSlot).get(fieldIndex).type());
-              }
+    EmbeddedStatement statement =
+        new EmbeddedStatement(
+            checkVolatility(
+                Binder.bindInRoutine(
+                    sql.statement(),
+                    createResolver(frame.getCatalog(), frame),
+                    slotTypes,
+                    descriptor.boundBody(),
+                    createScope(sql, frame, fieldsBySlot))),
+            path,
+            fieldsBySlot,
+            sql.setsRowCount());
+    variants.add(statement);
+    return statement;
+  }
 
-              @Override
-              public RoutineBody.NameConflict getNameConflict() {
-                return sql.nameConflict();
-              }
-            });
-    if (descriptor.volatility() != Volatility.VOLATILE
-        && !(bound.action() instanceof BoundStatement.Query query && !query.locksRows())) {
+  /** Binds a statement of EXECUTE, which sees no variable. */
+  EmbeddedStatement bindDynamicStatement(
+      Statement statement, List<SqlType> parameterTypes, Frame frame) {
+    BoundStatement bound =
+        Binder.bind(statement, createResolver(frame.getCatalog(), frame), parameterTypes, false);
+    if (bound.parameterTypes().size() > parameterTypes.size()) {
+      throw new MuroException(
+          SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + bound.parameterTypes().size());
+    }
+    return new EmbeddedStatement(checkVolatility(bound), frame.getSearchPath(), Map.of(), false);
+  }
+
+  NameResolver createResolver(Catalog current, Frame frame) {
+    return new NameResolver(current, systemViews, frame.getSearchPath());
+  }
+
+  /**
+   * Returns the variables of {@code sql}. It adds the fields of the records that are used to {@code
+   * fieldsBySlot}.
+   */
+  VariableScope createScope(
+      RoutineBody.Sql sql, Frame frame, Map<Integer, List<ResultColumn>> fieldsBySlot) {
+    return new VariableScope() {
+      @Override
+      public @Nullable Expression findVariable(Expr.Column name) {
+        Integer slot = sql.findSlot(name);
+        if (slot != null && isRecord(slot)) {
+          fieldsBySlot.put(slot, frame.getFields(slot));
+          return Composites.nameFields(
+              new Expression.Parameter(slot, SqlType.RECORD),
+              ResultColumn.toRowType("", frame.getFields(slot)));
+        }
+        if (slot != null) {
+          return new Expression.Parameter(slot, slotTypes.get(slot));
+        }
+        Integer recordSlot = name.table() == null ? null : sql.slots().get(name.table());
+        if (recordSlot == null || !isRecord(recordSlot)) {
+          return null;
+        }
+        int fieldIndex = frame.getFieldIndex(recordSlot, name.name());
+        fieldsBySlot.put(recordSlot, frame.getFields(recordSlot));
+        return PlanFunctions.getField(
+            new Expression.Parameter(recordSlot, SqlType.RECORD),
+            fieldIndex,
+            frame.getFields(recordSlot).get(fieldIndex).type());
+      }
+
+      @Override
+      public RoutineBody.NameConflict getNameConflict() {
+        return sql.nameConflict();
+      }
+    };
+  }
+
+  private BoundStatement checkVolatility(BoundStatement bound) {
+    if (!(bound.action() instanceof BoundStatement.Query query && !query.locksRows())) {
+      checkMayWrite();
+    }
+    return bound;
+  }
+
+  void checkMayWrite() {
+    if (!isVolatile()) {
       throw SqlErrors.createUnsupported(
           "writing or locking rows in the non-volatile function " + descriptor.name());
     }
-    EmbeddedStatement statement =
-        new EmbeddedStatement(bound, path, fieldsBySlot, sql.setsRowCount());
-    variants.add(statement);
-    return statement;
   }
 
   boolean isRecord(int slot) {

@@ -2,6 +2,7 @@ package dev.muro.exec.routine;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.operator.Rows;
@@ -47,6 +48,10 @@ final class Frame {
   /** Returns a copy of the values, as the parameters of a statement. */
   @Nullable Object[] copyValues() {
     return values.clone();
+  }
+
+  Catalog getCatalog() {
+    return host.getCatalog();
   }
 
   SearchPath getSearchPath() {

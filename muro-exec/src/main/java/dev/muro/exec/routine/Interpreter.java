@@ -1,5 +1,7 @@
 package dev.muro.exec.routine;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.common.MuroException;
@@ -242,15 +244,16 @@ final class Interpreter {
   }
 
   private @Nullable Step runRowLoop(RoutineBody.RowLoop loop) {
-    EmbeddedStatement source = routine.bindStatement(loop.source(), frame);
-    List<ResultColumn> columns = source.getBound().resultColumns();
+    StatementRunner.Invocation source = prepareStatement(loop.source());
+    List<ResultColumn> columns = source.getColumns();
     if (loop.isArray()) {
       SqlType type = columns.getFirst().type();
       if (!type.kind().isArray()) {
         throw new MuroException(
             SqlState.DATATYPE_MISMATCH, "FOREACH expression must yield an array, not type " + type);
       }
-      SqlArray array = (SqlArray) requireValue(evaluate(source), "the array of FOREACH");
+      SqlArray array =
+          (SqlArray) requireValue(evaluate(loop.source(), type), "the array of FOREACH");
       return iterateOver(
           IntStream.range(0, array.size()).iterator(),
           index ->
@@ -258,7 +261,7 @@ final class Interpreter {
           loop.label(),
           loop.steps());
     }
-    List<@Nullable Object[]> rows = host.runStatement(source, frame.copyValues(), ALL_ROWS).rows();
+    List<@Nullable Object[]> rows = source.run(ALL_ROWS).rows();
     if (rows.isEmpty()) {
       frame.assignRow(loop.targets(), new Object[columns.size()], columns);
     }
@@ -285,28 +288,46 @@ final class Interpreter {
     frame.assignValue(target, result, statement.getBound().resultColumns().getFirst().type());
   }
 
+  private StatementRunner.Invocation prepareStatement(Sql sql) {
+    StatementRunner runner = new StatementRunner(routine, frame, host);
+    if (!sql.isDynamic()) {
+      return runner.prepareStatement(sql);
+    }
+    EmbeddedStatement arguments = routine.bindStatement(sql, frame);
+    return runner.prepareDynamicStatement(
+        (SqlArray) requireNonNull(evaluate(arguments)),
+        arguments.getBound().resultColumns().getFirst().type());
+  }
+
   private void executeStatement(RoutineBody.Execute execute) {
-    EmbeddedStatement statement = routine.bindStatement(execute.sql(), frame);
-    BoundStatement bound = statement.getBound();
+    StatementRunner.Invocation statement = prepareStatement(execute.sql());
+    BoundStatement.Action action =
+        statement.bound() == null ? null : statement.bound().getMainAction();
+    boolean isDynamic = execute.sql().isDynamic();
     boolean hasTargets = !execute.targets().isEmpty();
-    if (bound.action() instanceof BoundStatement.RoutineCall) {
-      if (bound.returnsRows()) {
+    if (action instanceof BoundStatement.RoutineCall) {
+      if (statement.returnsRows()) {
         throw SqlErrors.createUnsupported(
             "CALL of a procedure with output parameters from a routine");
       }
-      host.runStatement(statement, frame.copyValues(), ALL_ROWS);
+      var _ = statement.run(ALL_ROWS);
       return;
     }
-    if (!execute.discardsRows() && bound.returnsRows() != hasTargets) {
+    if (!execute.discardsRows()
+        && statement.returnsRows() != hasTargets
+        && (hasTargets || !isDynamic)) {
       throw SqlErrors.createSyntaxError(
           hasTargets
               ? "INTO used with a command that cannot return data"
               : "query has no destination for result data");
     }
     boolean needsSingleRow =
-        execute.strict() || bound.getMainAction() instanceof BoundStatement.Modification;
+        execute.strict() || (!isDynamic && action instanceof BoundStatement.Modification);
     List<@Nullable Object[]> rows =
-        runAndCountRows(statement, !hasTargets ? ALL_ROWS : needsSingleRow ? 2 : 1);
+        runAndCountRows(
+            statement,
+            !hasTargets || isDynamic ? ALL_ROWS : needsSingleRow ? 2 : 1,
+            !isDynamic && action != null);
     if (execute.strict() && rows.isEmpty()) {
       throw new MuroException(SqlState.NO_DATA_FOUND, "query returned no rows");
     }
@@ -316,15 +337,18 @@ final class Interpreter {
     if (hasTargets) {
       frame.assignRow(
           execute.targets(),
-          rows.isEmpty() ? new Object[bound.resultColumns().size()] : rows.getFirst(),
-          bound.resultColumns());
+          rows.isEmpty() ? new Object[statement.getColumns().size()] : rows.getFirst(),
+          statement.getColumns());
     }
   }
 
-  private List<@Nullable Object[]> runAndCountRows(EmbeddedStatement statement, int maxRowCount) {
-    RoutineHost.Result result = host.runStatement(statement, frame.copyValues(), maxRowCount);
+  private List<@Nullable Object[]> runAndCountRows(
+      StatementRunner.Invocation statement, int maxRowCount, boolean setsFound) {
+    RoutineHost.Result result = statement.run(maxRowCount);
     lastRowCount = result.rowCount();
-    frame.setValue(routine.body.foundSlot(), lastRowCount > 0);
+    if (setsFound) {
+      frame.setValue(routine.body.foundSlot(), lastRowCount > 0);
+    }
     return result.rows();
   }
 
@@ -350,10 +374,22 @@ final class Interpreter {
   }
 
   private void emitRows(Sql query) {
-    EmbeddedStatement statement = routine.bindStatement(query, frame);
-    List<ResultColumn> columns = statement.getBound().resultColumns();
+    StatementRunner.Invocation statement = prepareStatement(query);
+    List<ResultColumn> columns = statement.getColumns();
+    int maxRowCount = routine.descriptor.returnsSet() ? ALL_ROWS : 1;
+    if (routine.descriptor.resultColumns().size() > 1
+        && columns.size() == 1
+        && columns.getFirst().type().kind() == TypeKind.COMPOSITE) {
+      SqlType type = columns.getFirst().type();
+      var _ = matchResultTypes(ResultColumn.listFields(type));
+      runAndCountRows(statement, maxRowCount, true)
+          .forEach(
+              row ->
+                  addValue(frame.convertValue(row[0], type, routine.descriptor.getResultType())));
+      return;
+    }
     List<SqlType> types = matchResultTypes(columns);
-    runAndCountRows(statement, routine.descriptor.returnsSet() ? ALL_ROWS : 1)
+    runAndCountRows(statement, maxRowCount, true)
         .forEach(row -> addResult(frame.convertRow(row, columns, types)));
   }
 

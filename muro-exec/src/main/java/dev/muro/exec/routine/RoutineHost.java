@@ -1,10 +1,13 @@
 package dev.muro.exec.routine;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.exec.operator.memory.MemoryAccount;
+import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -34,4 +37,15 @@ public interface RoutineHost {
   void checkCancellation();
 
   MemoryAccount getMemory();
+
+  /**
+   * Returns the catalog of the running routine's next statement, with the transaction's schema
+   * changes.
+   */
+  Catalog getCatalog();
+
+  /** As {@link SchemaChangeHost#changeSchema}, with the parameters {@code values}. */
+  long changeSchema(
+      BiFunction<Catalog, EvaluationContext, BoundStatement.SchemaChange> binder,
+      @Nullable Object[] values);
 }

@@ -219,7 +219,7 @@ final class PortalExecutor {
     }
     String commandTag = result.getCommandTag();
     portal.completeExecution(commandTag);
-    if (commandTag.startsWith("SELECT")) {
+    if (commandTag.startsWith("SELECT") && columns != null) {
       return "SELECT " + rowCount;
     }
     // The tag of a statement with RETURNING also counts only the rows of this fetch.

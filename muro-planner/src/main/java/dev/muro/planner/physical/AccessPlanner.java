@@ -75,6 +75,7 @@ final class AccessPlanner {
     return table.descriptor().indexes().stream()
         .filter(index -> index.hasAllRowsOf(predicates))
         .map(index -> matchIndex(table, index, conjuncts, outerVariables))
+        .filter(match -> !match.index().isInverted() || !match.keys().isEmpty())
         .toList();
   }
 

@@ -9,6 +9,7 @@ import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Comparison;
 import dev.muro.types.expr.Expression.InList;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.IndexTerms;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
@@ -53,6 +54,20 @@ record ColumnCondition(
     }
     List<Expression> keys =
         index.listKeys(table.descriptor()).stream().map(table::toVariables).toList();
+    if (index.isInverted()) {
+      // The seek enforces only the term's presence, so the conjunct stays in the filter.
+      Expression term = IndexTerms.findRequiredTerm(keys.getFirst(), conjunct);
+      return term == null
+          ? null
+          : new ColumnCondition(
+              new Expression.And(
+                  List.of(
+                      PlanFunctions.compareWithAny(
+                          term, ComparisonOperator.EQUAL, keys.getFirst()))),
+              index.columns().getFirst(),
+              ComparisonOperator.EQUAL,
+              List.of(term));
+    }
     return match(
         conjunct,
         operand -> keys.contains(operand) ? index.columns().get(keys.indexOf(operand)) : -1,

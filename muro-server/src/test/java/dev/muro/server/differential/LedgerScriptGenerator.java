@@ -141,7 +141,21 @@ public final class LedgerScriptGenerator {
 
   private String generateSchemaChange() {
     String alter = "ALTER TABLE " + pickTable();
-    return switch (random.nextInt(4)) {
+    return switch (random.nextInt(7)) {
+      case 4 ->
+          alter
+              + " ALTER "
+              + pickOne(
+                  "id TYPE bigint",
+                  "id TYPE int",
+                  "parent TYPE int USING parent + 0",
+                  "amount TYPE numeric",
+                  "amount TYPE int USING amount + 2");
+      case 5 ->
+          "DO $$ BEGIN CREATE INDEX ON %s USING gin ((ARRAY[parent, amount])); %s; EXCEPTION WHEN OTHERS THEN NULL; END $$"
+              .formatted(pickTable(), generateWrite());
+      case 6 ->
+          "DO $$ BEGIN EXECUTE '%s ADD CHECK (amount <> 15) NOT VALID'; END $$".formatted(alter);
       case 0 -> alter + pickOne(" ENABLE", " DISABLE") + " TRIGGER USER";
       case 1 -> alter + pickOne(" ADD IF NOT EXISTS note text DEFAULT 'n'", " DROP IF EXISTS note");
       default -> generateTrigger();
@@ -180,7 +194,11 @@ public final class LedgerScriptGenerator {
   private String generateWrite() {
     String table = pickTable();
     String condition =
-        pickOne("id = " + pickKey(), "parent = " + pickKey(), "id % 3 = " + random.nextInt(3));
+        pickOne(
+            "id = " + pickKey(),
+            "parent = " + pickKey(),
+            "id % 3 = " + random.nextInt(3),
+            "ARRAY[parent, amount] @> '{" + pickKey() + "}'");
     String insertion =
         "INSERT INTO %s (id, parent, amount) VALUES (%d, %d, %s)"
             .formatted(

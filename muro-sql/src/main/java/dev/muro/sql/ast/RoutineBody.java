@@ -26,13 +26,16 @@ public record RoutineBody(List<Variable> variables, int foundSlot, List<Step> st
    *
    * @param index unique within the body
    * @param slots the visible variables, by name and by {@code label.name}
+   * @param isDynamic whether it is an EXECUTE, whose {@code statement} selects the text and then
+   *     the values of USING
    */
   public record Sql(
       int index,
       Statement statement,
       Map<String, Integer> slots,
       NameConflict nameConflict,
-      boolean hasSubquery) {
+      boolean hasSubquery,
+      boolean isDynamic) {
     /** Returns the slot of the variable {@code name}, or null. */
     public @Nullable Integer findSlot(Expr.Column name) {
       return slots.get(name.table() == null ? name.name() : name.table() + "." + name.name());

@@ -118,6 +118,16 @@ public sealed interface Statement {
   /** SET CONSTRAINTS. Empty {@code names} stand for ALL. */
   record SetConstraints(List<QualifiedName> names, ConstraintMode mode) implements Statement {}
 
+  /** Evaluates {@code call} for its effect. A routine's SET takes this form. */
+  record Perform(Expr.Call call) implements Statement {}
+
+  /**
+   * CREATE TABLE AS. {@code table} has no columns, and {@code columnNames} rename the first of
+   * {@code query}.
+   */
+  record CreateTableAs(CreateTable table, List<String> columnNames, Query query, boolean withData)
+      implements SchemaStatement {}
+
   /** CREATE SEQUENCE. */
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
       implements SchemaStatement {}
@@ -242,12 +252,21 @@ public sealed interface Statement {
       boolean ifNotExists,
       boolean unique,
       QualifiedName table,
+      String method,
       List<IndexColumn> columns,
+      List<String> includedColumns,
       @Nullable Expr predicate)
       implements SchemaStatement {}
 
   /** One key column of CREATE INDEX. */
-  record IndexColumn(Expr value, boolean descending) {}
+  record IndexColumn(
+      Expr value, @Nullable String operatorClass, boolean descending, boolean nullsFirst) {}
+
+  /** REINDEX of an index or of a table. */
+  record Reindex(QualifiedName name, boolean isTable) implements SchemaStatement {}
+
+  /** ALTER INDEX ... RENAME TO. */
+  record RenameIndex(QualifiedName name, String newName) implements SchemaStatement {}
 
   /** DROP INDEX. */
   record DropIndex(List<QualifiedName> names, boolean ifExists, boolean cascade)

@@ -44,4 +44,13 @@ public sealed interface TableAction {
   /** ENABLE or DISABLE TRIGGER. A null {@code name} stands for ALL and USER. */
   record SetTriggerMode(@Nullable String name, TriggerDescriptor.Mode mode)
       implements TableAction {}
+
+  /** ALTER COLUMN ... TYPE. {@code value} is that of USING, or else the column. */
+  record SetType(String column, TypeName type, Expr value) implements TableAction {}
+
+  /** VALIDATE CONSTRAINT. */
+  record ValidateConstraint(String name) implements TableAction {}
+
+  /** RENAME CONSTRAINT. */
+  record RenameConstraint(String name, String newName) implements TableAction {}
 }

@@ -32,4 +32,12 @@ public sealed interface TableConstraint {
       ReferentialAction onDelete,
       List<String> deleteColumns)
       implements TableConstraint {}
+
+  /** A constraint with NOT VALID. */
+  record NotValid(TableConstraint constraint) implements TableConstraint {
+    @Override
+    public @Nullable String name() {
+      return constraint.name();
+    }
+  }
 }

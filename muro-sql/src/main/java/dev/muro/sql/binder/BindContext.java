@@ -530,7 +530,7 @@ public final class BindContext {
     return routineUsage;
   }
 
-  public void setVariables(VariableScope variables) {
+  public void setVariables(@Nullable VariableScope variables) {
     this.variables = variables;
   }
 

@@ -8,12 +8,15 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.BindException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlSyntaxException;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.access.AccessContext;
 import dev.muro.sql.binder.access.SchemaPrivileges;
 import dev.muro.sql.binder.ddl.SchemaBinder;
 import dev.muro.sql.binder.dml.DataStatementBinder;
 import dev.muro.sql.binder.dml.ModificationBinder;
+import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.expression.TimeLiterals;
 import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.binder.routine.VariableScope;
@@ -137,7 +140,24 @@ public final class Binder {
    */
   public static BoundStatement.SchemaChange bindSchemaChange(
       Statement.SchemaStatement statement, NameResolver resolver, EvaluationContext session) {
-    BoundStatement.SchemaChange change = bindChange(statement, resolver, List.of(), session);
+    return bindSchemaChange(statement, resolver, List.of(), null, session);
+  }
+
+  /** As above, inside a routine. Only a query sees {@code parameterTypes} and {@code variables}. */
+  public static BoundStatement.SchemaChange bindSchemaChange(
+      Statement.SchemaStatement statement,
+      NameResolver resolver,
+      List<SqlType> parameterTypes,
+      @Nullable VariableScope variables,
+      EvaluationContext session) {
+    boolean hasQuery = statement instanceof Statement.CreateTableAs;
+    BoundStatement.SchemaChange change =
+        bindChange(
+            statement,
+            resolver,
+            hasQuery ? parameterTypes : List.of(),
+            hasQuery ? variables : null,
+            session);
     BindContext context = new BindContext(resolver, List.of(), new TimeLiterals(session));
     new SchemaPrivileges(new AccessContext(context, session)).checkStatement(statement, change);
     return change;
@@ -147,9 +167,23 @@ public final class Binder {
       Statement.SchemaStatement statement,
       NameResolver resolver,
       List<SqlType> declaredTypes,
+      @Nullable VariableScope variables,
       EvaluationContext session) {
-    return new SchemaBinder(new BindContext(resolver, declaredTypes, new TimeLiterals(session)))
-        .bindChange(statement);
+    BindContext context = new BindContext(resolver, declaredTypes, new TimeLiterals(session));
+    context.setVariables(variables);
+    return new SchemaBinder(context).bindChange(statement);
+  }
+
+  /** Binds the query of CREATE TABLE AS, with the names and parameters of {@code outer}. */
+  public static BoundStatement bindTableQuery(Query query, BindContext outer) {
+    BindContext context = new BindContext(outer.getNames(), outer.getParameterTypes(), null);
+    context.setVariables(outer.getVariables());
+    BoundStatement bound = bindStatement(new Statement.Select(query), context);
+    if (!(bound.action() instanceof BoundStatement.Query)
+        || !context.getParameterTypes().equals(outer.getParameterTypes())) {
+      throw SqlErrors.createUnsupported("CREATE TABLE AS with parameters or a data-modifying WITH");
+    }
+    return addEffects(bound, outer.getParameterTypes(), context);
   }
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {
@@ -174,7 +208,11 @@ public final class Binder {
       case Statement.SchemaStatement change ->
           new BoundStatement(
               bindChange(
-                  change, context.getNames(), context.getParameterTypes(), EvaluationContext.EMPTY),
+                  change,
+                  context.getNames(),
+                  context.getParameterTypes(),
+                  null,
+                  EvaluationContext.EMPTY),
               context.getParameterTypes(),
               List.of());
       case Statement.Call call -> new RoutineCallBinder(context).bindCallStatement(call);
@@ -183,6 +221,10 @@ public final class Binder {
           new UtilityBinder(context).bindArguments(arguments);
       case Statement.LockTables lock -> new UtilityBinder(context).bindLock(lock);
       case Statement.SetConstraints set -> new RoutineCallBinder(context).bindSetConstraints(set);
+      case Statement.Perform(Expr.Call call) ->
+          new RoutineCallBinder(context)
+              .createCallSequence(
+                  "SET", List.of(new ExpressionBinder(context, Scope.EMPTY, "SET").bind(call)));
       case Statement.Do block -> new RoutineCallBinder(context).bindBlock(block);
       case Statement.SessionStatement _ ->
           throw new IllegalArgumentException("statement needs no binding: " + statement);

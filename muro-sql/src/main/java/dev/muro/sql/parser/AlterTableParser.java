@@ -3,10 +3,12 @@ package dev.muro.sql.parser;
 import dev.muro.common.MuroException;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
+import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
+import dev.muro.sql.ast.TypeName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -38,19 +40,23 @@ record AlterTableParser(
     if (tokens.accept("to")) {
       return new TableAction.RenameTable(tokens.parseIdentifier());
     }
-    if (tokens.isAt("constraint")) {
-      throw SqlErrors.createUnsupported("ALTER TABLE RENAME CONSTRAINT");
-    }
+    boolean isConstraint = tokens.accept("constraint");
     tokens.accept("column");
     String name = tokens.parseIdentifier();
     tokens.expect("to");
-    return new TableAction.RenameColumn(name, tokens.parseIdentifier());
+    String newName = tokens.parseIdentifier();
+    return isConstraint
+        ? new TableAction.RenameConstraint(name, newName)
+        : new TableAction.RenameColumn(name, newName);
   }
 
   private TableAction parseAction() {
     TableAction triggerChange = new TriggerParser(tokens, expressions).parseModeChange();
     if (triggerChange != null) {
       return triggerChange;
+    }
+    if (tokens.accept("validate", "constraint")) {
+      return new TableAction.ValidateConstraint(tokens.parseIdentifier());
     }
     if (tokens.accept("add")) {
       return parseAddition();
@@ -70,6 +76,14 @@ record AlterTableParser(
     }
     tokens.accept("column");
     String column = tokens.parseIdentifier();
+    if (tokens.accept("type") || tokens.accept("set", "data", "type")) {
+      TypeName type = TypeParser.parseType(tokens);
+      tokens.rejectUnsupported("collate");
+      return new TableAction.SetType(
+          column,
+          type,
+          tokens.accept("using") ? expressions.parseExpression() : new Expr.Column(null, column));
+    }
     if (tokens.accept("set", "default")) {
       return new TableAction.SetDefault(column, expressions.parseExpression());
     }
@@ -108,7 +122,7 @@ record AlterTableParser(
     tokens.rejectUnsupported("unique", "using");
     tokens.rejectUnsupported("primary", "key", "using");
     TableConstraint constraint = definitions.parseConstraint(name, null);
-    tokens.rejectUnsupported("not", "valid");
+
     return new TableAction.AddConstraint(constraint);
   }
 

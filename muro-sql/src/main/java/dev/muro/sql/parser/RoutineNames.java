@@ -137,25 +137,37 @@ final class RoutineNames {
   }
 
   Sql toStatement(List<Token> selected) {
+    if (!selected.isEmpty() && selected.getFirst().is("execute")) {
+      return toDynamicStatement(tokens.createSubstream(selected));
+    }
     TokenStream substream = tokens.createSubstream(selected);
     Statement statement = new SqlParser(substream).parseStatement();
     if (!substream.isAtStatementEnd()) {
       throw substream.createSyntaxError();
     }
-    return switch (statement) {
-      case Statement.Select _,
-          Statement.Insert _,
-          Statement.Update _,
-          Statement.Delete _,
-          Statement.LockTables _,
-          Statement.SetConstraints _,
-          Statement.Call _ ->
-          createSql(statement, hasSubquery(selected));
-      default ->
-          throw SqlErrors.createUnsupported(
-              selected.getFirst().text().toUpperCase(Locale.ROOT)
-                  + " in a function, procedure or DO block");
-    };
+    return createSql(
+        RoutineParser.adaptStatement(
+            statement, selected.getFirst().text().toUpperCase(Locale.ROOT)),
+        hasSubquery(selected));
+  }
+
+  private Sql toDynamicStatement(TokenStream substream) {
+    ExpressionParser expressions = new QueryParser(substream).getExpressionParser();
+    substream.expect("execute");
+    List<Expr> values = new ArrayList<>(List.of(expressions.parseExpression()));
+    if (substream.accept("using")) {
+      values.addAll(substream.parseList(expressions::parseExpression));
+    }
+    if (!substream.isAtStatementEnd()) {
+      throw substream.createSyntaxError();
+    }
+    return new Sql(
+        statementCount++,
+        createExpression(new Expr.Row(values)).statement(),
+        visibleSlots,
+        nameConflict,
+        false,
+        true);
   }
 
   Sql createExpression(Expr expression) {
@@ -196,6 +208,6 @@ final class RoutineNames {
   }
 
   private Sql createSql(Statement statement, boolean hasSubquery) {
-    return new Sql(statementCount++, statement, visibleSlots, nameConflict, hasSubquery);
+    return new Sql(statementCount++, statement, visibleSlots, nameConflict, hasSubquery, false);
   }
 }

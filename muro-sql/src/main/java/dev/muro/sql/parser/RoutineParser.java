@@ -14,6 +14,7 @@ import dev.muro.sql.ast.RoutineBody.Sql;
 import dev.muro.sql.ast.RoutineBody.Step;
 import dev.muro.sql.ast.RoutineBody.Target;
 import dev.muro.sql.ast.RoutineBody.Variable;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.parser.Token.Kind;
@@ -21,18 +22,37 @@ import dev.muro.types.SqlType;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Parses the body of a routine in SQL or PL/pgSQL, and gives each variable a slot. */
 public final class RoutineParser {
+  /** Among the words of a body that has EXECUTE. No identifier contains its first character. */
+  public static final String DYNAMIC_MARKER = "\0execute";
+
+  /** Among the words of a body that has a schema change. */
+  public static final String SCHEMA_CHANGE_MARKER = "\0schema";
+
+  private static final Set<String> SCHEMA_KEYWORDS =
+      Set.of(
+          "alter",
+          "analyze",
+          "comment",
+          "create",
+          "drop",
+          "grant",
+          "reindex",
+          "revoke",
+          "truncate");
+  private static final List<String> STATEMENT_PREDECESSORS =
+      List.of(";", "begin", "then", "else", "loop", "in", "query");
   private final RoutineDescriptor routine;
   private final TokenStream tokens;
   private final RoutineNames names;
@@ -65,11 +85,50 @@ public final class RoutineParser {
 
   /** Returns the keywords and identifiers in the body of {@code routine}. */
   public static Set<String> collectWords(RoutineDescriptor routine, Catalog catalog) {
-    return Lexer.tokenize(routine.body(), new LongNames(catalog, routine.truncatesByBytes()))
-        .stream()
-        .filter(token -> token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_IDENTIFIER)
-        .map(Token::text)
-        .collect(Collectors.toSet());
+    List<Token> tokens =
+        Lexer.tokenize(routine.body(), new LongNames(catalog, routine.truncatesByBytes()));
+    Set<String> words = new HashSet<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.kind() == Kind.WORD || token.kind() == Kind.QUOTED_IDENTIFIER) {
+        words.add(token.text());
+      }
+      if (token.kind() == Kind.WORD
+          && (index == 0 || STATEMENT_PREDECESSORS.stream().anyMatch(tokens.get(index - 1)::is))) {
+        // After THEN, "comment" can also be a column.
+        boolean isColumn =
+            token.is("comment") && (index + 1 == tokens.size() || !tokens.get(index + 1).is("on"));
+        if (token.is("execute") || token.is("do")) {
+          words.add(DYNAMIC_MARKER);
+        } else if (SCHEMA_KEYWORDS.contains(token.text()) && !isColumn) {
+          words.add(SCHEMA_CHANGE_MARKER);
+        }
+      }
+    }
+    return words;
+  }
+
+  /**
+   * Returns the form of {@code statement} that a routine can run, or fails with 0A000 for {@code
+   * description}.
+   */
+  public static Statement adaptStatement(Statement statement, String description) {
+    return switch (statement) {
+      case Statement.SetVariable(String name, String value, boolean local) ->
+          new Statement.Perform(
+              Expr.Call.of(
+                  "set_config",
+                  new Expr.StringLiteral(name),
+                  value == null ? new Expr.NullLiteral() : new Expr.StringLiteral(value),
+                  new Expr.BooleanLiteral(local)));
+      case Statement.SessionStatement _,
+          Statement.CopyFrom _,
+          Statement.CopyTo _,
+          Statement.DeclareCursor _,
+          Statement.Explain _ ->
+          throw SqlErrors.createUnsupported(description + " in a function, procedure or DO block");
+      default -> statement;
+    };
   }
 
   private RoutineBody parseRoutine() {

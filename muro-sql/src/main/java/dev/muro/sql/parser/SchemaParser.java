@@ -6,6 +6,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.ast.TypeName;
@@ -66,7 +67,29 @@ final class SchemaParser {
         names, !tokens.accept("restrict") && tokens.accept("cascade"), restartsIdentity);
   }
 
+  Statement parseReindex() {
+    boolean isTable = tokens.accept("table");
+    if (!isTable && !tokens.accept("index")) {
+      throw SqlErrors.createUnsupported("REINDEX with options, or of more than one table,");
+    }
+    tokens.accept("concurrently");
+    return new Statement.Reindex(tokens.parseQualifiedName(), isTable);
+  }
+
+  private Statement parseAlterIndex() {
+    boolean ifExists = tokens.accept("if", "exists");
+    QualifiedName name = tokens.parseQualifiedName();
+    if (!tokens.accept("rename", "to")) {
+      throw SqlErrors.createUnsupported("ALTER INDEX other than RENAME");
+    }
+    Statement.SchemaStatement rename = new Statement.RenameIndex(name, tokens.parseIdentifier());
+    return ifExists ? new Statement.IfTableExists(name, rename) : rename;
+  }
+
   Statement parseAlter() {
+    if (tokens.accept("index")) {
+      return parseAlterIndex();
+    }
     if (!tokens.accept("table")) {
       throw SqlErrors.createUnsupported("ALTER " + tokens.parseLabel().toUpperCase(Locale.ROOT));
     }
@@ -97,8 +120,9 @@ final class SchemaParser {
   private Statement parseCreateTable() {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.parseQualifiedName();
-    if (tokens.isAt("as")) {
-      throw SqlErrors.createUnsupported("CREATE TABLE AS");
+    if (tokens.isAt("as")
+        || (tokens.isAt("(") && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
+      return parseTableQuery(new Statement.CreateTable(name, ifNotExists, List.of(), List.of()));
     }
     tokens.rejectUnsupported("partition", "of");
     List<ColumnSpecification> columns = new ArrayList<>();
@@ -123,6 +147,19 @@ final class SchemaParser {
     skipStorageHints();
     return new Statement.CreateTable(
         name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+  }
+
+  private Statement parseTableQuery(Statement.CreateTable table) {
+    List<String> columnNames = tokens.parseOptionalColumnList();
+    tokens.expect("as");
+    tokens.rejectUnsupported("execute");
+    QueryParser queries = new QueryParser(tokens);
+    Query query = queries.parseQuery(queries.parseWith());
+    return new Statement.CreateTableAs(
+        table,
+        columnNames,
+        query,
+        tokens.accept("with", "data") || !tokens.accept("with", "no", "data"));
   }
 
   /** Parses a column definition and appends its constraints to {@code constraints}. */
@@ -186,7 +223,11 @@ final class SchemaParser {
     tokens.rejectUnsupported("deferrable");
     tokens.rejectUnsupported("initially", "deferred");
     tokens.accept("initially", "immediate");
-    return constraint;
+    if (constraint instanceof TableConstraint.PrimaryKey
+        || constraint instanceof TableConstraint.Unique) {
+      tokens.rejectUnsupported("not", "valid");
+    }
+    return tokens.accept("not", "valid") ? new TableConstraint.NotValid(constraint) : constraint;
   }
 
   private List<String> parseConstraintColumns(@Nullable String column) {
@@ -244,11 +285,13 @@ final class SchemaParser {
     tokens.expect("on");
     tokens.accept("only");
     QualifiedName table = tokens.parseQualifiedName();
-    if (tokens.accept("using") && !tokens.accept("btree")) {
-      throw SqlErrors.createUnsupported("index method \"" + tokens.parseIdentifier() + "\"");
-    }
+    String method = tokens.accept("using") ? tokens.parseIdentifier() : "btree";
     List<Statement.IndexColumn> columns = tokens.parseParenthesizedList(this::parseIndexColumn);
-    tokens.rejectUnsupported("include");
+    List<String> includedColumns =
+        tokens.accept("include")
+            ? tokens.parseParenthesizedList(tokens::parseIdentifier)
+            : List.of();
+    tokens.accept("nulls", "distinct");
     tokens.rejectUnsupported("nulls", "not", "distinct");
     skipStorageHints();
     return new Statement.CreateIndex(
@@ -256,19 +299,22 @@ final class SchemaParser {
         ifNotExists,
         unique,
         table,
+        method,
         columns,
+        includedColumns,
         tokens.accept("where") ? expressions.parseExpression() : null);
   }
 
   private Statement.IndexColumn parseIndexColumn() {
     Expr value = expressions.parseOperand();
+    String operatorClass =
+        tokens.peek().isIdentifier() && !tokens.isAt("nulls")
+            ? tokens.parseQualifiedName().name()
+            : null;
     boolean descending = !tokens.accept("asc") && tokens.accept("desc");
-    tokens.accept("nulls", descending ? "first" : "last");
-    if (tokens.peek().isIdentifier() || tokens.isAt("collate")) {
-      throw SqlErrors.createUnsupported(
-          "index column with a collation, operator class or NULLS order");
-    }
-    return new Statement.IndexColumn(value, descending);
+    boolean nullsFirst =
+        tokens.accept("nulls", "first") || (!tokens.accept("nulls", "last") && descending);
+    return new Statement.IndexColumn(value, operatorClass, descending, nullsFirst);
   }
 
   /** Skips {@code WITH (fillfactor = 100, ...)}, which has no meaning for Muro's storage. */

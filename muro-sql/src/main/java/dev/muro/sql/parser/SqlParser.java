@@ -54,6 +54,13 @@ public final class SqlParser {
     return new SqlParser(new TokenStream(sql, new LongNames(Catalog.EMPTY))).parseStatements();
   }
 
+  /** Parses the expression that {@code sql} begins with. */
+  public static Expr parseExpression(String sql) {
+    return new QueryParser(new TokenStream(sql, new LongNames(Catalog.EMPTY)))
+        .getExpressionParser()
+        .parseExpression();
+  }
+
   private List<SourceStatement> parseStatements() {
     List<SourceStatement> statements = new ArrayList<>();
     while (tokens.peek().kind() != Kind.END) {
@@ -93,6 +100,7 @@ public final class SqlParser {
       case "drop" -> new SchemaParser(tokens, queries.getExpressionParser()).parseDrop();
       case "alter" -> new SchemaParser(tokens, queries.getExpressionParser()).parseAlter();
       case "truncate" -> new SchemaParser(tokens, queries.getExpressionParser()).parseTruncate();
+      case "reindex" -> new SchemaParser(tokens, queries.getExpressionParser()).parseReindex();
       case "vacuum" -> new UtilityParser(tokens).parseMaintenance("VACUUM");
       case "analyze", "analyse" -> new UtilityParser(tokens).parseMaintenance("ANALYZE");
       case "copy" -> new UtilityParser(tokens).parseCopy(this::parseExplainable);

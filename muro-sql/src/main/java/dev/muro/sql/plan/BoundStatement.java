@@ -1,6 +1,9 @@
 package dev.muro.sql.plan;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
@@ -9,6 +12,7 @@ import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor.Event;
 import dev.muro.catalog.TriggeredActions;
+import dev.muro.catalog.TypeChange;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.SqlState;
@@ -16,8 +20,10 @@ import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -70,8 +76,10 @@ public record BoundStatement(
     default String getCommandTag() {
       return switch (this) {
         case CreateTable _ -> "CREATE TABLE";
+        case CreateTableAs _ -> "CREATE TABLE AS";
         case CreateIndex _ -> "CREATE INDEX";
-        case AlterTable _, SetLayout _ -> "ALTER TABLE";
+        case AlterTable _, SetLayout _, AlterTypes _, AlterInSteps _ -> "ALTER TABLE";
+        case EditAndRewrite change -> change.commandTag();
         case Truncate _ -> "TRUNCATE TABLE";
         case DropTable _ -> "DROP TABLE";
         case CreateView _ -> "CREATE VIEW";
@@ -267,6 +275,33 @@ public record BoundStatement(
       TableDefinition definition, boolean ifNotExists, List<CatalogEdit> sequenceEdits)
       implements SchemaChange {}
 
+  /**
+   * CREATE TABLE AS. {@code query} is bound to the catalog without the table, and null for WITH NO
+   * DATA.
+   */
+  public record CreateTableAs(CreateTable creation, @Nullable BoundStatement query)
+      implements SchemaChange {
+    /** Returns the statement that fills the new {@code table}. */
+    public BoundStatement createInsertion(TableDescriptor table) {
+      LogicalPlan rows = ((Query) requireNonNull(query).action()).plan();
+      List<Expression> values = new ArrayList<>();
+      for (ColumnDescriptor column : table.columns()) {
+        values.add(
+            column.hidden()
+                ? Expression.Constant.of(null, column.type())
+                : new Expression.ColumnReference(values.size(), column.type()));
+      }
+      return new BoundStatement(
+          new Insert(table, new LogicalPlan.Project(rows, values), null, List.of()),
+          query.parameterTypes,
+          List.of(),
+          List.of(),
+          query.dependencies,
+          query.effects,
+          query.planHeapBytes);
+    }
+  }
+
   /** CREATE [OR REPLACE] VIEW. */
   public record CreateView(ViewDescriptor view, boolean replace) implements SchemaChange {}
 
@@ -306,6 +341,19 @@ public record BoundStatement(
    * @param isComplete whether the statement gives all parameters of {@code change}
    */
   public record SetLayout(LayoutChange change, boolean isComplete) implements TableRewrite {}
+
+  /** ALTER COLUMN TYPE, with the changes of the columns' sequences. */
+  public record AlterTypes(TypeChange change, List<CatalogEdit> sequenceEdits)
+      implements SchemaChange {}
+
+  /**
+   * ALTER TABLE with clauses that need separate changes. Each step is bound to the result of the
+   * previous one.
+   */
+  public record AlterInSteps(List<Function<Catalog, SchemaChange>> steps) implements SchemaChange {}
+
+  /** REINDEX or VALIDATE CONSTRAINT: a rewrite to the result of {@code edit}. */
+  public record EditAndRewrite(String commandTag, CatalogEdit edit) implements TableRewrite {}
 
   /** TRUNCATE. */
   public record Truncate(List<String> tableNames, boolean cascade, boolean restartsIdentity)

@@ -109,7 +109,7 @@ class SqlParserTest {
           SELECT * FROM t FETCH FIRST ROW WITH TIES               | WITH TIES
           CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)       | MATCH PARTIAL
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE
-          CREATE INDEX ON t (a) INCLUDE (b)                       | INCLUDE
+          CREATE INDEX ON t (a) NULLS NOT DISTINCT                | NULLS NOT DISTINCT
           CREATE VIEW v AS SELECT 1 WITH CHECK OPTION             | CREATE VIEW
           LISTEN c                                                | LISTEN
           COPY t TO 'file'                                        | server file

@@ -3,6 +3,7 @@ package dev.muro.table.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Constraints;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.PendingRewriteException;
@@ -88,7 +89,8 @@ public final class ShadowWriter {
     runPendingWrite(
         () -> {
           if (shadow.isWritten()) {
-            checkConstraints(table, newRows, /* isUpdate= */ !oldRows.isEmpty());
+            checkConstraints(
+                table, newRows, /* isUpdate= */ !oldRows.isEmpty(), /* isBackfill= */ false);
           }
           replaceEntries(
               table,
@@ -118,7 +120,7 @@ public final class ShadowWriter {
   void backfillRows(
       TableDescriptor table, List<@Nullable Object[]> rows, DeferredChecks deferredChecks) {
     uncheckedKeys = deferredChecks == DeferredChecks.NONE ? null : new HashSet<>();
-    checkConstraints(table, rows, /* isUpdate= */ false);
+    checkConstraints(table, rows, /* isUpdate= */ false, /* isBackfill= */ true);
     replaceEntries(table, List.of(), toCompleteShadowRows(table, rows), rows);
     Invariants.check(
         uncheckedKeys == null || uncheckedKeys.isEmpty(), "an unchecked key was not written");
@@ -189,16 +191,16 @@ public final class ShadowWriter {
   }
 
   private void checkConstraints(
-      TableDescriptor table, List<@Nullable Object[]> rows, boolean isUpdate) {
+      TableDescriptor table, List<@Nullable Object[]> rows, boolean isUpdate, boolean isBackfill) {
     Shadow shadow = requireNonNull(table.shadow());
     // Until the backfill has ended, an update can move a row behind it.
     boolean wasChecked = isUpdate && shadow.mode() == Shadow.Mode.WRITTEN;
     boolean allowsNulls = wasChecked || shadow.mode() == Shadow.Mode.SUPERSEDED;
-    checker.checkValues(
-        (allowsNulls ? shadow.allowHiddenNulls(table) : shadow.table()).withoutChecksOf(table),
-        rows);
-    checker
-        .listShadowForeignKeys(table)
+    TableDescriptor form =
+        (allowsNulls ? shadow.allowHiddenNulls(table) : shadow.table()).withoutChecksOf(table);
+    checker.checkValues(isBackfill ? Constraints.removeUnvalidated(form) : form, rows);
+    checker.listShadowForeignKeys(table).stream()
+        .filter(key -> !isBackfill || !key.getRules().isNotValid())
         .forEach(key -> checker.resolveReferences(table, key, rows));
   }
 
@@ -287,10 +289,12 @@ public final class ShadowWriter {
     Shadow shadow = requireNonNull(table.shadow());
     boolean needsCheck = shadow.isWritten() && index.unique() && !isUniqueIn(table, index);
     Set<KeyValue> oldEntries = new LinkedHashSet<>();
-    oldRows.forEach(row -> oldEntries.add(RowEncoder.encodeEntry(shadow.table(), index, row)));
+    oldRows.forEach(row -> oldEntries.addAll(RowEncoder.encodeEntries(shadow.table(), index, row)));
     Map<Bytes, Bytes> newEntries = new LinkedHashMap<>();
-    for (@Nullable Object[] row : newRows) {
-      KeyValue entry = RowEncoder.encodeEntry(shadow.table(), index, row);
+    List<KeyValue> addedEntries = new ArrayList<>();
+    newRows.forEach(
+        row -> addedEntries.addAll(RowEncoder.encodeEntries(shadow.table(), index, row)));
+    for (KeyValue entry : addedEntries) {
       // The backfill writes an unchanged entry, but a moved descendant's is found only by its row.
       boolean isSkipped = oldEntries.remove(entry) && (needsCheck || !shadow.changesPath());
       if (!isSkipped && newEntries.put(entry.key(), entry.value()) != null) {

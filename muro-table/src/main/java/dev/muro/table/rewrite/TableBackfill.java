@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.Constraints;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.SliceRange;
@@ -249,7 +250,7 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
   /** Returns the slices that have rows to process. */
   private SliceRange findSlices() {
     TableDescriptor form = requireNonNull(table.shadow()).table();
-    if (pass == Pass.COPY && needsEveryRow(form)) {
+    if (pass == Pass.COPY && needsEveryRow(Constraints.removeUnvalidated(form))) {
       return SliceRange.ALL;
     }
     return findMovedSlices(form);

@@ -9,6 +9,7 @@ import dev.muro.table.read.TableReader;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +57,9 @@ record EntryWriter(
   /** The entries of one new row can collide only with stored ones, which the commit checks. */
   private void insertEntries(TableDescriptor table, @Nullable Object[] row) {
     for (IndexDescriptor index : table.indexes()) {
-      if (IndexExpressions.hasEntry(index, row)) {
+      if (index.isInverted()) {
+        encodeEntries(table, index, Collections.singletonList(row)).forEach(transaction::putAbsent);
+      } else if (IndexExpressions.hasEntry(index, row)) {
         KeyValue entry = RowEncoder.encodeEntry(table, index, row);
         if (index.unique()) {
           transaction.putIfAbsent(entry.key(), entry.value());
@@ -143,9 +146,10 @@ record EntryWriter(
       TableDescriptor table, IndexDescriptor index, List<@Nullable Object[]> rows) {
     Map<Bytes, Bytes> entries = new LinkedHashMap<>();
     for (@Nullable Object[] row : IndexExpressions.selectIndexedRows(index, rows)) {
-      KeyValue entry = RowEncoder.encodeEntry(table, index, row);
-      if (entries.put(entry.key(), entry.value()) != null) {
-        throw violations.createUniqueViolation(entry.key());
+      for (KeyValue entry : RowEncoder.encodeEntries(table, index, row)) {
+        if (entries.put(entry.key(), entry.value()) != null) {
+          throw violations.createUniqueViolation(entry.key());
+        }
       }
     }
     return entries;

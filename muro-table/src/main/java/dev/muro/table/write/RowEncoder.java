@@ -1,16 +1,22 @@
 package dev.muro.table.write;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.table.IndexExpressions;
 import dev.muro.table.IndexKeys;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.types.RowCodec;
+import dev.muro.types.SqlArray;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -25,11 +31,30 @@ public final class RowEncoder {
 
   private RowEncoder() {}
 
-  /** Returns the entry of {@code row} in {@code index}. */
+  /** Returns the entries of {@code row} in {@code index}. Only an inverted index has several. */
+  public static List<KeyValue> encodeEntries(
+      TableDescriptor table, IndexDescriptor index, @Nullable Object[] row) {
+    if (!index.isInverted()) {
+      return List.of(encodeEntry(table, index, row));
+    }
+    List<@Nullable Object> key = IndexExpressions.computeKey(index, row);
+    Bytes suffix = IndexKeys.getSuffix(row);
+    List<KeyValue> entries = new ArrayList<>();
+    for (Object term : ((SqlArray) requireNonNull(key.getFirst())).getElements()) {
+      key.set(0, term);
+      entries.add(
+          new KeyValue(
+              checkKeySize(index, IndexKeys.encodePrefix(index, Bytes.EMPTY, key)), suffix));
+    }
+    return entries;
+  }
+
+  /** Returns the entry of {@code row} in {@code index}, which is not inverted. */
   public static KeyValue encodeEntry(
       TableDescriptor table, IndexDescriptor index, @Nullable Object[] row) {
     Bytes rowKey = IndexKeys.getStorageKey(row);
     if (index.kind() != IndexDescriptor.Kind.CLUSTERED) {
+      Invariants.check(!index.isInverted(), "an inverted index has several entries per row");
       Bytes suffix = StorageKeys.getSuffix(rowKey);
       Bytes parentSuffix = StorageKeys.truncateSuffix(suffix, table.getParentDepth());
       return new KeyValue(

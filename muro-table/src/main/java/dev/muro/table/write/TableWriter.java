@@ -303,7 +303,8 @@ public final class TableWriter {
     }
   }
 
-  private void checkReferences(
+  /** Checks that the keys exist which {@code rows} reference through {@code key}. */
+  public void checkReferences(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
     try {
       references.resolveReferences(table, key, rows);

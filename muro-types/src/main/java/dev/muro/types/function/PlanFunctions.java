@@ -62,6 +62,7 @@ public final class PlanFunctions {
   }
 
   static void register(FunctionList functions) {
+    IndexTerms.register(functions);
     functions.addNullAware(
         "$order", List.of(ANY, ANY), INT4, (values, _) -> rankPair(values[0], values[1]));
     functions.addVariadic(

@@ -46,6 +46,9 @@ public record SchemaPrivileges(AccessContext context) {
         checkOwningTable(create.options());
       }
       case Statement.CreateEnum _ -> checkCreate();
+      case Statement.Reindex reindex -> checkRelationOwner(reindex.name());
+      case Statement.RenameIndex rename -> checkRelationOwner(rename.name());
+      case Statement.CreateTableAs create -> checkStatement(create.table(), change);
       case Statement.CreateExtension _ -> checkCreate();
       case Statement.DropExtensions _, Statement.CommentOnExtension _ ->
           checkOwner(SecuredObject.PUBLIC_SCHEMA);
@@ -178,7 +181,9 @@ public record SchemaPrivileges(AccessContext context) {
 
   private void checkReferences(List<TableConstraint> constraints) {
     for (TableConstraint constraint : constraints) {
-      if (constraint instanceof TableConstraint.ForeignKey key) {
+      if (constraint instanceof TableConstraint.NotValid(TableConstraint inner)) {
+        checkReferences(List.of(inner));
+      } else if (constraint instanceof TableConstraint.ForeignKey key) {
         context
             .getCatalog()
             .findTable(key.referencedTable().name())

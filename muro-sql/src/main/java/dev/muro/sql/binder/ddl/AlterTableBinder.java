@@ -76,7 +76,7 @@ final class AlterTableBinder {
   }
 
   /** Drops come first, then added columns, then NOT NULL, then everything else. */
-  private static int getPassIndex(TableAction action) {
+  static int getPassIndex(TableAction action) {
     return switch (action) {
       case TableAction.DropColumn _, TableAction.DropConstraint _, TableAction.DropIdentity _ -> 0;
       case TableAction.SetDefault set when set.value() == null -> 0;
@@ -89,6 +89,10 @@ final class AlterTableBinder {
 
   private void bindAction(TableAction action) {
     switch (action) {
+      case TableAction.SetType _,
+          TableAction.ValidateConstraint _,
+          TableAction.RenameConstraint _ ->
+          throw new IllegalArgumentException("action needs a step of its own: " + action);
       case TableAction.AddColumn add -> addColumn(add);
       case TableAction.DropColumn drop -> dropColumn(drop);
       case TableAction.RenameTable(String newName) -> {

@@ -1,8 +1,15 @@
 package dev.muro.sql.binder.ddl;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.IndexDefinition;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.IndexOptions;
+import dev.muro.catalog.InstalledExtension;
+import dev.muro.catalog.InvalidIndexes;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
@@ -10,12 +17,19 @@ import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.ColumnNames;
 import dev.muro.sql.binder.query.FromBinder;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.Extension;
+import dev.muro.types.function.IndexTerms;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the keys and the predicate of {@code create}. */
 record IndexBinder(BindContext context, Statement.CreateIndex create) {
@@ -39,12 +53,120 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
             ? null
             : bindOverRow(
                 create.predicate(), value -> context.getBuilder().coerceToBoolean(value, "WHERE"));
+    String tableName = new TargetResolver(context.getNames()).requireRelation(create.table());
+    IndexOptions options = bindOptions();
+    if (options != null && options.isInverted()) {
+      String name =
+          columns.stream().map(IndexDefinition.Column::name).collect(Collectors.joining("_"));
+      columns =
+          List.of(
+              new IndexDefinition.Column(
+                  name,
+                  false,
+                  IndexTerms.buildTerms(create.columns().stream().map(this::bindKey).toList())));
+    }
     return new IndexDefinition(
-        create.name(),
-        new TargetResolver(context.getNames()).requireRelation(create.table()),
-        columns,
-        create.unique(),
-        predicate);
+        create.name(), tableName, columns, create.unique(), predicate, options);
+  }
+
+  /** Binds REINDEX. A clustered index is the rows themselves, and so needs no rebuild. */
+  static BoundStatement.SchemaChange bindReindex(String name, boolean isTable) {
+    return new BoundStatement.EditAndRewrite(
+        "REINDEX",
+        (catalog, _) -> {
+          TableDescriptor table =
+              catalog.getIdleTable(
+                  isTable ? name : catalog.getOwner(getIndex(catalog, name)).name());
+          List<IndexDescriptor> indexes =
+              isTable ? table.indexes() : List.of(getIndex(catalog, name));
+          return InvalidIndexes.replaceIndexes(
+              catalog,
+              table,
+              indexes.stream()
+                  .filter(index -> index.kind() != IndexDescriptor.Kind.CLUSTERED)
+                  .toList());
+        });
+  }
+
+  static IndexDescriptor getIndex(Catalog catalog, String name) {
+    return catalog
+        .findIndex(name)
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    catalog.containsName(name)
+                        ? SqlState.WRONG_OBJECT_TYPE
+                        : SqlState.UNDEFINED_TABLE,
+                    "there is no index \"" + name + "\""));
+  }
+
+  /** Returns null if the statement has none. */
+  private @Nullable IndexOptions bindOptions() {
+    String method = create.method();
+    boolean hasNullOrder =
+        create.columns().stream().anyMatch(column -> column.nullsFirst() != column.descending());
+    if (method.equals("btree")
+        && !hasNullOrder
+        && create.includedColumns().isEmpty()
+        && create.columns().stream().allMatch(column -> column.operatorClass() == null)) {
+      return null;
+    }
+    if (!List.of("btree", "hash", "brin", "gin", "gist").contains(method)) {
+      throw SqlErrors.createUnsupported("index method \"" + method + "\"");
+    }
+    if (!method.equals("btree")
+        && (create.unique()
+            || hasNullOrder
+            || !create.includedColumns().isEmpty()
+            || create.columns().stream().anyMatch(Statement.IndexColumn::descending))) {
+      throw SqlErrors.createUnsupported("UNIQUE, INCLUDE or an order with index method " + method);
+    }
+    return new IndexOptions(
+        method,
+        create.columns().stream().map(this::formatKeyClause).toList(),
+        create.includedColumns().stream()
+            .map(context.getNames().resolveTable(create.table())::getColumnIndex)
+            .toList());
+  }
+
+  private String formatKeyClause(Statement.IndexColumn column) {
+    String operatorClass = Objects.requireNonNullElse(column.operatorClass(), "");
+    TypeKind kind = bindKey(column).type().kind();
+    String supportedClasses =
+        switch (create.method()) {
+          case "gin" ->
+              kind == TypeKind.JSONB
+                  ? "|jsonb_ops|jsonb_path_ops"
+                  : kind.isArray() ? "|array_ops" : kind.isString() ? "gin_trgm_ops" : null;
+          case "gist" -> kind.isString() ? "gist_trgm_ops" : null;
+          default ->
+              "|"
+                  + (kind.isCharacter()
+                      ? "(text|varchar|bpchar)(_pattern)?"
+                      : kind.getCatalogName())
+                  + "_ops";
+        };
+    if (supportedClasses == null || !operatorClass.matches(supportedClasses)) {
+      throw SqlErrors.createUnsupported(
+          "operator class \"%s\" of index method %s for type %s"
+              .formatted(operatorClass, create.method(), kind.getSqlName()));
+    }
+    boolean usesTrigrams = operatorClass.endsWith("_trgm_ops");
+    if (usesTrigrams
+        && !InstalledExtension.isInstalled(context.getNames().getCatalog(), Extension.PG_TRGM)) {
+      throw new MuroException(
+          SqlState.UNDEFINED_OBJECT, "operator class \"" + operatorClass + "\" does not exist");
+    }
+    String prefix = usesTrigrams ? " " + Extension.PREFIX : " ";
+    return (operatorClass.matches(".*_(path|pattern|trgm)_ops") ? prefix + operatorClass : "")
+        + (column.descending() ? " DESC" : "")
+        + (column.nullsFirst() == column.descending()
+            ? ""
+            : column.nullsFirst() ? " NULLS FIRST" : " NULLS LAST");
+  }
+
+  private Expression bindKey(Statement.IndexColumn column) {
+    return bindOverRow(column.value(), context.getBuilder()::requireComparable);
   }
 
   private static String chooseUnusedName(String base, List<IndexDefinition.Column> earlier) {

@@ -3,6 +3,7 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.Constraints;
 import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.GeneratedNames;
 import dev.muro.catalog.SchemaObjects;
@@ -22,6 +23,7 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.ast.TriggerStatement;
 import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
@@ -30,6 +32,7 @@ import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -93,6 +96,7 @@ public final class SchemaBinder {
     return switch (statement) {
       case Statement.CreateTable create ->
           new BoundStatement.CreateTable(bindTable(create), create.ifNotExists(), sequenceEdits);
+      case Statement.CreateTableAs create -> bindTableQuery(create);
       case Statement.CreateSequence create -> new ObjectBinder(context).bindCreateSequence(create);
       case Statement.AlterSequence alter -> new ObjectBinder(context).bindAlterSequence(alter);
       case Statement.CreateRoutine create -> new ObjectBinder(context).bindCreateRoutine(create);
@@ -109,10 +113,17 @@ public final class SchemaBinder {
       case Statement.CreateIndex create ->
           new BoundStatement.CreateIndex(
               new IndexBinder(context, create).bindIndex(), create.ifNotExists());
-      case Statement.AlterTable alter ->
-          new AlterTableBinder(
-                  this, context.getNames(), context.getNames().resolveUtilityTarget(alter.table()))
-              .bindActions(alter.actions());
+      case Statement.AlterTable alter -> new AlterStepBinder(context, this).bindStatement(alter);
+      case Statement.Reindex reindex ->
+          IndexBinder.bindReindex(targets.requireRelation(reindex.name()), reindex.isTable());
+      case Statement.RenameIndex rename ->
+          ObjectBinder.createChange(
+              "ALTER INDEX",
+              (catalog, _) ->
+                  Constraints.renameIndex(
+                      catalog,
+                      IndexBinder.getIndex(catalog, targets.requireRelation(rename.name())),
+                      rename.newName()));
       case Statement.IfTableExists(var table, var alteration) ->
           NameResolver.isUserObject(targets.resolveRelation(table))
                   && context.getNames().getCatalog().containsName(table.name())
@@ -155,6 +166,48 @@ public final class SchemaBinder {
     return names.stream().map(targets::resolveRelation).distinct().toList();
   }
 
+  private BoundStatement.SchemaChange bindTableQuery(Statement.CreateTableAs create) {
+    BoundStatement query = Binder.bindTableQuery(create.query(), context);
+    if (create.columnNames().size() > query.resultColumns().size()) {
+      throw SqlErrors.createSyntaxError("too many column names were specified");
+    }
+    String table = targets.resolveNewName(create.table().name());
+    checkColumnCount(query.resultColumns().size());
+    List<ColumnDescriptor> columns = new ArrayList<>();
+    for (ResultColumn result : query.resultColumns()) {
+      String name =
+          columns.size() < create.columnNames().size()
+              ? create.columnNames().get(columns.size())
+              : result.name();
+      if (listVisibleNames(columns).contains(name)) {
+        throw SqlErrors.createDuplicateColumn(name);
+      }
+      checkColumnType(result.type());
+      columns.add(new ColumnDescriptor(name, result.type(), false, null, false));
+    }
+    return new BoundStatement.CreateTableAs(
+        new BoundStatement.CreateTable(
+            new TableDefinition(table, List.copyOf(columns), null, List.of(), List.of(), List.of()),
+            create.table().ifNotExists(),
+            sequenceEdits),
+        create.withData() ? query : null);
+  }
+
+  void checkColumnType(SqlType type) {
+    if (type.rowType() != null && type.rowType().isAnonymous()) {
+      throw new MuroException(
+          SqlState.INVALID_TABLE_DEFINITION, "a column cannot have the pseudo-type " + type);
+    }
+    if (type.kind().isNamedOid()
+        || type.kind().isVector()
+        || type.kind() == TypeKind.VOID
+        || type.kind().isPseudoType()
+        || (type.rowType() != null
+            && context.getNames().getCatalog().containsName(type.rowType().name()))) {
+      throw SqlErrors.createUnsupported("a column of type " + type);
+    }
+  }
+
   private TableDefinition bindTable(Statement.CreateTable create) {
     String table = targets.resolveNewName(create.name());
     createdNames.add(table);
@@ -165,7 +218,14 @@ public final class SchemaBinder {
       boolean isKey = primaryKey != null && primaryKey.columns().contains(columns.size());
       columns.add(bindColumn(table, columns.size(), column, isKey));
     }
-    return bindConstraints(table, columns, primaryKey, create.constraints());
+    // A new table has no rows to validate.
+    return bindConstraints(
+        table,
+        columns,
+        primaryKey,
+        create.constraints().stream()
+            .map(each -> each instanceof TableConstraint.NotValid(var inner) ? inner : each)
+            .toList());
   }
 
   /**
@@ -214,8 +274,9 @@ public final class SchemaBinder {
     List<ForeignKeyDefinition> foreignKeys = new ArrayList<>();
     List<CheckConstraint> checks = new ArrayList<>();
     for (TableConstraint constraint : constraints) {
-      switch (constraint) {
-        case TableConstraint.PrimaryKey _ -> {}
+      boolean isNotValid = constraint instanceof TableConstraint.NotValid;
+      switch (constraint instanceof TableConstraint.NotValid(var inner) ? inner : constraint) {
+        case TableConstraint.PrimaryKey _, TableConstraint.NotValid _ -> {}
         case TableConstraint.Unique unique ->
             uniqueKeys.add(
                 new KeyDefinition(
@@ -228,8 +289,9 @@ public final class SchemaBinder {
                     resolveKeyColumns(key.columns()),
                     targets.requireRelation(key.referencedTable()),
                     key.referencedColumns(),
-                    bindRules(key)));
-        case TableConstraint.Check check -> checks.add(bindCheck(check, table, columns));
+                    bindRules(key, isNotValid)));
+        case TableConstraint.Check check ->
+            checks.add(bindCheck(check, table, columns, isNotValid));
       }
     }
 
@@ -246,7 +308,7 @@ public final class SchemaBinder {
         List.copyOf(checks));
   }
 
-  private ForeignKeyRules bindRules(TableConstraint.ForeignKey key) {
+  private ForeignKeyRules bindRules(TableConstraint.ForeignKey key, boolean isNotValid) {
     List<Integer> deleteColumns =
         resolveKeyColumns(key.deleteColumns().stream().distinct().toList());
     if (!key.columns().containsAll(key.deleteColumns())) {
@@ -254,7 +316,7 @@ public final class SchemaBinder {
           SqlState.INVALID_COLUMN_REFERENCE,
           "columns " + key.deleteColumns() + " of ON DELETE SET must be part of the foreign key");
     }
-    return new ForeignKeyRules(key.onUpdate(), key.onDelete(), deleteColumns);
+    return new ForeignKeyRules(key.onUpdate(), key.onDelete(), deleteColumns, isNotValid);
   }
 
   private void collectNames(Statement.CreateTable create) {
@@ -355,9 +417,7 @@ public final class SchemaBinder {
     SqlType serialType =
         column.type().schema() == null ? SERIAL_TYPES.get(column.type().name()) : null;
     SqlType type = serialType == null ? context.getNames().resolveType(column.type()) : serialType;
-    if (type.kind().isNamedOid() || type.kind().isVector() || type.kind() == TypeKind.VOID) {
-      throw SqlErrors.createUnsupported("a column of type " + type);
-    }
+    checkColumnType(type);
     if (serialType != null || column.identity() != null) {
       if (column.defaultValue() != null || (serialType != null && column.identity() != null)) {
         throw SqlErrors.createSyntaxError(
@@ -388,25 +448,39 @@ public final class SchemaBinder {
     return context.getBuilder().coerceForAssignment(value, type, columnName);
   }
 
-  private CheckConstraint bindCheck(
-      TableConstraint.Check check, String table, List<ColumnDescriptor> columns) {
+  /** Binds {@code expr} over a row of {@code table}, which has {@code columns}. */
+  Expression bindOverColumns(
+      Expr expr, String table, List<ColumnDescriptor> columns, String clauseName) {
+    List<String> names = listVisibleNames(columns);
     List<ColumnReference> ids =
         columns.stream().map(column -> context.createColumn(column.type())).toList();
     List<NamedValue> values =
         IntStream.range(0, ids.size())
-            .mapToObj(i -> new NamedValue(columnNames.get(i), ids.get(i)))
+            .mapToObj(i -> new NamedValue(names.get(i), ids.get(i)))
             .toList();
     Expression value =
-        new ExpressionBinder(context, Scope.EMPTY.createChild(table, values), "check constraints")
-            .bindWithoutSubquery(check.condition());
+        new ExpressionBinder(context, Scope.EMPTY.createChild(table, values), clauseName)
+            .bindWithoutSubquery(expr);
+    return Relation.resolve(value, ids);
+  }
+
+  private CheckConstraint bindCheck(
+      TableConstraint.Check check,
+      String table,
+      List<ColumnDescriptor> columns,
+      boolean isNotValid) {
     Expression condition =
-        Relation.resolve(context.getBuilder().coerceToBoolean(value, "CHECK"), ids);
+        context
+            .getBuilder()
+            .coerceToBoolean(
+                bindOverColumns(check.condition(), table, columns, "check constraints"), "CHECK");
     BitSet referenced = Expressions.getReferencedColumns(condition);
     List<String> namedColumns =
         referenced.cardinality() == 1
             ? List.of(columnNames.get(referenced.nextSetBit(0)))
             : List.of();
-    return new CheckConstraint(chooseName(check, table, namedColumns, "check"), condition);
+    return new CheckConstraint(
+        chooseName(check, table, namedColumns, "check"), condition, isNotValid);
   }
 
   private List<Integer> resolveKeyColumns(List<String> names) {

@@ -272,7 +272,8 @@ public record RoutineCallBinder(BindContext context) {
     return createCallSequence("TRUNCATE TABLE", calls);
   }
 
-  private BoundStatement createCallSequence(String commandTag, List<Expression> calls) {
+  /** Returns the statement that evaluates {@code calls} in order, and has no result set. */
+  public BoundStatement createCallSequence(String commandTag, List<Expression> calls) {
     return new BoundStatement(
         new BoundStatement.RoutineCall(
             commandTag,

@@ -33,7 +33,13 @@ import java.util.stream.Stream;
  * they run, so its words decide.
  */
 public final class RoutineUsage {
-  private static final Set<String> WRITING_KEYWORDS = Set.of("insert", "update", "delete");
+  private static final Set<String> WRITING_KEYWORDS =
+      Set.of(
+          "insert",
+          "update",
+          "delete",
+          RoutineParser.DYNAMIC_MARKER,
+          RoutineParser.SCHEMA_CHANGE_MARKER);
 
   private final NameResolver resolver;
   private final Set<Span> readSpans = new LinkedHashSet<>();
@@ -195,11 +201,16 @@ public final class RoutineUsage {
       addDependencies(word);
       catalog.findTable(word).ifPresent(table -> addReadSpans(table, spans));
     }
+    boolean isDynamic = words.contains(RoutineParser.DYNAMIC_MARKER);
+    if (isDynamic) {
+      catalog.tables().values().forEach(table -> spans.addAll(table.listSpans()));
+      sharesLocks = true;
+    }
     readSpans.addAll(spans);
     if (routine.volatility() != Volatility.VOLATILE) {
       stableReadSpans.addAll(spans);
     }
-    if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName)) {
+    if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName) || isDynamic) {
       SystemCatalogBinder.SCHEMA_TABLES.forEach(this::recordCatalogRead);
     }
     boolean hasForShare = words.containsAll(List.of("for", "share")) || words.contains("lock");

@@ -1,0 +1,19 @@
+package dev.muro.catalog;
+
+import java.util.List;
+
+/**
+ * The clauses of CREATE INDEX beyond its keys and predicate. Only an inverted method changes the
+ * entries.
+ *
+ * @param keyClauses what follows each declared key, as {@code pg_get_indexdef} prints it
+ * @param includedColumns those of INCLUDE, which are read from the row
+ */
+public record IndexOptions(String method, List<String> keyClauses, List<Integer> includedColumns) {
+  /**
+   * Returns whether a row has one entry for each of its {@link IndexTerms}, which are the only key.
+   */
+  public boolean isInverted() {
+    return method.equals("gin") || method.equals("gist");
+  }
+}

@@ -1,0 +1,75 @@
+package dev.muro.sql.binder.ddl;
+
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Constraints;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.TableAction;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.plan.BoundStatement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+
+/** Divides the clauses of ALTER TABLE into those that one schema change can apply together. */
+record AlterStepBinder(BindContext context, SchemaBinder definitions) {
+  BoundStatement.SchemaChange bindStatement(Statement.AlterTable alter) {
+    NameResolver names = context.getNames();
+    TableDescriptor table = names.resolveUtilityTarget(alter.table());
+    List<List<TableAction>> steps = groupActions(alter.actions());
+    if (steps.size() > 1) {
+      return new BoundStatement.AlterInSteps(
+          steps.stream()
+              .map(step -> createStep(new Statement.AlterTable(alter.table(), step)))
+              .toList());
+    }
+    return switch (alter.actions().getFirst()) {
+      case TableAction.SetType _ ->
+          new TypeChangeBinder(context, definitions, table)
+              .bindClauses(alter.actions().stream().map(TableAction.SetType.class::cast).toList());
+      case TableAction.ValidateConstraint(String name) ->
+          new BoundStatement.EditAndRewrite(
+              "ALTER TABLE",
+              (catalog, _) -> Constraints.validateConstraint(catalog, table.name(), name));
+      case TableAction.RenameConstraint(String name, String newName) ->
+          ObjectBinder.createChange(
+              "ALTER TABLE",
+              (catalog, _) -> Constraints.renameConstraint(catalog, table.name(), name, newName));
+      default -> new AlterTableBinder(definitions, names, table).bindActions(alter.actions());
+    };
+  }
+
+  private Function<Catalog, BoundStatement.SchemaChange> createStep(Statement.AlterTable step) {
+    NameResolver names = context.getNames();
+    return catalog ->
+        new SchemaBinder(
+                new BindContext(
+                    new NameResolver(catalog, names.getSystemViews(), names.getSearchPath()),
+                    List.of(),
+                    context.getTimeLiterals()))
+            .bindChange(step);
+  }
+
+  /**
+   * Drops precede type changes, except those of columns, which USING may read. Validations come
+   * last.
+   */
+  private static List<List<TableAction>> groupActions(List<TableAction> actions) {
+    boolean changesTypes = actions.stream().anyMatch(TableAction.SetType.class::isInstance);
+    Map<Integer, List<TableAction>> steps = new TreeMap<>();
+    for (TableAction action : actions) {
+      int stepIndex =
+          switch (action) {
+            case TableAction.SetType _ -> 1;
+            case TableAction.DropColumn _ -> 2;
+            case TableAction.ValidateConstraint _ -> 3 + actions.indexOf(action);
+            default -> changesTypes && AlterTableBinder.getPassIndex(action) == 0 ? 0 : 2;
+          };
+      steps.computeIfAbsent(stepIndex, _ -> new ArrayList<>()).add(action);
+    }
+    return List.copyOf(steps.values());
+  }
+}

@@ -1,0 +1,190 @@
+package dev.muro.sql.binder.ddl;
+
+import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.Triggers;
+import dev.muro.catalog.TypeChange;
+import dev.muro.catalog.postgres.Definitions;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.SequenceOptions;
+import dev.muro.sql.ast.TableAction;
+import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.Volatility;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
+/** Binds the clauses ALTER COLUMN TYPE for {@code table}. */
+record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDescriptor table) {
+  BoundStatement.SchemaChange bindClauses(List<TableAction.SetType> clauses) {
+    List<ColumnDescriptor> columns = new ArrayList<>(table.columns());
+    Map<Integer, Expression> conversions = new TreeMap<>();
+    List<CatalogEdit> sequenceEdits = new ArrayList<>();
+    BitSet retyped = new BitSet();
+    for (TableAction.SetType clause : clauses) {
+      int index = table.getColumnIndex(clause.column());
+      if (retyped.get(index)) {
+        throw SqlErrors.createUnsupported(
+            "altering the type of column " + clause.column() + " twice");
+      }
+      retyped.set(index);
+      checkNoDependents(index);
+      ColumnDescriptor old = columns.get(index);
+      SqlType type = context.getNames().resolveType(clause.type());
+      definitions.checkColumnType(type);
+      Expression value =
+          context
+              .getBuilder()
+              .coerceForAssignment(bindOverRow(clause.value(), table.columns()), type, old.name());
+      if (GatewayFunctions.hasSideEffects(value)) {
+        throw SqlErrors.createUnsupported("a function with side effects in USING");
+      }
+      if (!keepsStoredValue(value, index)) {
+        conversions.put(index, value);
+      }
+      Expression defaultValue =
+          old.defaultValue() instanceof Expression.Cast cast && !cast.explicit()
+              ? cast.operand()
+              : old.defaultValue();
+      columns.set(
+          index,
+          new ColumnDescriptor(
+              old.name(),
+              type,
+              old.notNull(),
+              defaultValue == null
+                  ? null
+                  : context.getBuilder().coerceForAssignment(defaultValue, type, old.name()),
+              false));
+      context
+          .getNames()
+          .getCatalog()
+          .findOwnedSequence(table.name(), index)
+          .filter(sequence -> sequence.getIdentity() != SequenceDescriptor.Identity.NONE)
+          .ifPresent(
+              sequence ->
+                  sequenceEdits.add(
+                      SequenceBinder.bindAlteration(
+                          sequence.name(),
+                          new SequenceOptions(Map.of(), clause.type(), null, null, null))));
+    }
+    Map<Expression, Expression> expressions = new HashMap<>();
+    Consumer<Expression> rebinder =
+        old -> {
+          if (Expressions.getReferencedColumns(old).intersects(retyped)) {
+            expressions.put(old, rebindExpression(old, columns));
+          }
+        };
+    table.checks().forEach(check -> rebinder.accept(check.condition()));
+    for (IndexDescriptor index : table.indexes()) {
+      for (Expression old :
+          Stream.concat(index.expressions().stream(), Stream.ofNullable(index.predicate()))
+              .toList()) {
+        rebinder.accept(old);
+        if (mayChangeMeaning(old, columns)) {
+          // A conversion, even one that changes no value, rebuilds the indexes.
+          retyped.stream()
+              .forEach(
+                  column ->
+                      conversions.putIfAbsent(
+                          column,
+                          new Expression.ColumnReference(column, columns.get(column).type())));
+        }
+      }
+    }
+    return new BoundStatement.AlterTypes(
+        new TypeChange(table.name(), List.copyOf(columns), conversions, expressions),
+        sequenceEdits);
+  }
+
+  private void checkNoDependents(int index) {
+    NameResolver names = context.getNames();
+    if (!ViewColumnUsage.listReadingViews(names, table, index).isEmpty()
+        || Triggers.listTriggers(names.getCatalog(), table.name()).stream()
+            .anyMatch(trigger -> trigger.usesColumn(index))) {
+      throw SqlErrors.createUnsupported(
+          "altering the type of column "
+              + table.columns().get(index).name()
+              + ", which a view, function or trigger uses,");
+    }
+  }
+
+  /**
+   * Returns whether {@code value} is the column {@code index} under casts that change and reject
+   * nothing.
+   */
+  private static boolean keepsStoredValue(Expression value, int index) {
+    if (!(value instanceof Expression.Cast(Expression operand, SqlType target, var _))) {
+      return value instanceof Expression.ColumnReference column && column.index() == index;
+    }
+    SqlType source = operand.type();
+    boolean isWider =
+        switch (target.kind()) {
+          case INT4, INT8 ->
+              source.kind().isInteger() && source.kind().compareTo(target.kind()) <= 0;
+          case TEXT, VARCHAR, NUMERIC, TIME, TIMESTAMP, TIMESTAMPTZ ->
+              source.kind().hasSameRepresentation(target.kind())
+                  && (!target.hasModifiers()
+                      || (source.hasModifiers()
+                          && source.precision() <= target.precision()
+                          && source.scale() == target.scale()));
+          default -> false;
+        };
+    return isWider && keepsStoredValue(operand, index);
+  }
+
+  /** Returns whether {@code expression} may resolve to other functions for {@code columns}. */
+  private boolean mayChangeMeaning(Expression expression, List<ColumnDescriptor> columns) {
+    return Expressions.getReferencedColumns(expression).stream()
+        .anyMatch(
+            index -> {
+              TypeKind oldKind = table.columns().get(index).type().kind();
+              SqlType newType = columns.get(index).type();
+              return newType.getOid() != table.columns().get(index).type().getOid()
+                  && !(oldKind.isString() && newType.kind().isString());
+            });
+  }
+
+  private Expression rebindExpression(Expression old, List<ColumnDescriptor> columns) {
+    if (!mayChangeMeaning(old, columns)) {
+      return Expressions.replaceColumns(
+          old,
+          column ->
+              new Expression.ColumnReference(column.index(), columns.get(column.index()).type()));
+    }
+    Expression value =
+        bindOverRow(SqlParser.parseExpression(Definitions.formatExpression(table, old)), columns);
+    if (Expressions.getVolatility(value) != Volatility.IMMUTABLE
+        && table.checks().stream().noneMatch(check -> check.condition().equals(old))) {
+      throw new MuroException(
+          SqlState.INVALID_OBJECT_DEFINITION,
+          "an index expression of table " + table.name() + " would not be IMMUTABLE");
+    }
+    return old.type().equals(SqlType.BOOLEAN)
+        ? context.getBuilder().coerceToBoolean(value, "CHECK")
+        : value;
+  }
+
+  private Expression bindOverRow(Expr expr, List<ColumnDescriptor> columns) {
+    return definitions.bindOverColumns(expr, table.name(), columns, "ALTER COLUMN TYPE");
+  }
+}
