@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.txn.api.KvReader;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -255,10 +256,17 @@ public final class QueryEngine implements AutoCloseable {
       KvSnapshot snapshot,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
-    List<@Nullable Object[]> rows = tryRunProgram(plan, snapshot, node.hints(), evaluation);
-    return rows != null
-        ? openAccountedCursor(rows)
+    ResultCursor cursor = tryExecuteProgram(plan, snapshot, evaluation);
+    return cursor != null
+        ? cursor
         : createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
+  }
+
+  /** Returns null unless {@code plan} has a {@link ReadProgram} that finishes on {@code reader}. */
+  public @Nullable ResultCursor tryExecuteProgram(
+      StatementPlan plan, KvReader reader, EvaluationContext evaluation) {
+    List<@Nullable Object[]> rows = tryRunProgram(plan, reader, node.hints(), evaluation);
+    return rows == null ? null : openAccountedCursor(rows);
   }
 
   /**
@@ -412,9 +420,9 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private static @Nullable List<@Nullable Object[]> tryRunProgram(
-      StatementPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
+      StatementPlan plan, KvReader reader, KeyHints hints, EvaluationContext evaluation) {
     ReadProgram program = plan.getReadProgram();
-    return program == null ? null : program.readRows(RoundReader.of(snapshot), hints, evaluation);
+    return program == null ? null : program.readRows(RoundReader.of(reader), hints, evaluation);
   }
 
   StatementExecution createExecution(

@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.types.EvaluationContext;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -209,17 +210,24 @@ public final class ReadWriteTransaction extends AbstractTransaction
       StatementContext context) {
     return catalog.executeWithCurrentRelations(
         statement,
-        () ->
-            (!isLocking && plan.isAnalyticQuery())
-                ? executeOnSnapshot(statement, plan, current, context)
-                : services
-                    .queries()
-                    .executeInTransaction(
-                        plan,
-                        current,
-                        deferChecks || deferredWrites != null,
-                        createEvaluation(context),
-                        context.getCancellation()::throwIfCancelled));
+        () -> {
+          if (!isLocking && plan.isAnalyticQuery()) {
+            return executeOnSnapshot(statement, plan, current, context);
+          }
+          EvaluationContext evaluation = createEvaluation(context);
+          ResultCursor cursor =
+              isLocking ? null : services.queries().tryExecuteProgram(plan, current, evaluation);
+          return cursor != null
+              ? cursor
+              : services
+                  .queries()
+                  .executeInTransaction(
+                      plan,
+                      current,
+                      deferChecks || deferredWrites != null,
+                      evaluation,
+                      context.getCancellation()::throwIfCancelled);
+        });
   }
 
   private ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {
