@@ -22,16 +22,42 @@ public record CacheChunk(List<PageImage> pages, long remainingBytes) {
    */
   public static CacheChunk readChunk(Store store, Span range, int maxBytes) {
     RowCache cache = store.getRowCache();
-    List<PageImage> pages;
-    if (cache != null && cache.getResidentSpans().isResident(range)) {
-      pages = readPages(cache.openResidentIterator(range), range, maxBytes);
-    } else {
+    List<PageImage> pages = cache == null ? List.of() : copyResidentPages(cache, range, maxBytes);
+    if (pages.isEmpty()) {
       try (StoreView view = store.openScanView()) {
         pages = readPages(view.openIterator(range, Direction.FORWARD), range, maxBytes);
       }
     }
     Bytes end = pages.isEmpty() ? range.start() : pages.getLast().range().end();
     return new CacheChunk(pages, store.estimateSizeBytes(new Span(end, range.end())));
+  }
+
+  /** Stops at the first key that is not resident. A whole page is copied without decoding it. */
+  private static List<PageImage> copyResidentPages(RowCache cache, Span range, int maxBytes) {
+    List<PageImage> pages = new ArrayList<>();
+    ResidentSpan span = cache.getResidentSpans().findNearestSpan(range.start());
+    Bytes start = range.start();
+    for (long byteCount = 0; byteCount < maxBytes && start.compareTo(range.end()) < 0; ) {
+      Page page = span == null ? null : span.findPage(start, /* isExclusive= */ false);
+      if (page == null || page.end.compareTo(start) <= 0) {
+        break;
+      }
+      Span part = new Span(start, Bytes.min(page.end, range.end()));
+      PageImage image = page.tryCopyImage();
+      List<PageImage> images =
+          image != null && image.range().equals(part)
+              ? List.of(image)
+              : readPages(cache.openResidentIterator(part), part, maxBytes);
+      if (images.isEmpty()) {
+        break;
+      }
+      for (PageImage added : images) {
+        pages.add(added);
+        byteCount += added.content().length();
+        start = added.range().end();
+      }
+    }
+    return pages;
   }
 
   private static List<PageImage> readPages(StoreIterator iterator, Span range, int maxBytes) {

@@ -114,6 +114,20 @@ final class Page {
     return Bytes.wrap(copyCell(getEntryCount() + index, 0));
   }
 
+  /** Returns the whole page, or null if it is being changed or was freed. Thread-safe. */
+  @Nullable PageImage tryCopyImage() {
+    int versionBeforeRead = version;
+    try {
+      byte[] content = new byte[getSizeBytes()];
+      MemorySegment.copy(memory, JAVA_BYTE, address, content, 0, content.length);
+      return isUnchanged(versionBeforeRead)
+          ? new PageImage(new Span(start, end), Bytes.wrap(content))
+          : null;
+    } catch (IndexOutOfBoundsException _) {
+      return null;
+    }
+  }
+
   private byte[] copyCell(int cellIndex, int targetOffset) {
     int offset = getOffset(cellIndex);
     int length = Math.max(0, getOffset(cellIndex + 1) - offset);

@@ -102,6 +102,53 @@ final class ResidentSpanTest {
     }
   }
 
+  /** The source is resident in part, and the ranges begin and end inside its pages. */
+  @Test
+  void remoteSpanFromResidentPagesEqualsTheStore() {
+    SplittableRandom random = new SplittableRandom(5);
+    try (Store store = RocksStore.open(directory, 1 << 20, 16_000_000, _ -> {})) {
+      for (int step = 0; step < 40; step++) {
+        store.getRowCache().getResidentSpans().removeAllSpans();
+        loadSpan(store, store.getRowCache(), new Span(createKey(1, 3), createKey(0x7F, 4)), 9_000);
+        IntStream.range(0, 60).forEach(_ -> writeRandomBatch(store, random, 600));
+        Span range = new Span(createKey(random.nextInt(4), 5), createKey(4 + random.nextInt(200)));
+        deleteLargeValues(store);
+        RowCache remote = store.createRemoteCache();
+
+        loadSpan(store, remote, range, 1 + random.nextInt(30_000));
+
+        try (StoreView view = store.openView()) {
+          assertThat(scanRange(remote, range, Direction.FORWARD, 10_000))
+              .as("range %s", range)
+              .isEqualTo(scanRange(view, range, Direction.FORWARD, 10_000));
+        }
+        remote.getResidentSpans().removeAllSpans();
+      }
+    }
+  }
+
+  /** A remote cache cannot return a value that its page lacks. */
+  private static void deleteLargeValues(Store store) {
+    WriteBatch batch = store.createBatch();
+    List<Bytes> entries = scanRange(store, KEY_SPACE, Direction.FORWARD, 10_000);
+    for (int index = 0; index < entries.size(); index += 2) {
+      if (entries.get(index + 1).length() > PageImage.MAX_VALUE_BYTES) {
+        batch.delete(entries.get(index));
+      }
+    }
+    store.write(batch);
+  }
+
+  private static void loadSpan(Store store, RowCache cache, Span range, int chunkBytes) {
+    ResidentSpan span = cache.getResidentSpans().addSpan(range);
+    while (!span.getRemainder().isEmpty()) {
+      cache.getResidentSpans().beginChunk(span);
+      CacheChunk chunk = CacheChunk.readChunk(store, span.getRemainder(), chunkBytes);
+      assertThat(chunk.pages()).isNotEmpty();
+      cache.getResidentSpans().appendChunk(span, chunk);
+    }
+  }
+
   @Test
   void reductionLowersTheLimitToAtLeastAThird() {
     try (Store store = RocksStore.open(directory)) {
