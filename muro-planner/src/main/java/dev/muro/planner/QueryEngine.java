@@ -1,6 +1,5 @@
 package dev.muro.planner;
 
-import dev.muro.txn.api.KvReader;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -39,6 +38,7 @@ import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.RoundReader;

@@ -1,8 +1,7 @@
 package dev.muro.server;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.InputStream;
 import java.net.URI;
@@ -27,6 +26,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /**
@@ -127,7 +127,7 @@ class DirectQueryTest {
                   List.of(
                       runQuery(client, Route.DIRECT, sql, key),
                       runQuery(client, Route.PROGRAM, sql, key),
-runQuery(client, Route.PROGRAM_IN_BLOCK, sql, key)))
+                      runQuery(client, Route.PROGRAM_IN_BLOCK, sql, key)))
               .as("%s with %s in phase %d", sql, key, phase)
               .containsOnly(runQuery(client, Route.OPERATORS, sql, key));
         }

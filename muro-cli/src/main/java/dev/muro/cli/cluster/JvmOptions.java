@@ -53,8 +53,6 @@ public final class JvmOptions {
           "-XX:+UseZGC",
           // Each cycle slows the loops for milliseconds. See journal/session-thread-cost.md.
           "-XX:-ZProactive",
-          // On a busy node the default, 2, runs cycles back to back while half of the heap is free.
-          "-XX:ZAllocationSpikeTolerance=1",
           "-Xlog:pagesize=off",
           "-D" + MemoryPages.PREALLOCATION_PROPERTY + "=true");
 

@@ -1,6 +1,5 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.types.EvaluationContext;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
