@@ -262,8 +262,15 @@ public final class QueryEngine implements AutoCloseable {
         : createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
   }
 
+  /** Executes a query on the snapshot of a {@code transaction} that has not written or locked. */
+  public ResultCursor executeBeforeLocking(
+      StatementPlan plan, KvTransaction transaction, EvaluationContext evaluation, Runnable cancellationCheck) {
+    ResultCursor cursor = tryExecuteProgram(plan, transaction, evaluation);
+    return cursor != null ? cursor : executeInTransaction(plan, transaction, false, evaluation, cancellationCheck);
+  }
+
   /** Returns null unless {@code plan} has a {@link ReadProgram} that finishes on {@code reader}. */
-  public @Nullable ResultCursor tryExecuteProgram(
+  private @Nullable ResultCursor tryExecuteProgram(
       StatementPlan plan, KvReader reader, EvaluationContext evaluation) {
     List<@Nullable Object[]> rows = tryRunProgram(plan, reader, node.hints(), evaluation);
     return rows == null ? null : openAccountedCursor(rows);

@@ -214,18 +214,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
             return executeOnSnapshot(statement, plan, current, context);
           }
           EvaluationContext evaluation = createEvaluation(context);
-          ResultCursor cursor =
-              isLocking ? null : services.queries().tryExecuteProgram(plan, current, evaluation);
-          return cursor != null
-              ? cursor
-              : services
-                  .queries()
-                  .executeInTransaction(
-                      plan,
-                      current,
-                      deferChecks || deferredWrites != null,
-                      evaluation,
-                      context.getCancellation()::throwIfCancelled);
+          Runnable check = context.getCancellation()::throwIfCancelled;
+          boolean defers = deferChecks || deferredWrites != null;
+          return isLocking
+              ? services.queries().executeInTransaction(plan, current, defers, evaluation, check)
+              : services.queries().executeBeforeLocking(plan, current, evaluation, check);
         });
   }
 
