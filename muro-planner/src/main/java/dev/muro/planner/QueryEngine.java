@@ -264,9 +264,14 @@ public final class QueryEngine implements AutoCloseable {
 
   /** Executes a query on the snapshot of a {@code transaction} that has not written or locked. */
   public ResultCursor executeBeforeLocking(
-      StatementPlan plan, KvTransaction transaction, EvaluationContext evaluation, Runnable cancellationCheck) {
+      StatementPlan plan,
+      KvTransaction transaction,
+      EvaluationContext evaluation,
+      Runnable cancellationCheck) {
     ResultCursor cursor = tryExecuteProgram(plan, transaction, evaluation);
-    return cursor != null ? cursor : executeInTransaction(plan, transaction, false, evaluation, cancellationCheck);
+    return cursor != null
+        ? cursor
+        : executeInTransaction(plan, transaction, false, evaluation, cancellationCheck);
   }
 
   /** Returns null unless {@code plan} has a {@link ReadProgram} that finishes on {@code reader}. */

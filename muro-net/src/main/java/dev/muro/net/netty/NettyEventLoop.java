@@ -2,6 +2,7 @@ package dev.muro.net.netty;
 
 import dev.muro.common.Cancellable;
 import dev.muro.common.EventLoop;
+import dev.muro.common.TaskProgress;
 import dev.muro.common.ThreadClass;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.HeapGuard;
@@ -53,6 +54,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
   private static final int BACKGROUND_THREAD_COUNT = 3;
   private static final int SHUTDOWN_TIMEOUT_SECONDS = 10;
 
+  private final TaskProgress loopProgress = new TaskProgress();
+  private final TaskProgress logProgress = new TaskProgress();
   private final IoEventLoop nettyLoop;
   private final Consumer<Throwable> fatalErrorHandler;
   private final ExecutorService logPool;
@@ -73,7 +76,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     IoHandlerFactory ioHandlers =
         Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory();
     ThreadFactory loopThreads =
-        ThreadClass.NODE_LOOP.wrapFactory(new DefaultThreadFactory(name + "-loop"));
+        loopProgress.wrapFactory(
+            ThreadClass.NODE_LOOP.wrapFactory(new DefaultThreadFactory(name + "-loop")));
     ThreadFactory unguardedThreads =
         body -> loopThreads.newThread(() -> HeapGuard.runUnguarded(body));
     nettyLoop =
@@ -92,7 +96,8 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
           }
         };
     logPool =
-        Executors.newSingleThreadExecutor(ThreadClass.FOREGROUND.createFactory(name + "-log-"));
+        Executors.newSingleThreadExecutor(
+            logProgress.wrapFactory(ThreadClass.FOREGROUND.createFactory(name + "-log-")));
     readPool = createPool(name + "-read-", READ_THREAD_COUNT);
     rebalancePool = createPool(name + "-rebalance-", BACKGROUND_THREAD_COUNT);
     backgroundPool =
@@ -137,7 +142,13 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
           case BACKGROUND -> backgroundPool;
         };
     try {
-      pool.execute(() -> runOffloadedWork(work, future));
+      pool.execute(
+          () -> {
+            if (workClass == WorkClass.LOG) {
+              logProgress.recordTask();
+            }
+            runOffloadedWork(work, future);
+          });
     } catch (RejectedExecutionException e) {
       LOG.trace("Dropped {} work, since the loop is closed", workClass);
     }
@@ -172,6 +183,7 @@ public final class NettyEventLoop implements EventLoop, AutoCloseable {
     if (stopped) {
       return;
     }
+    loopProgress.recordTask();
     try {
       task.run();
     } catch (RuntimeException | Error e) {
