@@ -98,8 +98,8 @@ public final class JvmOptions {
   /** Prints the options of {@code muro node}, which has the machine to itself, for bin/muro. */
   public static void main(String[] overrides) {
     // The JVM would otherwise count the CPUs of whichever thread asks.
-    System.out.print(
-        "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors() + ' ');
+    createForCores(Runtime.getRuntime().availableProcessors())
+        .forEach(option -> System.out.print(option + ' '));
     System.out.println(
         String.join(
             " ",
@@ -125,9 +125,7 @@ public final class JvmOptions {
         isSmall
             ? SMALL_NODE_MIB
             : Math.clamp(getMachineMib() * 3 / 4 / nodeCount, SMALL_NODE_MIB, maxMib);
-    List<String> options = new ArrayList<>();
-    // Sizes the collector's, the compiler's and the virtual threads' pools.
-    options.add("-XX:ActiveProcessorCount=" + coreCount);
+    List<String> options = createForCores(coreCount);
     options.add("-D" + SHARED_CORES_PROPERTY + "=" + !isPinned);
     options.add(
         "-D"
@@ -200,6 +198,19 @@ public final class JvmOptions {
             "-Xmx768m",
             "-XX:MaxTenuringThreshold=1",
             "-XX:MaxDirectMemorySize=1g"));
+    return options;
+  }
+
+  /** Sizes the collector's, the compiler's and the virtual threads' pools. */
+  private static List<String> createForCores(int coreCount) {
+    List<String> options = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + coreCount));
+    if (coreCount > 1 && coreCount <= SMALL_MACHINE_MAX_CORES) {
+      // ZGC's single worker would get only the time that one loop leaves on its core, and long
+      // cycles start early. See journal/real-time-loops.md.
+      options.addAll(
+          List.of(
+              "-XX:-UseDynamicNumberOfGCThreads", "-XX:ZYoungGCThreads=2", "-XX:ZOldGCThreads=1"));
+    }
     return options;
   }
 
