@@ -209,7 +209,10 @@ public final class JvmOptions {
       // cycles start early. See journal/real-time-loops.md.
       options.addAll(
           List.of(
-              "-XX:-UseDynamicNumberOfGCThreads", "-XX:ZYoungGCThreads=2", "-XX:ZOldGCThreads=1"));
+              "-XX:+UnlockDiagnosticVMOptions",
+              "-XX:-UseDynamicNumberOfGCThreads",
+              "-XX:ZYoungGCThreads=2",
+              "-XX:ZOldGCThreads=1"));
     }
     return options;
   }
