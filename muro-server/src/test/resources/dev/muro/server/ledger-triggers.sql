@@ -99,3 +99,14 @@ CREATE FUNCTION recurse() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN INSERT IN
 INSERT INTO log (body) VALUES ('1')
 TABLE log
 DROP TABLE books, lines, log, chain; DROP FUNCTION post, check_entry, link, touch, give, recurse; DROP ROLE clerk
+# A deferred trigger takes an advisory lock, which ends with the transaction, also after an error.
+CREATE TABLE limits (amount int)
+CREATE FUNCTION check_limit() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN PERFORM pg_advisory_xact_lock(5); RAISE NOTICE 'checking %', NEW.amount;
+  IF (SELECT sum(amount) FROM limits) > 10 THEN RAISE 'limit exceeded'; END IF; RETURN NULL; END $$;
+  CREATE CONSTRAINT TRIGGER check_limit AFTER INSERT ON limits INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION check_limit()
+INSERT INTO limits VALUES (1)
+INSERT INTO limits VALUES (20)
+BEGIN; INSERT INTO limits VALUES (2); COMMIT
+BEGIN; INSERT INTO limits VALUES (30); COMMIT
+SELECT sum(amount), (SELECT count(*) FROM pg_locks WHERE locktype = 'advisory') FROM limits
+DROP TABLE limits; DROP FUNCTION check_limit

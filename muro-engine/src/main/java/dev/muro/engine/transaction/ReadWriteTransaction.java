@@ -92,17 +92,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   public ReadWriteTransaction(EngineServices services, TransactionOptions options) {
     super(services, options);
-    attemptCount =
-        options.previousAttempt() instanceof ReadWriteTransaction previous
-            ? previous.attemptCount + 1
-            : 1;
-    previousAttempt =
-        options.previousAttempt() instanceof ReadWriteTransaction previous
-            ? previous.transaction
-            : null;
-    boolean replaysWrites =
-        options.previousAttempt() instanceof ReadWriteTransaction previous && previous.isLocking;
-    isLocking = !options.mayStayReadOnly() || replaysWrites;
+    ReadWriteTransaction previous =
+        options.previousAttempt() instanceof ReadWriteTransaction attempt ? attempt : null;
+    attemptCount = previous == null ? 1 : previous.attemptCount + 1;
+    previousAttempt = previous == null ? null : previous.transaction;
+    isLocking = !options.mayStayReadOnly() || (previous != null && previous.isLocking);
   }
 
   @Override
@@ -504,10 +498,15 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
-  public void commit() {
+  public void runDeferredTriggers() {
     if (triggers != null) {
       triggers.runDeferredChecks();
     }
+  }
+
+  @Override
+  public void commit() {
+    runCommitCheck(this::runDeferredTriggers);
     releaseMemory();
     long startNanos = services.clock().getMonotonicNanos();
     SchemaTransaction schemaChanges = catalog.findChanges();
@@ -515,7 +514,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
       if (schemaChanges != null) {
         schemaChanges.commit();
       } else if (transaction != null) {
-        validateCatalogReads(transaction);
+        if (isLocking) {
+          runCommitCheck(() -> catalog.validateReads(requireNonNull(transaction)));
+        }
         Futures.await(transaction.commit());
       }
       audit.recordOutcome("commit");
@@ -530,12 +531,10 @@ public final class ReadWriteTransaction extends AbstractTransaction
     }
   }
 
-  private void validateCatalogReads(KvTransaction current) {
+  private void runCommitCheck(Runnable check) {
     try {
-      if (isLocking) {
-        catalog.validateReads(current);
-      }
-    } catch (MuroException e) {
+      check.run();
+    } catch (RuntimeException | StackOverflowError e) {
       rollback();
       throw e;
     }

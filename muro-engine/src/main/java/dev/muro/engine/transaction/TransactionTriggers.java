@@ -120,7 +120,7 @@ final class TransactionTriggers {
     }
   }
 
-  /** Runs the deferred checks before the commit. A failure rolls the transaction back. */
+  /** Runs the deferred checks before the commit. */
   void runDeferredChecks() {
     if (!deferred.hasPendingChecks()) {
       return;
@@ -131,15 +131,11 @@ final class TransactionTriggers {
           resolver -> Binder.bind(statement, resolver, List.of(), false),
           owner.catalog.getSchema().catalog());
     } catch (MuroException e) {
-      try {
-        if (Stream.of("40", "53", "57").noneMatch(e.getSqlState().getCode()::startsWith)) {
-          // The error may rest on an assumed row count or on an unconfirmed read.
-          owner.prepareIrreversibleEffect();
-        }
-        throw owner.translateError(e);
-      } finally {
-        owner.rollback();
+      if (Stream.of("40", "53", "57").noneMatch(e.getSqlState().getCode()::startsWith)) {
+        // The error may rest on an assumed row count or on an unconfirmed read.
+        owner.prepareIrreversibleEffect();
       }
+      throw owner.translateError(e);
     }
   }
 

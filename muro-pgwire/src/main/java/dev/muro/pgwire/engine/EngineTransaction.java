@@ -100,6 +100,9 @@ public interface EngineTransaction {
   /** Lets later statements see the commits of the previous holder of an advisory lock. */
   default void recordAdvisoryLock() {}
 
+  /** Fires the triggers that {@link #commit} would. After a failure, a rollback must follow. */
+  default void runDeferredTriggers() {}
+
   /** Makes a commit with writes fail unless {@code keys} exist. */
   default void requireFenceKeys(Set<Bytes> keys) {}
 

@@ -3,7 +3,6 @@ package dev.muro.pgwire.session;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
-import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.SessionMemory;
@@ -175,12 +174,9 @@ final class SessionObjects {
   }
 
   /** Stores the rows of the WITH HOLD cursors, and closes the other portals. */
-  void prepareCommit(@Nullable EngineTransaction transaction) {
+  void prepareCommit() {
     portals.visitEntries(heldCursors::addIfHoldable);
     removeAllPortals();
-    if (transaction != null) {
-      locks.fenceCommit(transaction);
-    }
   }
 
   void endTransaction() {

@@ -395,10 +395,15 @@ final class TransactionController {
     verifyDeferredWrites();
     boolean wasInBlock = state.status() != SessionState.Status.NO_BLOCK;
     state = wasInBlock ? state.withStatus(SessionState.Status.NO_BLOCK) : state;
-    objects.prepareCommit(transaction);
+    objects.prepareCommit();
     if (wasInBlock && transaction != null && !transaction.hasDeferredChecks()) {
       // The earlier results then stand, and a failure is reported at COMMIT.
       confirmRows();
+    }
+    if (transaction != null) {
+      // A trigger can take an advisory lock or send notices, as a statement can.
+      transaction.runDeferredTriggers();
+      objects.getLocks().fenceCommit(transaction);
     }
     if (options != null && !options.readOnly()) {
       // The batch may have waited in the socket for longer than its client did.
