@@ -1,5 +1,6 @@
 package dev.muro.cli;
 
+import java.nio.file.Files;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.JvmOptions;
@@ -61,6 +62,12 @@ final class NodeCommand implements Callable<Integer> {
         Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY)
             ? Duration.ZERO
             : Duration.ofSeconds(Long.getLong(CodeWarmUp.SECONDS_PROPERTY, 0));
+    Path warmUpDirectory = new DataDirectory(Path.of(config.dataDirectory())).getWarmUpDirectory();
+    ClusterDirectory.deleteRecursively(warmUpDirectory);
+    if (warmUpLimit.isPositive()) {
+      // Once the node serves, 'muro cluster start' waits until this directory is deleted.
+      Files.createDirectories(warmUpDirectory);
+    }
     node.setWarmingUp(warmUpLimit.isPositive());
     node.start();
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
@@ -80,8 +87,7 @@ final class NodeCommand implements Callable<Integer> {
 
     MemoryPages.populatePages();
 
-    Path warmUpDirectory = new DataDirectory(Path.of(config.dataDirectory())).getWarmUpDirectory();
-    ClusterDirectory.deleteRecursively(warmUpDirectory);
+    
     if (warmUpLimit.isPositive()) {
       new CodeWarmUp(warmUpLimit, () -> node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)
           .runWorkload(warmUpDirectory);
