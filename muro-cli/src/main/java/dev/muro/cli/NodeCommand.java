@@ -1,6 +1,5 @@
 package dev.muro.cli;
 
-import java.nio.file.Files;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.JvmOptions;
@@ -14,6 +13,7 @@ import dev.muro.server.NodeConfig;
 import dev.muro.server.ProcessRestarter;
 import dev.muro.server.membership.ClusterJoin;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.concurrent.Callable;
@@ -87,7 +87,6 @@ final class NodeCommand implements Callable<Integer> {
 
     MemoryPages.populatePages();
 
-    
     if (warmUpLimit.isPositive()) {
       new CodeWarmUp(warmUpLimit, () -> node.countStatements() > MAX_WARM_UP_STATEMENT_COUNT)
           .runWorkload(warmUpDirectory);

@@ -64,10 +64,17 @@ public final class SpanStatistics {
     }
     try (StoreView view = store.openSamplingView()) {
       Sampler sampler = new Sampler(store, view, 1.0 / (count + 1) / QUANTILE_TOLERANCE_DIVISOR);
-      sampler.locateQuantiles(VersionCodec.getNewestRange(span), 0, 1, quantiles, 0);
+      sampler.locateQuantiles(
+          new Part(VersionCodec.getNewestRange(span), null, null), 0, 1, quantiles, 0);
       return sampler.keys.stream().distinct().map(VersionCodec::decodeNewestKey).toList();
     }
   }
+
+  /**
+   * A range with its first and its last key, where those are known. Each costs a seek in every
+   * file.
+   */
+  private record Part(Span range, @Nullable Bytes firstKey, @Nullable Bytes lastKey) {}
 
   /** Bisects the key space, guided by the store's size estimates. */
   private static final class Sampler {
@@ -82,11 +89,19 @@ public final class SpanStatistics {
       this.tolerance = tolerance;
     }
 
-    /** Finds {@code quantiles} in {@code range}, which holds the quantiles [low, high). */
-    void locateQuantiles(Span range, double low, double high, List<Double> quantiles, int depth) {
-      Bytes first = quantiles.isEmpty() ? null : findEndKey(range, Direction.FORWARD);
+    /** Finds {@code quantiles} in {@code part}, which holds the quantiles [low, high). */
+    void locateQuantiles(Part part, double low, double high, List<Double> quantiles, int depth) {
+      if (quantiles.isEmpty()) {
+        return;
+      }
+      Span range = part.range();
+      Bytes first =
+          part.firstKey() == null ? findEndKey(range, Direction.FORWARD) : part.firstKey();
       boolean isLeaf = first == null || high - low <= tolerance || depth >= MAX_BISECTION_DEPTH;
-      Bytes last = isLeaf ? first : findEndKey(range, Direction.REVERSE);
+      Bytes last =
+          isLeaf
+              ? first
+              : part.lastKey() == null ? findEndKey(range, Direction.REVERSE) : part.lastKey();
       if (first == null || last == null) {
         return;
       }
@@ -106,9 +121,14 @@ public final class SpanStatistics {
       }
       double boundary = low + (high - low) * (leftBytes + 1) / (totalBytes + 2);
       int leftCount = (int) quantiles.stream().filter(quantile -> quantile < boundary).count();
-      locateQuantiles(left, low, boundary, quantiles.subList(0, leftCount), depth + 1);
       locateQuantiles(
-          right, boundary, high, quantiles.subList(leftCount, quantiles.size()), depth + 1);
+          new Part(left, first, null), low, boundary, quantiles.subList(0, leftCount), depth + 1);
+      locateQuantiles(
+          new Part(right, null, last),
+          boundary,
+          high,
+          quantiles.subList(leftCount, quantiles.size()),
+          depth + 1);
     }
 
     /** Finds the quantiles by a scan. Returns false if the range is too large for that. */

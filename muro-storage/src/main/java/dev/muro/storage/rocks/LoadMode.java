@@ -16,6 +16,17 @@ import org.rocksdb.RocksDBException;
 final class LoadMode {
   static final int LEVEL_0_FILE_COUNT = 32;
 
+  private enum State {
+    IDLE,
+    /** The next level grows too, since all levels hold scattered index keys. */
+    NARROW,
+    /** The next level stays small, since each compaction of level 0 rewrites it. */
+    WIDE
+  }
+
+  /** From this mean size of a write, rows outweigh their index entries. */
+  private static final int MIN_WIDE_WRITE_BYTES = 512;
+
   /** With more files above the trigger, the probes of point reads cost more than the compaction. */
   private static final int MAX_EXCESS_FILE_COUNT = 16;
 
@@ -32,8 +43,9 @@ final class LoadMode {
   private final RocksDB database;
   private final RocksOptions tuning;
   private final AtomicLong loadedBytes = new AtomicLong();
+  private final AtomicLong loadedWriteCount = new AtomicLong();
   private long countStartNanos = System.nanoTime();
-  private volatile boolean isActive;
+  private volatile State state = State.IDLE;
 
   LoadMode(RocksDB database, RocksOptions tuning) {
     this.database = database;
@@ -48,32 +60,37 @@ final class LoadMode {
   void recordWrite(WriteBatch batch) {
     if (batch.getPointWrites().size() > MAX_SMALL_WRITE_COUNT) {
       loadedBytes.addAndGet(batch.getSizeBytes());
+      loadedWriteCount.addAndGet(batch.getPointWrites().size());
     }
   }
 
   /** Thread-safe. */
   boolean isActive() {
-    return isActive;
+    return state != State.IDLE;
   }
 
   /** Starts or ends the mode, and has the files that a load leaves compacted first. Blocking. */
   synchronized void updateOptions(long nowNanos) throws RocksDBException {
     if (CompactionBacklog.countLevel0Files(database)
-        > getTriggerFileCount(isActive) + MAX_EXCESS_FILE_COUNT) {
+        > getTriggerFileCount(isActive()) + MAX_EXCESS_FILE_COUNT) {
       PriorityGovernor.prioritizeCompaction(TIMEOUT_NANOS);
     }
     boolean isLoading = loadedBytes.get() >= MIN_LOADED_BYTES;
     if (!isLoading && nowNanos - countStartNanos < TIMEOUT_NANOS) {
       return;
     }
-    loadedBytes.set(0);
+    boolean isWide =
+        loadedBytes.getAndSet(0) >= MIN_WIDE_WRITE_BYTES * loadedWriteCount.getAndSet(0);
+    State next = !isLoading ? State.IDLE : isWide ? State.WIDE : State.NARROW;
     countStartNanos = nowNanos;
     if (isLoading) {
       IdlePolling.suspendPolling(TIMEOUT_NANOS);
     }
-    if (isLoading != isActive) {
-      database.setOptions(tuning.createLevelOptions(getTriggerFileCount(isLoading)));
-      isActive = isLoading;
+    if (next != state) {
+      database.setOptions(
+          tuning.createLevelOptions(
+              getTriggerFileCount(isLoading), getTriggerFileCount(next == State.NARROW)));
+      state = next;
     }
   }
 }

@@ -107,11 +107,14 @@ final class RocksOptions implements AutoCloseable {
             .setKeepLogFileNum(4);
   }
 
-  /** Returns the options with which level 0 is compacted at {@code fileCount} files. */
-  MutableColumnFamilyOptions createLevelOptions(int fileCount) {
+  /**
+   * Returns the options with which level 0 is compacted at {@code fileCount} files, into a level of
+   * twice {@code baseFileCount} memtables.
+   */
+  MutableColumnFamilyOptions createLevelOptions(int fileCount, int baseFileCount) {
     return MutableColumnFamilyOptions.builder()
         .setLevel0FileNumCompactionTrigger(fileCount)
-        .setMaxBytesForLevelBase(2L * fileCount * options.writeBufferSize())
+        .setMaxBytesForLevelBase(2L * baseFileCount * options.writeBufferSize())
         .build();
   }
 
