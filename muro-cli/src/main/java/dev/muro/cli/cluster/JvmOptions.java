@@ -34,9 +34,6 @@ public final class JvmOptions {
   private static final long SMALL_NODE_MIB = 1000;
   private static final int MAX_WARM_UP_SECONDS = 45;
 
-  /** One core can need 45 s just to start the scratch cluster. See journal/250-machines.md. */
-  private static final int MAX_ONE_CORE_WARM_UP_SECONDS = 180;
-
   private static final List<String> COMMON =
       List.of(
           "--enable-native-access=ALL-UNNAMED",
@@ -100,11 +97,7 @@ public final class JvmOptions {
     // The JVM would otherwise count the CPUs of whichever thread asks.
     createForCores(Runtime.getRuntime().availableProcessors())
         .forEach(option -> System.out.print(option + ' '));
-    System.out.println(
-        String.join(
-            " ",
-            createSized(
-                getMachineMib(), Runtime.getRuntime().availableProcessors(), List.of(overrides))));
+    System.out.println(String.join(" ", createSized(getMachineMib(), List.of(overrides))));
   }
 
   /**
@@ -138,16 +131,14 @@ public final class JvmOptions {
     String overrides = System.getenv().getOrDefault("MURO_NODE_JAVA_OPTIONS", "").strip();
     options.addAll(
         createSized(
-            memoryMib,
-            coreCount,
-            overrides.isEmpty() ? List.of() : List.of(overrides.split("\\s+", -1))));
+            memoryMib, overrides.isEmpty() ? List.of() : List.of(overrides.split("\\s+", -1))));
     return options;
   }
 
   /**
    * Returns the options of a node with {@code memoryMib} of memory, followed by {@code overrides}.
    */
-  static List<String> createSized(long memoryMib, int coreCount, List<String> overrides) {
+  static List<String> createSized(long memoryMib, List<String> overrides) {
     long heapMib = (long) (memoryMib * HEAP_SHARE);
     List<String> options = new ArrayList<>(COMMON);
     // The SQL port schedules its own virtual threads.
@@ -171,11 +162,7 @@ public final class JvmOptions {
     }
     if (memoryMib >= MIN_CONCURRENT_MIB) {
       options.addAll(EAGER_COMPILATION);
-      options.add(
-          "-D"
-              + CodeWarmUp.SECONDS_PROPERTY
-              + "="
-              + (coreCount == 1 ? MAX_ONE_CORE_WARM_UP_SECONDS : MAX_WARM_UP_SECONDS));
+      options.add("-D" + CodeWarmUp.SECONDS_PROPERTY + "=" + MAX_WARM_UP_SECONDS);
     }
     options.addAll(overrides);
     return options;

@@ -8,26 +8,20 @@ import org.junit.jupiter.api.Test;
 class JvmOptionsTest {
   @Test
   void choosesTheCollectorAndTheHeapByMemory() {
-    assertThat(JvmOptions.createSized(1000, 2, List.of())).contains("-XX:+UseG1GC", "-Xmx400m");
-    assertThat(JvmOptions.createSized(4096, 2, List.of())).contains("-XX:+UseZGC", "-Xmx1638m");
+    assertThat(JvmOptions.createSized(1000, List.of())).contains("-XX:+UseG1GC", "-Xmx400m");
+    assertThat(JvmOptions.createSized(4096, List.of())).contains("-XX:+UseZGC", "-Xmx1638m");
   }
 
   @Test
   void touchesOnlyPartOfALargeHeapAtTheStart() {
-    assertThat(JvmOptions.createSized(100_000, 2, List.of())).contains("-Xmx40000m", "-Xms1638m");
+    assertThat(JvmOptions.createSized(100_000, List.of())).contains("-Xmx40000m", "-Xms1638m");
   }
 
   @Test
   void omitsOptionsThatConflictWithOverrides() {
     List<String> overrides = List.of("-Xmx300m", "-XX:+UseSerialGC");
-    assertThat(JvmOptions.createSized(4096, 2, overrides))
+    assertThat(JvmOptions.createSized(4096, overrides))
         .filteredOn(option -> option.startsWith("-Xm") || option.endsWith("GC"))
         .isEqualTo(overrides);
-  }
-
-  @Test
-  void oneCoreWarmsUpForLonger() {
-    assertThat(JvmOptions.createSized(3000, 1, List.of())).contains("-Dmuro.warmUpSeconds=180");
-    assertThat(JvmOptions.createSized(3000, 2, List.of())).contains("-Dmuro.warmUpSeconds=45");
   }
 }
