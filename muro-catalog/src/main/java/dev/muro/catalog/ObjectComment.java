@@ -38,7 +38,7 @@ public record ObjectComment(Kind kind, String objectName, String member, String 
       case TRIGGER -> Triggers.findTrigger(catalog, objectName, member).isPresent();
       case ROUTINE -> catalog.findRoutine(objectName).isPresent();
       case TYPE -> EnumTypes.findEnum(catalog, objectName).isPresent();
-      case SCHEMA -> objectName.equals("public");
+      case SCHEMA -> Schemas.isUserSchema(catalog, objectName);
     };
   }
 }

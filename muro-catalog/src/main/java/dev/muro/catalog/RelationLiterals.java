@@ -20,7 +20,7 @@ final class RelationLiterals {
     UnaryOperator<Expression> mapper =
         node ->
             CatalogFunctions.findLiteralRelation(node).filter(oldName::equals).isPresent()
-                ? CatalogFunctions.buildRelationLiteral(newName)
+                ? CatalogFunctions.buildRelationLiteral(Schemas.splitName(catalog, newName))
                 : node;
     Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
     tables.replaceAll((_, table) -> mapNodes(table, mapper));

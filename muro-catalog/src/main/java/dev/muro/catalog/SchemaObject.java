@@ -14,7 +14,15 @@ public sealed interface SchemaObject
         RowRewrite,
         SuspendedCounter,
         SchemaObject.Access,
-        TriggerDescriptor {
+        TriggerDescriptor,
+        SchemaObject.Schema,
+        SchemaObject.DroppedAtCommit {
+  /** A user's schema other than {@code public}. A temporary one needs no such object. */
+  record Schema(String name) implements SchemaObject {}
+
+  /** Marks a table with ON COMMIT DROP in the private catalog of its transaction. */
+  record DroppedAtCommit(String tableName) implements SchemaObject {}
+
   /** The roles and grants. A catalog has at most one. */
   record Access(AccessControl control) implements SchemaObject {}
 }

@@ -134,7 +134,9 @@ public final class SchemaObjects {
         object ->
             object instanceof RelationOid
                 || (object instanceof TriggerDescriptor trigger
-                    && targets.findTable(trigger.tableName()).isEmpty())
+                    && !tablesByName.containsKey(trigger.tableName()))
+                || (object instanceof SchemaObject.DroppedAtCommit(String tableName)
+                    && !tablesByName.containsKey(tableName))
                 || (object instanceof RowRewrite rewrite && !rewrite.hasTableIn(targets))
                 || (object instanceof ObjectComment comment && !comment.hasTargetIn(targets)),
         ObjectIdentifiers.listIrregularOids(result));
@@ -154,6 +156,8 @@ public final class SchemaObjects {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
               case RoutineDescriptor _, InstalledExtension _ -> before.tables().values();
               case SchemaObject.Access _,
+                  SchemaObject.Schema _,
+                  SchemaObject.DroppedAtCommit _,
                   ObjectComment _,
                   RelationOid _,
                   RowRewrite _,

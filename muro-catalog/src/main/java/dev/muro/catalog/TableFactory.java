@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -236,7 +237,15 @@ final class TableFactory {
     List<String> names = definition.columns().stream().map(IndexDefinition.Column::name).toList();
     String name = definition.name();
     if (name == null) {
-      name = GeneratedNames.chooseName(table.name(), names, "idx", catalog::containsName);
+      UnaryOperator<String> qualifier =
+          candidate -> Schemas.toSiblingName(catalog, table.name(), candidate);
+      name =
+          qualifier.apply(
+              GeneratedNames.chooseName(
+                  Schemas.splitName(catalog, table.name()).name(),
+                  names,
+                  "idx",
+                  candidate -> catalog.containsName(qualifier.apply(candidate))));
     }
     Set<Integer> descendingColumns = new HashSet<>();
     Set<Integer> columns = new LinkedHashSet<>();

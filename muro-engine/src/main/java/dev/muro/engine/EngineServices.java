@@ -38,6 +38,7 @@ public record EngineServices(
     ProcedureExecutor procedures,
     SessionDirectory sessions,
     AdvisoryLockService advisoryLocks,
+    TemporarySchemas temporarySchemas,
     AuditLog auditLog,
     ClusterAccess cluster,
     List<SystemView> systemViews) {}

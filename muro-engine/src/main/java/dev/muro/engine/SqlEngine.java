@@ -156,6 +156,16 @@ public final class SqlEngine implements Engine {
   }
 
   @Override
+  public String allocateTemporarySchema() {
+    return services.temporarySchemas().allocateName();
+  }
+
+  @Override
+  public void discardTemporarySchema(String schema) {
+    services.temporarySchemas().releaseName(schema);
+  }
+
+  @Override
   public RowStore createRowStore() {
     MemoryAccount memory = new MemoryAccount(services.queries().getTaskService().getMemoryPool());
     SpillingRowList rows = new SpillingRowList(memory, CancellationScope::checkCancellation, 1);

@@ -126,7 +126,10 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
                             callerEvaluation.getSettings(),
                             view ->
                                 ViewDefinition.formatQuery(
-                                    caller.getCatalog(), caller.getEffects().systemViews(), view)))
+                                    caller.getCatalog(),
+                                    caller.getEffects().systemViews(),
+                                    view,
+                                    SearchPath.of(callerEvaluation))))
                 : callerEvaluation)
             .attach(pendingChanges)
             .attach(this);
@@ -248,7 +251,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
 
   @Override
   public SearchPath getSearchPath() {
-    return searchPath == null ? SearchPath.of(evaluation) : searchPath.getPath();
+    return searchPath == null
+        ? SearchPath.of(evaluation)
+        : SearchPath.of(evaluation.attach(searchPath));
   }
 
   @Override

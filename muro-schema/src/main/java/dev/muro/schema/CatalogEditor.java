@@ -1,23 +1,31 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.RowTypes;
+import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
+import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.SearchPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +95,7 @@ record CatalogEditor(
         yield SchemaObjects.dropOwnedSequences(
             result.dropTables(tables, drop.cascade()), names, drop.cascade());
       }
+      case BoundStatement.DropSchemas drop -> dropSchemas(drop);
       case BoundStatement.CreateView(var view, var replace) ->
           Views.createView(catalog, view, replace);
       case BoundStatement.DropView drop ->
@@ -114,6 +123,64 @@ record CatalogEditor(
       case BoundStatement.AlterInSteps _ ->
           throw new IllegalArgumentException("change must be applied step by step");
     };
+  }
+
+  /** Drops {@code tableNames} with CASCADE. */
+  Catalog dropTables(List<String> tableNames) {
+    return editCatalog(
+        new BoundStatement.DropTable(
+            tableNames.stream()
+                .map(name -> new QualifiedName(SearchPath.USER_SCHEMA, name))
+                .toList(),
+            false,
+            true));
+  }
+
+  private Catalog dropSchemas(BoundStatement.DropSchemas drop) {
+    drop.absentNames()
+        .forEach(
+            name ->
+                notices.accept(
+                    new Notice(
+                        SqlState.SUCCESSFUL_COMPLETION,
+                        "schema \"" + name + "\" does not exist, skipping")));
+    List<String> names =
+        drop.names().stream()
+            .flatMap(schema -> Schemas.listMembers(catalog, schema).stream())
+            .map(SecuredObject::name)
+            .toList();
+    if (!names.isEmpty()) {
+      if (!drop.cascade()) {
+        throw Views.createDependencyError(
+            "schema " + Schemas.getSchema(catalog, names.getFirst()), names.getFirst());
+      }
+      notices.accept(
+          new Notice(
+              SqlState.SUCCESSFUL_COMPLETION,
+              "drop cascades to " + names.size() + " other objects"));
+    }
+    Catalog result =
+        Views.dropDefinitions(
+            dropTables(names.stream().filter(name -> catalog.findTable(name).isPresent()).toList()),
+            names,
+            true);
+    for (SequenceDescriptor sequence : result.listObjects(SequenceDescriptor.class)) {
+      result =
+          names.contains(sequence.name())
+              ? SchemaObjects.dropSequence(result, sequence, true)
+              : result;
+    }
+    for (EnumDescriptor type : result.listObjects(EnumDescriptor.class)) {
+      result = names.contains(type.name()) ? EnumTypes.dropEnum(result, type) : result;
+    }
+    for (String schema : drop.names()) {
+      result =
+          SchemaObjects.replaceObjects(
+              AccessControl.of(result).renameSchemaDefaults(schema, null).storeIn(result),
+              new SchemaObject.Schema(schema)::equals,
+              List.of());
+    }
+    return result;
   }
 
   /**

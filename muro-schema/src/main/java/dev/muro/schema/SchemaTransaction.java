@@ -6,7 +6,9 @@ import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.Shadow;
 import dev.muro.catalog.StorageKeys;
@@ -284,6 +286,15 @@ public final class SchemaTransaction {
 
   /** Fences the affected tables, commits the transaction, and starts to delete dropped data. */
   public void commit() {
+    List<String> droppedNames =
+        current.catalog().listObjects(SchemaObject.DroppedAtCommit.class).stream()
+            .map(SchemaObject.DroppedAtCommit::tableName)
+            .toList();
+    if (!droppedNames.isEmpty()) {
+      setCatalog(
+          SchemaObjects.removeOrphans(
+              new CatalogEditor(current.catalog(), tableSizes, _ -> {}).dropTables(droppedNames)));
+    }
     Catalog before = original.catalog();
     Catalog after = current.catalog();
     if (after.nextKeySpaceId() == before.nextKeySpaceId()
@@ -334,7 +345,7 @@ public final class SchemaTransaction {
    * Returns the keys of changed tables and sequences, and of the tables whose writers check them.
    */
   private static List<Span> listFencedSpans(Catalog before, Catalog after) {
-    Set<Span> spans = new LinkedHashSet<>();
+    Set<Span> spans = new LinkedHashSet<>(Schemas.listHiddenSpans(before, after));
     for (TableDescriptor table : before.tables().values()) {
       if (!table.equals(after.tables().get(table.id()))) {
         spans.addAll(table.listSpans());

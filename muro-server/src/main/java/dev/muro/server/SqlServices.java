@@ -4,6 +4,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Disk;
 import dev.muro.common.Environment;
 import dev.muro.engine.EngineServices;
+import dev.muro.engine.TemporarySchemas;
 import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.batch.BatchService;
 import dev.muro.engine.copy.DocumentSeparator;
@@ -180,9 +181,12 @@ public record SqlServices(
                 sequences),
             cluster.getSessions(),
             advisoryLocks,
+            new TemporarySchemas(environment.nodeId(), topology),
             resources.auditLog(),
             cluster,
             views.listViews());
+    refreshTasks.put(
+        "temporary schemas", () -> engine.temporarySchemas().dropUnusedSchemas(engine));
     batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
     return new SqlServices(engine, cluster, refreshTasks);
   }

@@ -21,8 +21,10 @@ public interface CatalogAccess {
   @Nullable NamedOid findObject(
       TypeKind kind, String text, SearchPath inputPath, SearchPath outputPath);
 
-  /** Returns whether {@code public} has a table, view, index or sequence called {@code name}. */
-  boolean containsUserRelation(String name);
+  /** Returns the stored name of the user's relation {@code name} in {@code schema}, or null. */
+  @Nullable String findUserRelation(String schema, String name);
+
+  boolean containsSchema(String name);
 
   /**
    * Evaluates a function such as {@code has_table_privilege}, whose first argument is the role.

@@ -23,4 +23,9 @@ public record NameString(@Nullable String schema, String name) {
         ? null
         : new NameString(parts.size() == 2 ? parts.getFirst() : null, parts.getLast());
   }
+
+  public String toSql() {
+    return (schema == null ? "" : Identifiers.quoteIfNeeded(schema) + ".")
+        + Identifiers.quoteIfNeeded(name);
+  }
 }

@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -13,9 +14,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * A value of {@code search_path}. Every unqualified name is resolved by {@link #findSchema}.
  *
- * @param schemas the listed schemas that exist, in their order
+ * @param schemas the listed schemas, which need not exist
+ * @param temporarySchema the session's schema that {@code pg_temp} denotes, once it has one
  */
-public record SearchPath(List<String> schemas) {
+public record SearchPath(List<String> schemas, @Nullable String temporarySchema) {
   public static final String SETTING_NAME = "search_path";
   public static final String USER_SCHEMA = "public";
   public static final String SYSTEM_SCHEMA = "pg_catalog";
@@ -26,16 +28,22 @@ public record SearchPath(List<String> schemas) {
   public static final SearchPath USER_SCHEMA_FIRST =
       new SearchPath(List.of(USER_SCHEMA, SYSTEM_SCHEMA));
 
-  /** Has no objects, so it matters only as the first schema, in which they would be created. */
   public static final String TEMPORARY_SCHEMA = "pg_temp";
 
-  private static final String INTROSPECTION_SCHEMA = "muro";
+  private static final Set<String> BUILT_IN_SCHEMAS =
+      Set.of(SYSTEM_SCHEMA, INFORMATION_SCHEMA, "muro", "muro_catalog");
 
-  private static final Set<String> SEARCHABLE_SCHEMAS =
-      Set.of(USER_SCHEMA, SYSTEM_SCHEMA, INFORMATION_SCHEMA);
+  public SearchPath(List<String> schemas) {
+    this(schemas, null);
+  }
 
   /** Parses {@code text}, a comma-separated list of identifiers, or fails with 22023. */
   public static SearchPath parse(String text) {
+    return parse(text, Map.of());
+  }
+
+  /** As above. {@code $user} denotes the current role in {@code settings}. */
+  public static SearchPath parse(String text, Map<String, String> settings) {
     List<String> names = Identifiers.trySplitList(text, ',');
     if (names == null) {
       throw new MuroException(
@@ -43,49 +51,68 @@ public record SearchPath(List<String> schemas) {
           "invalid value for parameter \"%s\": \"%s\"".formatted(SETTING_NAME, text));
     }
     Set<String> schemas = new LinkedHashSet<>();
+    String role = settings.getOrDefault(SessionValues.ROLE, SessionValues.NO_ROLE);
+    String userName =
+        role.equals(SessionValues.NO_ROLE) ? settings.getOrDefault(SessionValues.USER, "") : role;
     for (String name : names) {
-      if (SEARCHABLE_SCHEMAS.contains(name)
-          || (schemas.isEmpty() && name.equals(TEMPORARY_SCHEMA))) {
+      if (!name.equals("$user")) {
         schemas.add(name);
+      } else if (!isBuiltInSchema(userName)) {
+        schemas.add(userName);
       }
     }
+    // The objects of these two schemas are always qualified.
+    schemas.removeAll(List.of("", "muro", "muro_catalog"));
     SearchPath path = new SearchPath(List.copyOf(schemas));
     // Each execution compares paths, which is fastest for identical instances.
     return path.equals(DEFAULT) ? DEFAULT : path;
   }
 
-  /** Returns whether {@code qualifier} is not null and names no schema. */
-  public static boolean isMissingSchema(@Nullable String qualifier) {
-    return qualifier != null
-        && !SEARCHABLE_SCHEMAS.contains(qualifier)
-        && !qualifier.equals(INTROSPECTION_SCHEMA);
+  public static boolean isBuiltInSchema(String name) {
+    return BUILT_IN_SCHEMAS.contains(name);
   }
 
-  /** Fails with 3F000 if {@code qualifier} {@linkplain #isMissingSchema names no schema}. */
-  public static void checkSchemaExists(@Nullable String qualifier) {
-    if (isMissingSchema(qualifier)) {
-      throw new MuroException(
-          SqlState.INVALID_SCHEMA_NAME, "schema \"" + qualifier + "\" does not exist");
-    }
+  public static boolean isTemporarySchema(String name) {
+    return name.startsWith(TEMPORARY_SCHEMA + "_");
+  }
+
+  public static MuroException createMissingSchemaError(String name) {
+    return new MuroException(
+        SqlState.INVALID_SCHEMA_NAME, "schema \"" + name + "\" does not exist");
+  }
+
+  /** Returns {@code schema}, or the session's temporary schema for {@code pg_temp}. */
+  public String resolveAlias(String schema) {
+    return temporarySchema != null && schema.equals(TEMPORARY_SCHEMA) ? temporarySchema : schema;
   }
 
   /** Returns the path in effect in {@code context}: that of a running routine, or the session's. */
   public static SearchPath of(EvaluationContext context) {
     RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
-    if (routinePath != null) {
-      return routinePath.getPath();
-    }
     SessionAccess session = context.findAttachment(SessionAccess.class);
+    if (routinePath != null) {
+      String temporary = session == null ? null : session.getSearchPath().temporarySchema;
+      return temporary == null
+          ? routinePath.getPath()
+          : new SearchPath(routinePath.getPath().schemas, temporary);
+    }
     return session == null
-        ? parse(context.getSettings().getOrDefault(SETTING_NAME, USER_SCHEMA))
+        ? parse(
+            context.getSettings().getOrDefault(SETTING_NAME, USER_SCHEMA), context.getSettings())
         : session.getSearchPath();
   }
 
-  /** Returns {@link #schemas}, preceded by {@code pg_catalog} unless they include it. */
+  /**
+   * Returns {@link #schemas}, preceded by the temporary schema and {@code pg_catalog} unless they
+   * include those.
+   */
   public List<String> listSearchedSchemas() {
-    return schemas.contains(SYSTEM_SCHEMA)
-        ? schemas
-        : Stream.concat(Stream.of(SYSTEM_SCHEMA), schemas.stream()).toList();
+    Stream<String> implicit =
+        Stream.of(TEMPORARY_SCHEMA, SYSTEM_SCHEMA).filter(schema -> !schemas.contains(schema));
+    return Stream.concat(implicit, schemas.stream())
+        .map(this::resolveAlias)
+        .filter(schema -> !schema.equals(TEMPORARY_SCHEMA))
+        .toList();
   }
 
   /** Returns the first searched schema that satisfies {@code containsName}, or null. */

@@ -29,6 +29,9 @@ public interface SequenceAccess {
 
   boolean containsSequence(long sequenceId);
 
+  /** Returns the last value and true, or the next value and false. */
+  Map.Entry<Long, Boolean> readPosition(String sequenceName);
+
   /** Makes {@code value} the last value if {@code isCalled}, and otherwise the next one. */
   void setValue(String sequenceName, long value, boolean isCalled);
 

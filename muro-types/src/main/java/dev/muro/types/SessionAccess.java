@@ -26,6 +26,12 @@ public interface SessionAccess {
 
   SearchPath getSearchPath();
 
+  /** Gives the session its {@link SearchPath#temporarySchema}, unless it has one. */
+  default void createTemporarySchema() {
+    throw new MuroException(
+        SqlState.FEATURE_NOT_SUPPORTED, "temporary objects need a client's session");
+  }
+
   boolean isReadOnly();
 
   /** Lets the statement continue after a handler has caught its cancellation or timeout. */

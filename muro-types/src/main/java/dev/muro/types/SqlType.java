@@ -266,7 +266,7 @@ public record SqlType(
       return Identifiers.quoteIfNeeded(rowType.name()) + (kind.isArray() ? "[]" : "");
     }
     if (enumType != null) {
-      return Identifiers.quoteIfNeeded(enumType.name()) + (kind.isArray() ? "[]" : "");
+      return StoredNames.quoteName(enumType.name()) + (kind.isArray() ? "[]" : "");
     }
     if (!hasModifiers()) {
       return kind.getSqlName();

@@ -5,12 +5,15 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.SchemaObject;
+import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.CurrentRole;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SessionValues;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -53,7 +56,20 @@ public record AccessControl(
           Duration.ofHours(1).toMillis());
 
   /** The target of ALTER DEFAULT PRIVILEGES. Grants in the schema add to the others. */
-  public record DefaultKey(int ownerId, SecuredObject.Kind kind, boolean isInSchema) {
+  public record DefaultKey(
+      int ownerId,
+      SecuredObject.Kind kind,
+      boolean isInSchema,
+      @AddedField @Nullable String otherSchema) {
+    /** Creates the key for {@code schema}, or for all schemas if that is null. */
+    public DefaultKey(int ownerId, SecuredObject.Kind kind, @Nullable String schema) {
+      this(ownerId, kind, schema != null, SearchPath.USER_SCHEMA.equals(schema) ? null : schema);
+    }
+
+    public @Nullable String getSchema() {
+      return isInSchema && otherSchema == null ? SearchPath.USER_SCHEMA : otherSchema;
+    }
+
     Acl createInitialAcl() {
       return isInSchema ? new Acl(ownerId, List.of()) : Acl.createDefault(kind, ownerId);
     }
@@ -232,7 +248,7 @@ public record AccessControl(
     return new AccessControl(nextRoleId, roles, acls, defaults, age.toMillis());
   }
 
-  AccessControl putAcl(SecuredObject object, @Nullable Acl acl) {
+  public AccessControl putAcl(SecuredObject object, @Nullable Acl acl) {
     boolean isImplied = Acl.createDefault(object.kind(), CurrentRole.BOOTSTRAP_ID).equals(acl);
     return new AccessControl(
         nextRoleId,
@@ -240,6 +256,24 @@ public record AccessControl(
         replaceEntry(acls, object, isImplied ? null : acl),
         defaults,
         maxPrivilegeAgeMillis);
+  }
+
+  /**
+   * Moves the default privileges of {@code schema} to {@code newName}, or removes them if that is
+   * null.
+   */
+  public AccessControl renameSchemaDefaults(String schema, @Nullable String newName) {
+    Map<DefaultKey, Acl> changed = new LinkedHashMap<>();
+    defaults.forEach(
+        (key, acl) -> {
+          if (!schema.equals(key.getSchema())) {
+            changed.put(key, acl);
+          } else if (newName != null) {
+            changed.put(new DefaultKey(key.ownerId(), key.kind(), newName), acl);
+          }
+        });
+    return new AccessControl(
+        nextRoleId, roles, acls, Collections.unmodifiableMap(changed), maxPrivilegeAgeMillis);
   }
 
   Acl getDefaultAcl(DefaultKey key) {

@@ -10,6 +10,15 @@ import java.util.stream.Stream;
  * in {@code grants}.
  */
 public record Acl(int ownerId, List<Grant> grants) {
+  /** Returns the grants of a new schema, which unlike {@code public} only its owner may use. */
+  public static Acl createForSchema(int ownerId) {
+    return new Acl(
+        ownerId,
+        createDefault(SecuredObject.Kind.SCHEMA, ownerId).grants.stream()
+            .filter(grant -> grant.granteeId() == ownerId)
+            .toList());
+  }
+
   public static Acl createDefault(SecuredObject.Kind kind, int ownerId) {
     return new Acl(
         ownerId,

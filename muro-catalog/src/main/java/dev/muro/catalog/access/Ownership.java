@@ -2,6 +2,7 @@ package dev.muro.catalog.access;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +24,17 @@ public final class Ownership {
     created.removeAll(SecuredObject.collectObjects(before));
     AccessControl access = AccessControl.of(after);
     for (SecuredObject object : created) {
-      if (!altersTable || object.kind() == SecuredObject.Kind.SEQUENCE) {
+      if (altersTable
+          ? object.kind() == SecuredObject.Kind.SEQUENCE
+          : object.kind() != SecuredObject.Kind.SCHEMA) {
         int ownerId =
             findOwningTable(after, object).map(access::getAcl).map(Acl::ownerId).orElse(creatorId);
-        Acl acl = access.getDefaultAcl(new AccessControl.DefaultKey(ownerId, object.kind(), false));
+        Acl acl = access.getDefaultAcl(new AccessControl.DefaultKey(ownerId, object.kind(), null));
         for (Grant grant :
             access
-                .getDefaultAcl(new AccessControl.DefaultKey(ownerId, object.kind(), true))
+                .getDefaultAcl(
+                    new AccessControl.DefaultKey(
+                        ownerId, object.kind(), Schemas.getSchema(after, object.name())))
                 .grants()) {
           acl = acl.addGrant(grant);
         }

@@ -3,6 +3,7 @@ package dev.muro.catalog.access;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
@@ -56,6 +57,10 @@ public record SecuredObject(Kind kind, String name) {
     }
   }
 
+  public static SecuredObject ofSchema(String name) {
+    return new SecuredObject(Kind.SCHEMA, name);
+  }
+
   public static SecuredObject ofTable(String name) {
     return new SecuredObject(Kind.TABLE, name);
   }
@@ -91,6 +96,7 @@ public record SecuredObject(Kind kind, String name) {
     catalog
         .listObjects(EnumDescriptor.class)
         .forEach(type -> objects.add(new SecuredObject(Kind.TYPE, type.name())));
+    Schemas.listCreatedNames(catalog).forEach(name -> objects.add(ofSchema(name)));
     return objects;
   }
 

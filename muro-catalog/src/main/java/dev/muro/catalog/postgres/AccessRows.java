@@ -70,6 +70,10 @@ record AccessRows(Catalog catalog, Map<String, String> settings) {
     if (acl == null || acl.equals(Acl.createDefault(object.kind(), acl.ownerId()))) {
       return null;
     }
+    return formatGrants(acl, columnIndex);
+  }
+
+  @Nullable SqlArray formatGrants(Acl acl, int columnIndex) {
     Map<List<Integer>, Map<Privilege, String>> items = new LinkedHashMap<>();
     acl.grants().stream()
         .filter(grant -> grant.columnIndex() == columnIndex)

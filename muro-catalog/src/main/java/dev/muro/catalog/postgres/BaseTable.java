@@ -34,6 +34,12 @@ public enum BaseTable {
   OWNERS("kind text, owner_oid oid, acl text[]"),
   GRANTS(
       "kind text, object_name text, attnum int2, grantor oid, grantee oid, privilege text, is_grantable bool"),
+  SCHEMAS("oid oid, nspname name, nspowner oid, nspacl text[]"),
+  DEPENDENCIES("classid oid, objid oid, refclassid oid, refobjid oid"),
+  DEFAULTS("oid oid, adrelid oid, adnum int2"),
+  DEFAULT_GRANTS(
+      "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]"),
+  ROUTINE_DETAILS("oid oid, identity_arguments text, sql_body text, proconfig text[]"),
   SETTINGS("name text, setting text"),
   KEYWORDS("word text");
 
@@ -43,8 +49,15 @@ public enum BaseTable {
     this.columns = columns;
   }
 
+  /** Returns whether the second column is a name whose schema is in two further columns. */
+  boolean hasSchemaColumns() {
+    return this == RELATIONS || this == TYPES || this == ROUTINES || this == GRANTS;
+  }
+
   public List<ColumnDescriptor> listColumns() {
-    return Arrays.stream(columns.split(", ", -1))
+    return Arrays.stream(
+            (hasSchemaColumns() ? columns + ", schema_oid oid, schema_name name" : columns)
+                .split(", ", -1))
         .map(column -> column.split(" ", -1))
         .map(
             words ->

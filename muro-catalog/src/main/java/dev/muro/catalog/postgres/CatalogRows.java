@@ -11,6 +11,7 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
@@ -19,6 +20,7 @@ import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Grant;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.types.Identifiers;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -40,23 +42,24 @@ import org.jspecify.annotations.Nullable;
  */
 final class CatalogRows {
   static final Map<String, Long> SYSTEM_RELATION_OIDS =
-      Map.of(
-          "pg_extension",
-          3079L,
-          "pg_type",
-          1247L,
-          "pg_attribute",
-          1249L,
-          "pg_proc",
-          1255L,
-          "pg_class",
-          1259L,
-          "pg_constraint",
-          2606L,
-          "pg_namespace",
-          2615L,
-          "pg_trigger",
-          2620L);
+      Map.ofEntries(
+          Map.entry("pg_default_acl", 826L),
+          Map.entry("pg_type", 1247L),
+          Map.entry("pg_attribute", 1249L),
+          Map.entry("pg_proc", 1255L),
+          Map.entry("pg_class", 1259L),
+          Map.entry("pg_database", 1262L),
+          Map.entry("pg_am", 2601L),
+          Map.entry("pg_amop", 2602L),
+          Map.entry("pg_amproc", 2603L),
+          Map.entry("pg_attrdef", 2604L),
+          Map.entry("pg_constraint", 2606L),
+          Map.entry("pg_language", 2612L),
+          Map.entry("pg_namespace", 2615L),
+          Map.entry("pg_rewrite", 2618L),
+          Map.entry("pg_trigger", 2620L),
+          Map.entry("pg_opfamily", 2753L),
+          Map.entry("pg_extension", 3079L));
   static final long PUBLIC_SCHEMA_OID = 2200;
 
   private final Catalog catalog;
@@ -64,6 +67,16 @@ final class CatalogRows {
   private final Map<BaseTable, List<SqlArray>> rows = new EnumMap<>(BaseTable.class);
   private final ObjectIdentifiers oids;
   private final AccessRows access;
+  private final Definitions definitions;
+  private final Map<String, Long> schemaOids =
+      new HashMap<>(
+          Map.of(
+              SearchPath.SYSTEM_SCHEMA,
+              11L,
+              SearchPath.USER_SCHEMA,
+              PUBLIC_SCHEMA_OID,
+              SearchPath.INFORMATION_SCHEMA,
+              13_000L));
   private final Map<String, Long> routineOids = new HashMap<>();
 
   /** By table name and constraint name. */
@@ -74,7 +87,9 @@ final class CatalogRows {
   CatalogRows(
       Catalog catalog,
       Map<String, String> settings,
+      SearchPath path,
       Function<ViewDescriptor, String> viewFormatter) {
+    this.definitions = new Definitions(catalog, path);
     this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     this.oids = new ObjectIdentifiers(catalog);
@@ -96,6 +111,7 @@ final class CatalogRows {
     catalog.listObjects(EnumDescriptor.class).forEach(this::addEnum);
     catalog.listObjects(TriggerDescriptor.class).forEach(this::addTrigger);
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
+    new DumpRows(catalog, this, access, oids, viewFormatter).addRows();
     Arrays.stream(TypeKind.values())
         .filter(kind -> !kind.hasEnumType() && kind != TypeKind.RECORD)
         .forEach(kind -> addType(kind.getCatalogName(), SqlType.of(kind)));
@@ -113,6 +129,19 @@ final class CatalogRows {
 
   long getRoutineOid(String signature) {
     return routineOids.computeIfAbsent(signature, oids::assignOid);
+  }
+
+  Definitions getDefinitions() {
+    return definitions;
+  }
+
+  long getSchemaOid(String name) {
+    return schemaOids.computeIfAbsent(name, _ -> oids.assignOid("schema " + name));
+  }
+
+  /** Returns the OIDs of all schemas by name. */
+  Map<String, Long> getSchemaOids() {
+    return new TreeMap<>(schemaOids);
   }
 
   private long getRelationOid(String name) {
@@ -165,7 +194,7 @@ final class CatalogRows {
           "c",
           check.listColumns(),
           "CHECK ("
-              + Definitions.formatExpression(table, check.condition())
+              + definitions.formatExpression(table, check.condition())
               + (check.isNotValid() ? ") NOT VALID" : ")"),
           0,
           null);
@@ -180,7 +209,7 @@ final class CatalogRows {
           "FOREIGN KEY %s REFERENCES %s%s%s"
               .formatted(
                   Definitions.formatColumns(table, key.columns()),
-                  Identifiers.quoteIfNeeded(target.name()),
+                  definitions.formatRelationName(target.name()),
                   Definitions.formatColumns(target, key.referencedColumns()),
                   Definitions.formatRules(table, key.getRules())),
           getRelationOid(target.findUniqueIndex(key.referencedColumns()).orElseThrow().name()),
@@ -213,7 +242,7 @@ final class CatalogRows {
         identityCode,
         column.defaultValue() == null || !identityCode.isEmpty()
             ? null
-            : Definitions.formatDefault(column.defaultValue()),
+            : definitions.formatDefault(column.defaultValue()),
         acl);
   }
 
@@ -240,7 +269,7 @@ final class CatalogRows {
         0,
         false,
         false,
-        Definitions.formatIndex(table, index),
+        definitions.formatIndex(table, index),
         access.getOwnerId(SecuredObject.ofTable(table.name())),
         null);
     for (int position = 0; position < keys.size(); position++) {
@@ -259,9 +288,9 @@ final class CatalogRows {
         index.expressions().isEmpty()
             ? null
             : index.expressions().stream()
-                .map(key -> Definitions.formatExpression(table, key))
+                .map(key -> definitions.formatExpression(table, key))
                 .collect(Collectors.joining(", ")),
-        index.predicate() == null ? null : Definitions.formatExpression(table, index.predicate()),
+        index.predicate() == null ? null : definitions.formatExpression(table, index.predicate()),
         index.isValid());
     if (index.constraint()) {
       addConstraint(
@@ -293,7 +322,7 @@ final class CatalogRows {
         constraintOids.computeIfAbsent(
             List.of(table.name(), name),
             _ -> oids.assignOid(getRelationOid(table.name()) + " " + name)),
-        name,
+        List.of("p", "u").contains(type) ? Schemas.splitName(catalog, name).name() : name,
         type,
         getRelationOid(table.name()),
         toColumnNumbers(table, columns),
@@ -328,7 +357,7 @@ final class CatalogRows {
     triggerOids.put(names, oid);
     addRow(
         BaseTable.TRIGGERS,
-        new TriggerRow(table, trigger)
+        new TriggerRow(definitions, table, trigger)
             .createValues(
                 oid,
                 getRelationOid(table.name()),
@@ -418,15 +447,18 @@ final class CatalogRows {
             ? null
             : toArray(parameters, RoutineDescriptor.Parameter::name),
         routine.body(),
-        Definitions.formatArguments(routine),
-        routine.isProcedure() ? null : Definitions.formatResult(routine),
+        definitions.formatArguments(routine, true),
+        routine.isProcedure() ? null : definitions.formatResult(routine),
         access.getOwnerId(SecuredObject.of(routine)),
         access.formatAcl(SecuredObject.of(routine), Grant.WHOLE_OBJECT));
   }
 
   private void addEnum(EnumDescriptor type) {
     addType(type.name(), type.toSqlType());
-    addType("_" + type.name(), type.toSqlType().getArrayType());
+    addType(
+        Schemas.toSiblingName(
+            catalog, type.name(), "_" + Schemas.splitName(catalog, type.name()).name()),
+        type.toSqlType().getArrayType());
     for (int index = 0; index < type.labels().size(); index++) {
       String label = type.labels().get(index).name();
       addRow(
@@ -477,7 +509,7 @@ final class CatalogRows {
                   "pg_trigger", triggerOids.getOrDefault(List.of(name, comment.member()), 0L));
           case ROUTINE -> Map.entry("pg_proc", getRoutineOid(name));
           case TYPE -> Map.entry("pg_type", EnumTypes.findEnum(catalog, name).orElseThrow().oid());
-          case SCHEMA -> Map.entry("pg_namespace", PUBLIC_SCHEMA_OID);
+          case SCHEMA -> Map.entry("pg_namespace", getSchemaOid(name));
         };
     addRow(
         BaseTable.COMMENTS,
@@ -498,8 +530,13 @@ final class CatalogRows {
     return SqlArray.of(elements.stream().map(mapper).toList());
   }
 
-  private void addRow(BaseTable table, @Nullable Object... values) {
-    List<@Nullable Object> row = Arrays.asList(values);
+  void addRow(BaseTable table, @Nullable Object... values) {
+    List<@Nullable Object> row = new ArrayList<>(Arrays.asList(values));
+    if (table.hasSchemaColumns() && values[1] instanceof String storedName) {
+      String schema = Schemas.getSchema(catalog, storedName);
+      row.set(1, Schemas.splitName(catalog, storedName).name());
+      row.addAll(List.of(getSchemaOid(schema), schema));
+    }
     row.replaceAll(value -> value instanceof Integer number ? (Object) number.longValue() : value);
     rows.computeIfAbsent(table, _ -> new ArrayList<>()).add(SqlArray.of(row));
   }

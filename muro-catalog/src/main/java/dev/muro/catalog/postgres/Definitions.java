@@ -1,28 +1,108 @@
 package dev.muro.catalog.postgres;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.IndexOptions;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.types.Identifiers;
+import dev.muro.types.NameString;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.CatalogFunctions;
+import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.SystemRelations;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Formats the definitions of objects as PostgreSQL's {@code pg_get_*} functions do. Expressions are
  * equivalent, but may be spelled differently.
  */
-public final class Definitions {
-  private Definitions() {}
+public record Definitions(Catalog catalog, SearchPath path) {
+  /** Returns the relation {@code storedName}, with its schema unless the path finds it. */
+  String formatRelationName(String storedName) {
+    return formatName(storedName, catalog::containsName);
+  }
+
+  private String formatName(String storedName, Predicate<String> exists) {
+    NameString name = Schemas.splitName(catalog, storedName);
+    String foundSchema =
+        path.findSchema(
+            schema ->
+                schema.equals(name.schema())
+                    || SystemRelations.containsName(schema, name.name())
+                    || (Schemas.isUserSchema(catalog, schema)
+                        && exists.test(StoredNames.join(schema, name.name()))));
+    return Objects.equals(foundSchema, name.schema()) || Schemas.isTemporary(catalog, storedName)
+        ? Identifiers.quoteIfNeeded(name.name())
+        : name.toSql();
+  }
+
+  private String formatType(SqlType type) {
+    if (type.enumType() == null) {
+      // The name "character" alone means one character.
+      return type.toString().replaceFirst("^character(?=\\[|$)", "bpchar");
+    }
+    return formatName(type.enumType().name(), name -> EnumTypes.findEnum(catalog, name).isPresent())
+        + (type.kind().isArray() ? "[]" : "");
+  }
+
+  /**
+   * Returns the stored name of the sequence, if {@code node} calls a sequence function with a
+   * constant.
+   */
+  static Optional<String> findSequenceName(Expression node) {
+    return node instanceof Expression.Call call
+            && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(call.getName())
+            && call.arguments().getFirst() instanceof Expression.Constant name
+            && name.getValue() instanceof String text
+        ? Optional.of(GatewayFunctions.parseRelationName(text))
+        : Optional.empty();
+  }
+
+  /** Formats the nodes that name an object, or whose plain text would have another type. */
+  private @Nullable String formatNode(Expression node, Function<Expression, String> printer) {
+    Optional<String> literal =
+        findSequenceName(node)
+            .or(() -> CatalogFunctions.findLiteralRelation(node))
+            .map(name -> ExpressionPrinter.printLiteral(formatRelationName(name)) + "::regclass");
+    return switch (node) {
+      case Expression.Call call when literal.isPresent() ->
+          call.type().kind() == TypeKind.REGCLASS
+              ? literal.get()
+              : Stream.concat(literal.stream(), call.arguments().stream().skip(1).map(printer))
+                  .collect(Collectors.joining(", ", call.getName() + "(", ")"));
+      case Expression.Call call ->
+          CallSyntax.formatCall(call, call.arguments().stream().map(printer).toList(), path);
+      case Expression.Cast cast ->
+          "(" + printer.apply(cast.operand()) + ")::" + formatType(cast.type());
+      case Expression.Constant constant
+          when constant.type().kind() != TypeKind.UNKNOWN
+              && ExpressionPrinter.printLiteral(constant.getValue()).startsWith("'") ->
+          ExpressionPrinter.printLiteral(constant.getValue())
+              + "::"
+              + formatType(constant.type().withoutModifiers());
+      default -> null;
+    };
+  }
 
   /** Returns the keys of {@code index} that the user declared. */
   static List<Integer> listDeclaredKeys(TableDescriptor table, IndexDescriptor index) {
@@ -42,7 +122,7 @@ public final class Definitions {
     return index.descending().get(index.columns().indexOf(column));
   }
 
-  static String formatIndex(TableDescriptor table, IndexDescriptor index) {
+  String formatIndex(TableDescriptor table, IndexDescriptor index) {
     List<Expression> keys = index.listKeys(table);
     IndexOptions options = index.options();
     List<Integer> declared = listDeclaredKeys(table, index);
@@ -55,13 +135,13 @@ public final class Definitions {
           options != null
               ? options.keyClauses().get(items.size())
               : isDescending(index, declared.get(items.size())) ? " DESC" : "";
-      items.add(formatExpression(table, key) + clause);
+      items.add(formatIndexKey(table, key) + clause);
     }
-    return "CREATE %sINDEX %s ON public.%s USING %s (%s)%s%s"
+    return "CREATE %sINDEX %s ON %s USING %s (%s)%s%s"
         .formatted(
             index.unique() ? "UNIQUE " : "",
-            Identifiers.quoteIfNeeded(index.name()),
-            Identifiers.quoteIfNeeded(table.name()),
+            Identifiers.quoteIfNeeded(Schemas.splitName(catalog, index.name()).name()),
+            Schemas.splitName(catalog, table.name()).toSql(),
             options == null ? "btree" : options.method(),
             String.join(", ", items),
             options == null || options.includedColumns().isEmpty()
@@ -85,36 +165,36 @@ public final class Definitions {
         : " ON " + event + " " + action.name().replace('_', ' ');
   }
 
+  private String formatIndexKey(TableDescriptor table, Expression key) {
+    String text = formatExpression(table, key);
+    Expression value = removeImplicitCasts(key);
+    return value instanceof Expression.ColumnReference
+            || (value instanceof Expression.Call && text.endsWith(")"))
+        ? text
+        : "(" + text + ")";
+  }
+
   static String formatColumns(TableDescriptor table, List<Integer> columns) {
     return columns.stream()
         .map(column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()))
         .collect(Collectors.joining(", ", "(", ")"));
   }
 
-  public static String formatExpression(TableDescriptor table, Expression expression) {
+  public String formatExpression(TableDescriptor table, Expression expression) {
     return formatExpression(
         expression, column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()));
   }
 
-  static String formatExpression(Expression expression, IntFunction<String> columnNames) {
-    return ExpressionPrinter.print(removeImplicitCasts(expression), columnNames);
+  String formatExpression(Expression expression, IntFunction<String> columnNames) {
+    return ExpressionPrinter.print(removeImplicitCasts(expression), columnNames, this::formatNode);
   }
 
   /** Tools recognize serial columns and string defaults by PostgreSQL's exact text. */
-  static String formatDefault(Expression defaultValue) {
-    Expression value = removeImplicitCasts(defaultValue);
-    String text = ExpressionPrinter.print(value, _ -> "");
-    if (value instanceof Expression.Call call && call.getName().equals("nextval")) {
-      return text.substring(0, text.length() - 1) + "::regclass)";
-    }
-    return value instanceof Expression.Constant && text.startsWith("'")
-        ? text
-            + "::"
-            + (value.type().kind() == TypeKind.CHAR ? "bpchar" : value.type().withoutModifiers())
-        : text;
+  String formatDefault(Expression defaultValue) {
+    return ExpressionPrinter.print(removeImplicitCasts(defaultValue), _ -> "", this::formatNode);
   }
 
-  static String formatArguments(RoutineDescriptor routine) {
+  String formatArguments(RoutineDescriptor routine, boolean hasDefaults) {
     List<String> arguments = new ArrayList<>();
     for (RoutineDescriptor.Parameter parameter :
         routine.returnsSet() ? routine.listCallParameters() : routine.parameters()) {
@@ -122,21 +202,24 @@ public final class Definitions {
       arguments.add(
           (routine.isProcedure() || parameter.isOutput() ? mode : "")
               + formatField(parameter.name(), parameter.type())
-              + (parameter.defaultValue() == null
+              + (!hasDefaults || parameter.defaultValue() == null
                   ? ""
                   : " DEFAULT " + formatDefault(parameter.defaultValue())));
     }
     return String.join(", ", arguments);
   }
 
-  static String formatResult(RoutineDescriptor routine) {
+  String formatResult(RoutineDescriptor routine) {
+    if (routine.resultTableName() != null) {
+      return (routine.returnsSet() ? "SETOF " : "") + formatRelationName(routine.resultTableName());
+    }
     if (routine.returnsSet()
         && (routine.hasOutputParameters() || routine.resultColumns().size() > 1)) {
       return routine.resultColumns().stream()
           .map(column -> formatField(column.name(), column.type()))
           .collect(Collectors.joining(", ", "TABLE(", ")"));
     }
-    return (routine.returnsSet() ? "SETOF " : "") + getResultType(routine);
+    return (routine.returnsSet() ? "SETOF " : "") + formatField("", getResultType(routine));
   }
 
   static SqlType getResultType(RoutineDescriptor routine) {
@@ -146,8 +229,9 @@ public final class Definitions {
         : routine.resultColumns().getFirst().type();
   }
 
-  private static String formatField(String name, SqlType type) {
-    return (name.isEmpty() ? "" : Identifiers.quoteIfNeeded(name) + " ") + type;
+  private String formatField(String name, SqlType type) {
+    return (name.isEmpty() ? "" : Identifiers.quoteIfNeeded(name) + " ")
+        + (type.enumType() == null ? type : formatType(type));
   }
 
   private static Expression removeImplicitCasts(Expression expression) {

@@ -31,7 +31,8 @@ final class ObjectIndex {
 
   /** Returns the OID that {@code path} finds for {@code name} or its array type, or null. */
   @Nullable Long findOid(NameString name, boolean isArray, SearchPath path) {
-    String schema = name.schema() == null ? findSchema(name.name(), path) : name.schema();
+    String schema =
+        name.schema() == null ? findSchema(name.name(), path) : path.resolveAlias(name.schema());
     return schema == null ? null : oidsByKey.get(new Key(schema, name.name(), isArray));
   }
 
@@ -41,7 +42,10 @@ final class ObjectIndex {
     if (key == null) {
       return null;
     }
-    String qualifier = key.schema().equals(findSchema(key.name(), path)) ? "" : key.schema() + ".";
+    String qualifier =
+        key.schema().equals(findSchema(key.name(), path))
+            ? ""
+            : Identifiers.quoteIfNeeded(key.schema()) + ".";
     return new NamedOid(
         oid, qualifier + Identifiers.quoteIfNeeded(key.name()) + (key.isArray() ? "[]" : ""));
   }

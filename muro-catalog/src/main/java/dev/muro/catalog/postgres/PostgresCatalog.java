@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
@@ -27,14 +28,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The system catalog of one execution of a statement. Its rows are computed at their first use. */
 public final class PostgresCatalog implements CatalogAccess {
-  private static final Map<String, Long> SCHEMA_OIDS =
-      Map.of(
-          "pg_catalog",
-          11L,
-          "public",
-          CatalogRows.PUBLIC_SCHEMA_OID,
-          "information_schema",
-          13_000L);
 
   /** Clients recognize an array type by this input function. */
   private static final long ARRAY_IN_OID = 750;
@@ -68,9 +61,11 @@ public final class PostgresCatalog implements CatalogAccess {
 
   /** Returns whether {@code first} and {@code second} have equal rows in {@code table}. */
   public static boolean hasEqualRows(Catalog first, Catalog second, BaseTable table) {
-    return new CatalogRows(first, Map.of(), ViewDescriptor::sql)
+    return new CatalogRows(first, Map.of(), SearchPath.DEFAULT, ViewDescriptor::sql)
         .getRows(table)
-        .equals(new CatalogRows(second, Map.of(), ViewDescriptor::sql).getRows(table));
+        .equals(
+            new CatalogRows(second, Map.of(), SearchPath.DEFAULT, ViewDescriptor::sql)
+                .getRows(table));
   }
 
   @Override
@@ -117,8 +112,19 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   @Override
-  public boolean containsUserRelation(String name) {
-    return catalog.containsName(new LongNames(catalog).resolveIdentifier(name));
+  public @Nullable String findUserRelation(String schema, String name) {
+    String storedName =
+        Schemas.findStoredName(catalog, schema, new LongNames(catalog).resolveIdentifier(name));
+    return storedName != null && catalog.containsName(storedName) ? storedName : null;
+  }
+
+  @Override
+  public boolean containsSchema(String name) {
+    return Schemas.isUserSchema(catalog, name);
+  }
+
+  public static @Nullable Long findSystemRelationOid(String name) {
+    return CatalogRows.SYSTEM_RELATION_OIDS.get(name);
   }
 
   @Override
@@ -142,13 +148,18 @@ public final class PostgresCatalog implements CatalogAccess {
     BiConsumer<String, Long> addSystemName =
         (name, oid) -> index.addObject(SearchPath.SYSTEM_SCHEMA, name, false, oid);
     BiConsumer<String, Long> addUserName =
-        (name, oid) -> index.addObject(SearchPath.USER_SCHEMA, name, false, oid);
+        (name, oid) ->
+            index.addObject(
+                Schemas.getSchema(catalog, name),
+                Schemas.splitName(catalog, name).name(),
+                false,
+                oid);
     switch (kind) {
       case REGCLASS -> {
         CatalogRows.SYSTEM_RELATION_OIDS.forEach(addSystemName);
         getRows().getRelationOids().forEach(addUserName);
       }
-      case REGNAMESPACE -> SCHEMA_OIDS.forEach(addSystemName);
+      case REGNAMESPACE -> getRows().getSchemaOids().forEach(addSystemName);
       case REGPROC -> {
         addSystemName.accept("array_in", ARRAY_IN_OID);
         for (RoutineDescriptor routine : catalog.listObjects(RoutineDescriptor.class)) {
@@ -159,7 +170,10 @@ public final class PostgresCatalog implements CatalogAccess {
         for (EnumDescriptor type : catalog.listObjects(EnumDescriptor.class)) {
           addUserName.accept(type.name(), (long) type.oid());
           index.addObject(
-              SearchPath.USER_SCHEMA, type.name(), true, type.toSqlType().getArrayType().getOid());
+              Schemas.getSchema(catalog, type.name()),
+              Schemas.splitName(catalog, type.name()).name(),
+              true,
+              type.toSqlType().getArrayType().getOid());
         }
       }
     }
@@ -168,7 +182,13 @@ public final class PostgresCatalog implements CatalogAccess {
 
   private CatalogRows getRows() {
     if (rows == null) {
-      rows = new CatalogRows(catalog, settings, viewFormatter);
+      rows =
+          new CatalogRows(
+              catalog,
+              settings,
+              SearchPath.parse(
+                  settings.getOrDefault(SearchPath.SETTING_NAME, SearchPath.USER_SCHEMA), settings),
+              viewFormatter);
     }
     return rows;
   }

@@ -10,6 +10,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SessionValues;
 import dev.muro.types.TypeKind;
 import java.util.List;
@@ -115,9 +116,14 @@ record PrivilegeInquiry(
               findOid(TypeKind.REGNAMESPACE, argument)
                   .map(
                       oid ->
-                          oid == CatalogRows.PUBLIC_SCHEMA_OID
-                              ? SecuredObject.PUBLIC_SCHEMA
-                              : systemObject),
+                          rows.getSchemaOids().entrySet().stream()
+                              .filter(
+                                  entry ->
+                                      entry.getValue().equals(oid)
+                                          && !SearchPath.isBuiltInSchema(entry.getKey()))
+                              .map(entry -> SecuredObject.ofSchema(entry.getKey()))
+                              .findFirst()
+                              .orElse(systemObject)),
               argument,
               SqlState.INVALID_SCHEMA_NAME);
       case "has_function_privilege" ->

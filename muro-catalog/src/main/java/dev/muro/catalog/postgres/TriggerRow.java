@@ -13,7 +13,7 @@ import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /** Describes {@code trigger} of {@code table} as a row of {@link BaseTable#TRIGGERS}. */
-record TriggerRow(TableDescriptor table, TriggerDescriptor trigger) {
+record TriggerRow(Definitions definitions, TableDescriptor table, TriggerDescriptor trigger) {
   private static final int ROW_BIT = 1;
   private static final int BEFORE_BIT = 2;
   private static final int FIRST_EVENT_BIT = 4;
@@ -89,7 +89,7 @@ record TriggerRow(TableDescriptor table, TriggerDescriptor trigger) {
   private @Nullable String formatCondition() {
     return trigger.condition() == null
         ? null
-        : Definitions.formatExpression(trigger.condition(), this::formatConditionColumn);
+        : definitions.formatExpression(trigger.condition(), this::formatConditionColumn);
   }
 
   private String formatConditionColumn(int conditionColumn) {

@@ -11,6 +11,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.SqlProbe;
 import dev.muro.schema.store.RecoveredSchema;
+import dev.muro.types.StoredNames;
 import java.io.PrintWriter;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -166,7 +167,7 @@ public final class ConsistencyChecks {
   }
 
   private static String formatTable(TableDescriptor table) {
-    return "public." + quoteIfNeeded(table.name());
+    return StoredNames.split(table.name(), _ -> true).toSql();
   }
 
   private static String formatColumn(String alias, TableDescriptor table, int columnIndex) {

@@ -16,7 +16,7 @@ import java.time.temporal.ChronoUnit;
 import org.jspecify.annotations.Nullable;
 
 /** The session of one statement that has no client. It discards notices. */
-final class BackgroundSession implements StatementContext, SessionAccess {
+public final class BackgroundSession implements StatementContext, SessionAccess {
   /** A chunk that waits longer releases its other rows' locks, and is tried again. */
   private static final Duration LOCK_TIMEOUT = Duration.ofSeconds(1);
 
@@ -26,7 +26,7 @@ final class BackgroundSession implements StatementContext, SessionAccess {
   private final SequenceValues sequenceValues = new SequenceValues();
   private Settings settings;
 
-  BackgroundSession(Settings settings, Clock clock, @Nullable Object[] parameters) {
+  public BackgroundSession(Settings settings, Clock clock, @Nullable Object[] parameters) {
     this.initialSettings = settings;
     this.settings = settings;
     Instant now = Instant.EPOCH.plusNanos(clock.getWallNanos()).truncatedTo(ChronoUnit.MICROS);

@@ -282,7 +282,7 @@ public final class CompiledStatement implements PreparedStatement {
     if (!tables.contains(BaseTable.TYPES) || usesRelationsOrRoutines()) {
       return false;
     }
-    return Set.of(BaseTable.TYPES, BaseTable.OWNERS).containsAll(tables)
+    return Set.of(BaseTable.TYPES, BaseTable.SCHEMAS).containsAll(tables)
         ? TypeLookup.hasConstantResult(source.syntax(), schema.catalog(), evaluation)
         : TypeLookup.describesBuiltInTypes(source.text().sql(), evaluation);
   }

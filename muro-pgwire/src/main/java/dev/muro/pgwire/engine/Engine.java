@@ -74,6 +74,14 @@ public interface Engine {
 
   SessionDirectory getSessionDirectory();
 
+  /** Returns a name for a session's temporary schema that no other session has had. */
+  default String allocateTemporarySchema() {
+    throw new MuroException(SqlState.FEATURE_NOT_SUPPORTED, "this engine has no temporary objects");
+  }
+
+  /** Lets the node drop the objects of {@code schema} in the background. */
+  default void discardTemporarySchema(String schema) {}
+
   default RowStore createRowStore() {
     List<@Nullable Object[]> rows = new ArrayList<>();
     return () -> rows;

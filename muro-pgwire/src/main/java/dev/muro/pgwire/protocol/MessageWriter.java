@@ -5,7 +5,9 @@ import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.sql.RaisedException;
 import dev.muro.sql.SqlSyntaxException;
+import dev.muro.types.NameString;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import java.nio.charset.StandardCharsets;
 import java.time.ZoneId;
 import java.util.List;
@@ -173,10 +175,16 @@ public final class MessageWriter {
     }
     if (error instanceof ConstraintViolationException violation) {
       putField('D', violation.getDetail());
-      putField('s', "public");
-      putField('t', violation.getTableName());
+      NameString table = StoredNames.split(violation.getTableName(), _ -> true);
+      String constraintName = violation.getConstraintName();
+      putField('s', table.schema());
+      putField('t', table.name());
       putField('c', violation.getColumnName());
-      putField('n', violation.getConstraintName());
+      putField(
+          'n',
+          constraintName == null
+              ? null
+              : StoredNames.split(constraintName, prefix -> prefix.equals(table.schema())).name());
     }
     if (error instanceof ResultTypeChangedException) {
       putField('R', ResultTypeChangedException.ROUTINE);

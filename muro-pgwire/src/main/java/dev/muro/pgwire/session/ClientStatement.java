@@ -178,7 +178,7 @@ final class ClientStatement {
   }
 
   SearchPath getSessionPath() {
-    return transactions.getState().settings().getSearchPath();
+    return transactions.getObjects().getSearchPath(transactions.getState());
   }
 
   /** Returns the engine's statement outside a transaction, or null if it must be prepared again. */

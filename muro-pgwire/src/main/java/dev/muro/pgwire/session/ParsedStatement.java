@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * A syntax tree with its bound forms, one per search path and list of parameter types. Thread-safe.
  */
 final class ParsedStatement {
-  private static final int MAX_VARIANT_COUNT = 8;
+  private static final int MAX_VARIANT_COUNT = 32;
 
   /** Empty while it is in {@link #spilledSql}. */
   private String sql;

@@ -67,7 +67,7 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
-    this.objects = new SessionObjects(this::createLockHolder);
+    this.objects = new SessionObjects(engine, this::createLockHolder);
     this.readConfirmation = new ReadConfirmation(engine);
     this.retainedSize = () -> objects.compactStatements(reader.getMemory());
     this.reader = reader;

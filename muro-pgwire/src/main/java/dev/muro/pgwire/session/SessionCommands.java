@@ -8,6 +8,7 @@ import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionValues;
@@ -275,6 +276,13 @@ final class SessionCommands {
     }
     if (target.equals("ALL") || target.equals("SEQUENCES")) {
       objects.getSequenceValues().clear();
+    }
+    if ((target.equals("ALL") || target.equals("TEMP"))
+        && objects.getSearchPath(transactions.getState()).temporarySchema() != null) {
+      if (isInBlock() || transactions.hasEngineTransaction()) {
+        throw SqlErrors.createUnsupported("DISCARD TEMP inside a transaction");
+      }
+      objects.discardTemporarySchema();
     }
     return "DISCARD " + target;
   }

@@ -124,6 +124,11 @@ final class SessionFunctions implements SessionAccess, AdvisoryLockAccess {
 
   @Override
   public SearchPath getSearchPath() {
-    return transactions.getState().settings().getSearchPath();
+    return transactions.getObjects().getSearchPath(transactions.getState());
+  }
+
+  @Override
+  public void createTemporarySchema() {
+    transactions.getObjects().createTemporarySchema();
   }
 }

@@ -3,11 +3,13 @@ package dev.muro.pgwire.session;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
+import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.Values;
 import java.util.Arrays;
@@ -44,6 +46,8 @@ final class SessionObjects {
   private long boundPortalCount;
   private final HeldCursors heldCursors = new HeldCursors();
   private final SessionLocks locks;
+  private final Engine engine;
+  private @Nullable String temporarySchema;
 
   /** The only statement whose text may be in a file. */
   private @Nullable ParsedStatement spilledStatement;
@@ -56,8 +60,27 @@ final class SessionObjects {
       Map<String, HeldCursors.Position> cursorPositions,
       SessionLocks.Version locks) {}
 
-  SessionObjects(Supplier<AdvisoryLockHolder> holderFactory) {
+  SessionObjects(Engine engine, Supplier<AdvisoryLockHolder> holderFactory) {
+    this.engine = engine;
     locks = new SessionLocks(holderFactory);
+  }
+
+  SearchPath getSearchPath(SessionState state) {
+    SearchPath path = state.settings().getSearchPath();
+    return temporarySchema == null ? path : new SearchPath(path.schemas(), temporarySchema);
+  }
+
+  void createTemporarySchema() {
+    if (temporarySchema == null) {
+      temporarySchema = engine.allocateTemporarySchema();
+    }
+  }
+
+  void discardTemporarySchema() {
+    if (temporarySchema != null) {
+      engine.discardTemporarySchema(temporarySchema);
+      temporarySchema = null;
+    }
   }
 
   SessionLocks getLocks() {
@@ -126,6 +149,7 @@ final class SessionObjects {
 
   /** Releases what outlasts a transaction, at the end of the session. */
   void close() {
+    discardTemporarySchema();
     locks.releaseAllLocks();
     heldCursors.closeUncommitted();
     closeAllCursors();

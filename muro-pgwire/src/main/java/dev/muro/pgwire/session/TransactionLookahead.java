@@ -85,7 +85,7 @@ final class TransactionLookahead {
     isInBlock = state.status() == SessionState.Status.IN_BLOCK;
     hasUnpredictedWrite &= previousAttempt != null;
     isReadOnly = prepared.isReadOnly() && !hasUnpredictedWrite;
-    searchPath = state.settings().getSearchPath();
+    searchPath = objects.getSearchPath(state);
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
     statementCount =
         hasArgumentQuery || first.getSyntax() instanceof Statement.DeclareCursor ? 2 : 1;
@@ -260,7 +260,10 @@ final class TransactionLookahead {
             || name.equals(Settings.STATEMENT_TIMEOUT)
             || name.equals(Settings.LOCK_TIMEOUT);
     if (name == null || name.equals(SearchPath.SETTING_NAME)) {
-      searchPath = value == null ? SearchPath.DEFAULT : SearchPath.parse(value);
+      searchPath =
+          new SearchPath(
+              (value == null ? SearchPath.DEFAULT : SearchPath.parse(value)).schemas(),
+              searchPath.temporarySchema());
     }
   }
 

@@ -52,6 +52,7 @@ final class SettingDefinitions {
           define(Settings.LOCK_TIMEOUT, "0", SettingValues::normalizeDuration),
           define("max_identifier_length", "63", null),
           define("max_index_keys", "32", null),
+          define("synchronize_seqscans", "on", SettingValues::normalizeBoolean),
           // The output of pg_dump sets these five.
           define("check_function_bodies", "on", SettingValues::normalizeBoolean),
           define("default_table_access_method", "heap", supportOnly("heap")),

@@ -50,7 +50,7 @@ public final class Settings {
 
   private Settings(Map<String, String> values) {
     this.values = Map.copyOf(values);
-    this.searchPath = SearchPath.parse(getValue(SearchPath.SETTING_NAME));
+    this.searchPath = SearchPath.parse(getValue(SearchPath.SETTING_NAME), values);
     this.timeZone = SettingValues.parseTimeZone(TIME_ZONE, getValue(TIME_ZONE)).normalized();
     this.confirmsReads = getValue(CONFIRM_READS).equals("on");
     this.maxStaleness = confirmsReads ? Duration.ZERO : Duration.ofMillis(getMillis(MAX_STALENESS));

@@ -205,6 +205,11 @@ public final class SequenceAllocator {
                 : new SequenceBlockCache(sequence, catalog, counters, clock, executor));
   }
 
+  Map.Entry<Long, Boolean> readPosition(SequenceDescriptor sequence) {
+    Counter counter = counters.endLease(sequence);
+    return Map.entry(counter.value(), counter.isCalled());
+  }
+
   void setCounter(SequenceDescriptor sequence, long catalogVersion, long value, boolean isCalled) {
     checkBounds(sequence, value, SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "setval: value");
     invalidateBlocks(sequence, counters.setValue(sequence, catalogVersion, value, isCalled));

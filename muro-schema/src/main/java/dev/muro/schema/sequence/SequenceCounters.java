@@ -293,6 +293,23 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     return fallbacks.stream().filter(entry -> !entry.definition().hasSameValuesAs(sequence));
   }
 
+  /** Returns the counter at its exact position, which only the end of its lease reveals. */
+  Counter endLease(SequenceDescriptor sequence) {
+    return changeUnleasedCounter(
+        sequence,
+        (counter, writer) -> {
+          writer.accept(
+              new Counter(
+                  counter.value(),
+                  counter.isCalled(),
+                  counter.epoch(),
+                  counter.holders(),
+                  counter.fallbacks(),
+                  null));
+          return counter;
+        });
+  }
+
   /**
    * Applies {@code change} to the counter at the final position of its lease, or at the ceiling if
    * the holder does not answer. {@code change} must replace or remove the lease.

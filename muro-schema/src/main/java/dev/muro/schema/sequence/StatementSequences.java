@@ -101,6 +101,11 @@ public final class StatementSequences implements SequenceAccess {
   }
 
   @Override
+  public Map.Entry<Long, Boolean> readPosition(String sequenceName) {
+    return allocator.readPosition(catalogs.get().getSequence(sequenceName));
+  }
+
+  @Override
   public void setValue(String sequenceName, long value, boolean isCalled) {
     Catalog catalog = catalogs.get();
     SequenceDescriptor sequence = catalog.getSequence(sequenceName);
@@ -112,7 +117,7 @@ public final class StatementSequences implements SequenceAccess {
   public @Nullable String findOwnedSequence(String tableName, String columnName) {
     Catalog catalog = catalogs.get();
     LongNames names = new LongNames(catalog);
-    String table = names.resolveIdentifier(tableName);
+    String table = catalog.containsName(tableName) ? tableName : names.resolveIdentifier(tableName);
     return catalog
         .findOwnedSequence(
             table, catalog.getTable(table).getColumnIndex(names.resolveIdentifier(columnName)))

@@ -91,4 +91,11 @@ public sealed interface AccessChange {
 
   /** REASSIGN OWNED. */
   record ReassignOwned(List<RoleName> oldOwners, RoleName newOwner) implements ObjectChange {}
+
+  /** CREATE SCHEMA. Without a {@code name}, it has that of its owner. */
+  record CreateSchema(@Nullable String name, RoleName owner, boolean ifNotExists)
+      implements AccessChange {}
+
+  /** ALTER SCHEMA ... RENAME TO. */
+  record RenameSchema(String name, String newName) implements AccessChange {}
 }

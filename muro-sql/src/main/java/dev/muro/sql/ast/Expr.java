@@ -138,9 +138,9 @@ public sealed interface Expr {
       implements Expr {
     /** Returns the function's name, with its schema unless the search path decides that. */
     public QualifiedName getQualifiedName() {
-      String userPrefix = SearchPath.USER_SCHEMA + ".";
-      return name.startsWith(userPrefix)
-          ? new QualifiedName(SearchPath.USER_SCHEMA, name.substring(userPrefix.length()))
+      int dotIndex = name.indexOf('.');
+      return dotIndex > 0 && !isBuiltIn
+          ? new QualifiedName(name.substring(0, dotIndex), name.substring(dotIndex + 1))
           : new QualifiedName(isBuiltIn ? SearchPath.SYSTEM_SCHEMA : null, name);
     }
 

@@ -212,6 +212,14 @@ public sealed interface Statement {
   record CreateView(QualifiedName name, boolean replace, List<String> columns, String sql)
       implements SchemaStatement {}
 
+  /** DROP SCHEMA. */
+  record DropSchemas(List<String> names, boolean ifExists, boolean cascade)
+      implements SchemaStatement {}
+
+  /** The {@code creation} of a temporary table with ON COMMIT. */
+  record CreateTemporary(CreateTable creation, boolean isDroppedAtCommit)
+      implements SchemaStatement {}
+
   /** DROP VIEW. */
   record DropView(List<QualifiedName> names, boolean ifExists, boolean cascade)
       implements SchemaStatement {}

@@ -25,6 +25,7 @@ import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
+import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -150,6 +151,7 @@ public final class Binder {
       List<SqlType> parameterTypes,
       @Nullable VariableScope variables,
       EvaluationContext session) {
+    resolver.setSession(session.findAttachment(SessionAccess.class));
     boolean hasQuery = statement instanceof Statement.CreateTableAs;
     BoundStatement.SchemaChange change =
         bindChange(

@@ -7,6 +7,7 @@ import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -28,27 +29,36 @@ import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EnumType;
 import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
+import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import dev.muro.types.function.Extension;
 import dev.muro.types.function.SystemRelations;
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Resolves the names of one statement by its search path, and records each lookup among the users'
- * objects as a {@link Dependency}. Those objects are in the schema {@code public}. Not thread-safe.
+ * objects as a {@link Dependency}. A resolved name of such an object has the schema {@code public}
+ * and its {@linkplain dev.muro.types.StoredNames stored name}, whichever schema it is in. Not
+ * thread-safe.
  */
 public final class NameResolver {
 
   private final Catalog catalog;
   private final List<SystemView> systemViews;
-  private final SearchPath searchPath;
+  private SearchPath searchPath;
+
+  /** Null unless the statement is a schema change that is about to run. */
+  private @Nullable SessionAccess session;
+
   private final Set<Dependency> dependencies;
   private final Set<Requirement> requirements;
 
@@ -82,12 +92,18 @@ public final class NameResolver {
   /**
    * Returns the resolver for the text of {@code referenced}, which adds to the same dependencies.
    */
-  NameResolver enterView(ViewDescriptor referenced) {
+  public NameResolver enterView(ViewDescriptor referenced) {
     String path = referenced.searchPath();
     return new NameResolver(
         catalog,
         systemViews,
-        path == null ? SearchPath.DEFAULT : SearchPath.parse(path),
+        path == null
+            ? SearchPath.DEFAULT
+            : new SearchPath(
+                SearchPath.parse(path).schemas(),
+                Schemas.isTemporary(catalog, referenced.name())
+                    ? Schemas.getSchema(catalog, referenced.name())
+                    : null),
         dependencies,
         requirements,
         referenced);
@@ -110,6 +126,76 @@ public final class NameResolver {
     return view != null && view.searchPath() == null ? SearchPath.USER_SCHEMA_FIRST : searchPath;
   }
 
+  void setSession(@Nullable SessionAccess newSession) {
+    session = newSession;
+  }
+
+  /** Returns whether {@code qualifier} is not null and names no schema. */
+  public boolean isMissingSchema(@Nullable String qualifier) {
+    boolean isMissing =
+        qualifier != null
+            && !SearchPath.isBuiltInSchema(qualifier)
+            && !Schemas.isUserSchema(catalog, searchPath.resolveAlias(qualifier));
+    if (isMissing) {
+      addDependency(Dependency.of(BaseTable.SCHEMAS));
+    }
+    return isMissing;
+  }
+
+  /** Fails with 3F000 if {@code qualifier} names no schema. */
+  public void checkSchemaExists(@Nullable String qualifier) {
+    if (qualifier != null && isMissingSchema(qualifier)) {
+      throw SearchPath.createMissingSchemaError(qualifier);
+    }
+  }
+
+  /** Returns the stored name of the new object {@code name}. */
+  public String resolveNewName(QualifiedName name) {
+    String schema =
+        name.schema() != null
+            ? name.schema()
+            : searchPath.schemas().stream()
+                .filter(
+                    candidate ->
+                        candidate.equals(SearchPath.TEMPORARY_SCHEMA)
+                            || !isMissingSchema(candidate))
+                .findFirst()
+                .orElseThrow(
+                    () ->
+                        new MuroException(
+                            SqlState.INVALID_SCHEMA_NAME,
+                            "no schema has been selected to create in"));
+    if (schema.equals(SearchPath.SYSTEM_SCHEMA)) {
+      throw new MuroException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to create \"pg_catalog." + name.name() + "\"");
+    }
+    if (SearchPath.isBuiltInSchema(schema) || isOtherSessionsSchema(schema)) {
+      throw SqlErrors.createUnsupported("a schema change in the schema " + schema);
+    }
+    if (schema.equals(SearchPath.TEMPORARY_SCHEMA) && searchPath.temporarySchema() == null) {
+      if (session != null) {
+        session.createTemporarySchema();
+      }
+      // Without a session, the result only describes the statement.
+      searchPath =
+          new SearchPath(
+              searchPath.schemas(),
+              session == null ? schema + "_0" : session.getSearchPath().temporarySchema());
+    }
+    checkSchemaExists(schema);
+    return Schemas.toStoredName(catalog, searchPath.resolveAlias(schema), name.name());
+  }
+
+  private boolean isOtherSessionsSchema(String schema) {
+    return SearchPath.isTemporarySchema(schema) && !schema.equals(searchPath.temporarySchema());
+  }
+
+  /** Returns {@code storedName} without its schema. */
+  public String removeSchema(String storedName) {
+    return Schemas.splitName(catalog, storedName).name();
+  }
+
   /** Returns the lookups so far. */
   public Dependencies getDependencies() {
     return new Dependencies(dependencies, new Requirements(catalog, requirements));
@@ -120,10 +206,15 @@ public final class NameResolver {
    * relations.
    */
   public void requirePrivilege(SecuredObject object, Privilege privilege, int columnIndex) {
-    if (view == null && object.kind() != SecuredObject.Kind.SYSTEM) {
+    if (view == null
+        && object.kind() != SecuredObject.Kind.SYSTEM
+        && !Schemas.isTemporary(catalog, object.name())) {
       requirements.add(
           new Requirement(
-              null, SecuredObject.PUBLIC_SCHEMA, Privilege.USAGE, Requirement.ANY_COLUMN));
+              null,
+              SecuredObject.ofSchema(Schemas.getSchema(catalog, object.name())),
+              Privilege.USAGE,
+              Requirement.ANY_COLUMN));
     }
     String viewName =
         view != null
@@ -147,20 +238,20 @@ public final class NameResolver {
   }
 
   /**
-   * Returns the schema and present name of the relation {@code name}. An absent one is in {@code
-   * public} if the path includes that, and otherwise has no schema.
+   * Returns the schema and present name of the relation {@code name}. An absent one is in the
+   * path's first user schema, and without one has no schema.
    */
   public QualifiedName resolveRelation(QualifiedName name) {
-    String presentName = view == null ? name.name() : view.resolveName(name.name());
-    String schema =
-        findSchema(
-            name.schema(),
-            new Dependency(Dependency.Kind.RELATION, presentName),
-            () ->
-                view == null ? catalog.containsName(presentName) : view.namesRelation(name.name()),
-            candidate -> SystemRelations.containsName(candidate, name.name()));
-    return new QualifiedName(
-        schema, SearchPath.USER_SCHEMA.equals(schema) ? presentName : name.name());
+    QualifiedName resolved =
+        resolveName(
+            name,
+            Dependency.Kind.RELATION,
+            storedName ->
+                view == null ? catalog.containsName(storedName) : view.namesRelation(storedName),
+            schema -> SystemRelations.containsName(schema, name.name()));
+    return isUserObject(resolved)
+        ? new QualifiedName(resolved.schema(), toPresentName(resolved.name()))
+        : resolved;
   }
 
   /** As {@link #resolveRelation(QualifiedName)}, for a name inside a string. */
@@ -212,14 +303,14 @@ public final class NameResolver {
 
   /** As {@link #resolveTable}, with 3F000 for a missing schema, as outside queries and DML. */
   public TableDescriptor resolveUtilityTarget(QualifiedName name) {
-    SearchPath.checkSchemaExists(name.schema());
+    checkSchemaExists(name.schema());
     return resolveTable(name);
   }
 
   /** Returns the sequence that {@code text} names, or fails with 42P01, 42809 or 42602. */
   public SequenceDescriptor resolveSequence(String text) {
     QualifiedName resolved = resolveRelation(NameString.parse(text));
-    SearchPath.checkSchemaExists(resolved.schema());
+    checkSchemaExists(resolved.schema());
     if (isUserObject(resolved)) {
       return catalog.getSequence(resolved.name());
     }
@@ -230,10 +321,19 @@ public final class NameResolver {
 
   /** As {@link #resolveRelation(QualifiedName)}, for an enum or a built-in type. */
   public QualifiedName resolveTypeName(QualifiedName name) {
-    return new QualifiedName(
-        findTypeSchema(
-            name, Dependency.Kind.TYPE, () -> EnumTypes.findEnum(catalog, name.name()).isPresent()),
-        name.name());
+    return resolveTypeName(
+        name,
+        Dependency.Kind.TYPE,
+        storedName -> EnumTypes.findEnum(catalog, storedName).isPresent());
+  }
+
+  private QualifiedName resolveTypeName(
+      QualifiedName name, Dependency.Kind kind, Predicate<String> isUserName) {
+    return resolveName(
+        name,
+        kind,
+        isUserName,
+        schema -> schema.equals(SearchPath.SYSTEM_SCHEMA) && SqlType.isSystemName(name.name()));
   }
 
   /** Returns the enum or built-in type {@code type}, or fails with 42704 or 0A000. */
@@ -242,16 +342,16 @@ public final class NameResolver {
       return resolveType(type.getElementType()).getArrayType();
     }
     QualifiedName name = new QualifiedName(type.schema(), type.name());
-    SearchPath.checkSchemaExists(name.schema());
+    checkSchemaExists(name.schema());
     QualifiedName resolved = resolveTypeName(name);
     if (SearchPath.SYSTEM_SCHEMA.equals(resolved.schema())) {
       return SqlType.resolveName(type.name(), type.modifiers());
     }
     if (SearchPath.INFORMATION_SCHEMA.equals(resolved.schema())
-        || (EnumTypes.findEnum(catalog, type.name()).isEmpty() && isRowType(name))) {
+        || (EnumTypes.findEnum(catalog, resolved.name()).isEmpty() && isRowType(name))) {
       throw SqlErrors.createUnsupported("type " + resolved);
     }
-    return EnumTypes.findEnum(catalog, type.name())
+    return EnumTypes.findEnum(catalog, resolved.name())
         .filter(_ -> isUserObject(resolved))
         .orElseThrow(
             () -> ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, name.toString()))
@@ -267,13 +367,12 @@ public final class NameResolver {
 
   /** Returns the table whose row type {@code type} denotes, if any. */
   public Optional<TableDescriptor> findRowType(TypeName type) {
-    Optional<TableDescriptor> table = catalog.findTable(type.name());
-    String schema =
-        findTypeSchema(
+    QualifiedName resolved =
+        resolveTypeName(
             new QualifiedName(type.schema(), type.name()),
             Dependency.Kind.RELATION,
-            table::isPresent);
-    return table.filter(_ -> SearchPath.USER_SCHEMA.equals(schema));
+            storedName -> catalog.findTable(storedName).isPresent());
+    return catalog.findTable(resolved.name()).filter(_ -> isUserObject(resolved));
   }
 
   /** Returns {@code type} with the labels that its enum type, if it has one, has in the catalog. */
@@ -294,13 +393,23 @@ public final class NameResolver {
 
   /** Returns the user's overloads that {@code name} can denote. */
   public List<RoutineDescriptor> listRoutines(QualifiedName name) {
-    if (name.schema() == null ? !searchPath.includesUserSchema() : !isUserObject(name)) {
-      return List.of();
+    List<RoutineDescriptor> overloads = new ArrayList<>();
+    Set<String> signatures = new HashSet<>();
+    for (String schema :
+        name.schema() == null
+            ? searchPath.schemas()
+            : List.of(searchPath.resolveAlias(name.schema()))) {
+      String storedName = findStoredName(schema, name.name(), Dependency.Kind.ROUTINE);
+      for (RoutineDescriptor routine :
+          storedName == null ? List.<RoutineDescriptor>of() : catalog.listRoutines(storedName)) {
+        if ((view == null || view.dependencies().contains(routine.getSignature()))
+            && signatures.add(
+                RoutineDescriptor.formatSignature(name.name(), routine.parameters()))) {
+          overloads.add(routine);
+        }
+      }
     }
-    addDependency(new Dependency(Dependency.Kind.ROUTINE, name.name()));
-    return catalog.listRoutines(name.name()).stream()
-        .filter(routine -> view == null || view.dependencies().contains(routine.getSignature()))
-        .toList();
+    return overloads;
   }
 
   /** Returns the installed extension that has the function {@code name}. */
@@ -317,7 +426,11 @@ public final class NameResolver {
   /** Returns whether a built-in function hides a user's routine that fits a call equally well. */
   public boolean prefersBuiltInFunctions() {
     return SearchPath.SYSTEM_SCHEMA.equals(
-        searchPath.findSchema(SearchPath.USER_SCHEMA_FIRST.schemas()::contains));
+        searchPath.findSchema(
+            schema ->
+                schema.equals(SearchPath.SYSTEM_SCHEMA)
+                    || (Schemas.isUserSchema(catalog, schema)
+                        && !SearchPath.isTemporarySchema(schema))));
   }
 
   public static boolean isUserObject(QualifiedName resolved) {
@@ -333,40 +446,49 @@ public final class NameResolver {
     return new MuroException(SqlState.UNDEFINED_TABLE, "relation \"" + name + "\" does not exist");
   }
 
-  private @Nullable String findTypeSchema(
-      QualifiedName name, Dependency.Kind kind, BooleanSupplier isUserName) {
-    return findSchema(
-        name.schema(),
-        new Dependency(kind, name.name()),
-        isUserName,
-        schema -> schema.equals(SearchPath.SYSTEM_SCHEMA) && SqlType.isSystemName(name.name()));
+  /** Returns {@code name} in its own schema, or else in the first one of the path that has it. */
+  private QualifiedName resolveName(
+      QualifiedName name,
+      Dependency.Kind kind,
+      Predicate<String> isUserName,
+      Predicate<String> isSystemName) {
+    String absentName = null;
+    for (String schema :
+        name.schema() == null
+            ? getRelationPath().listSearchedSchemas()
+            : List.of(searchPath.resolveAlias(name.schema()))) {
+      if (isSystemName.test(schema)) {
+        return new QualifiedName(schema, name.name());
+      }
+      String storedName = findStoredName(schema, name.name(), kind);
+      if (storedName != null && isUserName.test(storedName)) {
+        return new QualifiedName(SearchPath.USER_SCHEMA, storedName);
+      }
+      if (absentName == null && (name.schema() != null || !SearchPath.isTemporarySchema(schema))) {
+        absentName = storedName;
+      }
+    }
+    return absentName != null
+        ? new QualifiedName(SearchPath.USER_SCHEMA, absentName)
+        : new QualifiedName(isUserObject(name) ? null : name.schema(), name.name());
   }
 
   /**
-   * Returns {@code qualifier}, or else the first schema of the path that has a name. Records {@code
-   * dependency} if the outcome depends on the users' objects.
+   * Records the lookup of {@code name} in {@code schema}. Returns null if it can find no user's
+   * object.
    */
-  private @Nullable String findSchema(
-      @Nullable String qualifier,
-      Dependency dependency,
-      BooleanSupplier isUserName,
-      Predicate<String> isSystemName) {
-    if (qualifier != null) {
-      if (qualifier.equals(SearchPath.USER_SCHEMA)) {
-        addDependency(dependency);
-      }
-      return qualifier;
+  private @Nullable String findStoredName(String schema, String name, Dependency.Kind kind) {
+    if (SearchPath.isBuiltInSchema(schema) || isOtherSessionsSchema(schema)) {
+      return null;
     }
-    SearchPath path = getRelationPath();
-    String schema =
-        path.findSchema(
-            candidate -> {
-              if (!candidate.equals(SearchPath.USER_SCHEMA)) {
-                return isSystemName.test(candidate);
-              }
-              addDependency(dependency);
-              return isUserName.getAsBoolean();
-            });
-    return schema == null && path.includesUserSchema() ? SearchPath.USER_SCHEMA : schema;
+    String joinedName = StoredNames.join(schema, name);
+    addDependency(
+        new Dependency(
+            kind, kind == Dependency.Kind.RELATION ? toPresentName(joinedName) : joinedName));
+    return Schemas.findStoredName(catalog, schema, name);
+  }
+
+  private String toPresentName(String storedName) {
+    return view == null ? storedName : view.resolveName(storedName);
   }
 }

@@ -145,7 +145,7 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
     }
   }
 
-  private RoleName parseRole() {
+  RoleName parseRole() {
     String text = tokens.peek().text();
     return tokens.acceptAny("current_user", "current_role", "session_user")
         ? new RoleName(text, true)

@@ -51,6 +51,10 @@ final class CallParser {
   }
 
   Expr.Call parseCall() {
+    return tokens.parseWithRange(this::parseCallParts);
+  }
+
+  private Expr.Call parseCallParts() {
     boolean isBuiltIn =
         tokens.peek().kind() == Kind.WORD && KEYWORD_FUNCTIONS.contains(tokens.peek().text());
     boolean hasOwnSyntax = tokens.peek().kind() != Kind.QUOTED_IDENTIFIER;
@@ -59,6 +63,9 @@ final class CallParser {
       hasOwnSyntax = false;
       isBuiltIn = name.equals(SearchPath.SYSTEM_SCHEMA);
       name = (isBuiltIn ? "" : name + ".") + tokens.parseLabel();
+    } else if (name.contains(".")) {
+      // The part before the first dot would count as a schema.
+      name = SearchPath.USER_SCHEMA + "." + name;
     }
     if (!tokens.accept("(")) {
       return Expr.Call.of(name);

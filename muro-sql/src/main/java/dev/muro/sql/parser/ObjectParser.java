@@ -41,6 +41,10 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
   }
 
   private @Nullable Statement parseDefinition() {
+    if (tokens.peek(1).is("schema")
+        && Stream.of("create", "alter", "drop").anyMatch(tokens::isAt)) {
+      return new NamespaceParser(tokens, new AccessParser(tokens, this)).parseStatement();
+    }
     Statement extension = new ExtensionParser(tokens).parseIfPresent();
     if (extension != null) {
       return extension;

@@ -19,6 +19,7 @@ import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.parser.Token.Kind;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -135,7 +136,11 @@ public final class RoutineParser {
     boolean isSql = routine.language() == RoutineDescriptor.Language.SQL;
     for (RoutineDescriptor.Parameter parameter : routine.parameters()) {
       if (parameter.isInput() || !isSql) {
-        int slot = names.declareVariable(parameter.name(), parameter.type(), routine.name());
+        int slot =
+            names.declareVariable(
+                parameter.name(),
+                parameter.type(),
+                StoredNames.split(routine.name(), _ -> true).name());
         names.addName("$" + (slot + 1), slot);
       }
     }

@@ -145,8 +145,23 @@ final class SchemaParser {
     tokens.rejectUnsupported("without", "oids");
     tokens.rejectUnsupported("partition", "by");
     skipStorageHints();
-    return new Statement.CreateTable(
-        name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+    Statement.CreateTable creation =
+        new Statement.CreateTable(
+            name, ifNotExists, List.copyOf(columns), List.copyOf(constraints));
+    return tokens.isAt("on", "commit")
+        ? new Statement.CreateTemporary(creation, parseOnCommit())
+        : creation;
+  }
+
+  /** Returns whether the clause is ON COMMIT DROP. */
+  private boolean parseOnCommit() {
+    tokens.rejectUnsupported("on", "commit", "delete", "rows");
+    tokens.expect("on", "commit");
+    boolean isDropped = tokens.accept("drop");
+    if (!isDropped) {
+      tokens.expect("preserve", "rows");
+    }
+    return isDropped;
   }
 
   private Statement parseTableQuery(Statement.CreateTable table) {

@@ -1,6 +1,10 @@
 package dev.muro.sql.parser;
 
+import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.TypeName;
 import java.util.IdentityHashMap;
+import java.util.NavigableMap;
+import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** The offsets of the call arguments and GROUP BY lists of one parsed text, by identity. */
@@ -8,13 +12,23 @@ public final class SourceRanges {
   /** The characters from {@code start} up to {@code end}. */
   public record Range(int start, int end) {}
 
+  private final NavigableMap<Integer, Object> namedNodes = new TreeMap<>();
   private final IdentityHashMap<Object, Range> ranges = new IdentityHashMap<>();
 
   public @Nullable Range findRange(Object node) {
     return ranges.get(node);
   }
 
-  void recordRange(Object node, int start, int end) {
+  /** Returns the calls and type names by the offsets of their names. */
+  public NavigableMap<Integer, Object> getNamedNodes() {
+    return namedNodes;
+  }
+
+  void recordRange(
+      Object node, int start, int end) { // A later range of the same call includes its parentheses.
+    if ((node instanceof Expr.Call || node instanceof TypeName) && !ranges.containsKey(node)) {
+      namedNodes.putIfAbsent(start, node);
+    }
     ranges.put(node, new Range(start, end));
   }
 }

@@ -10,6 +10,7 @@ import dev.muro.sql.parser.Token.Kind;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.stream.Stream;
 
 /** The parser's entry point: splits a query string into statements and dispatches on keywords. */
 public final class SqlParser {
@@ -93,10 +94,7 @@ public final class SqlParser {
     SessionParser session = new SessionParser(tokens);
     Token first = tokens.next();
     return switch (first.text()) {
-      case "create" ->
-          tokens.isAt("view") || tokens.isAt("or", "replace", "view")
-              ? parseCreateView()
-              : new SchemaParser(tokens, queries.getExpressionParser()).parseCreate();
+      case "create" -> parseCreate();
       case "drop" -> new SchemaParser(tokens, queries.getExpressionParser()).parseDrop();
       case "alter" -> new SchemaParser(tokens, queries.getExpressionParser()).parseAlter();
       case "truncate" -> new SchemaParser(tokens, queries.getExpressionParser()).parseTruncate();
@@ -144,8 +142,23 @@ public final class SqlParser {
     return new Statement.Call(name, arguments);
   }
 
-  private Statement parseCreateView() {
-    boolean replace = tokens.accept("or", "replace");
+  private Statement parseCreate() {
+    boolean replace =
+        Stream.of("view", "temp", "temporary").anyMatch(tokens.peek(2)::is)
+            && tokens.accept("or", "replace");
+    tokens.acceptTemporary();
+    if (replace || tokens.isAt("view")) {
+      return parseCreateView(replace);
+    }
+    if (tokens.peek(-1).text().startsWith("temp") && !tokens.isAt("table")) {
+      throw tokens.isAt("sequence")
+          ? SqlErrors.createUnsupported("CREATE TEMPORARY SEQUENCE")
+          : tokens.createSyntaxError();
+    }
+    return new SchemaParser(tokens, queries.getExpressionParser()).parseCreate();
+  }
+
+  private Statement parseCreateView(boolean replace) {
     tokens.expect("view");
     QualifiedName name = tokens.parseQualifiedName();
     List<String> columns = tokens.parseOptionalColumnList();

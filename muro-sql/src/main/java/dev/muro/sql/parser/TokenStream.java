@@ -2,11 +2,13 @@ package dev.muro.sql.parser;
 
 import dev.muro.catalog.LongNames;
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlSyntaxException;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.SearchPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -20,6 +22,10 @@ final class TokenStream {
   private final List<Token> tokens;
   private int index;
   private int depth;
+
+  /** Whether the next qualified name is that of a new temporary object. */
+  private boolean expectsTemporaryName;
+
   private @Nullable SourceRanges ranges;
 
   TokenStream(String sql, LongNames longNames) {
@@ -169,7 +175,32 @@ final class TokenStream {
     return peek().kind() == Kind.WORD ? next().text() : parseIdentifier();
   }
 
+  /**
+   * Consumes {@code [GLOBAL | LOCAL] TEMP[ORARY]} if it is next. The next qualified name then has
+   * the schema {@code pg_temp}.
+   */
+  void acceptTemporary() {
+    if (peek(1).is("temp") || peek(1).is("temporary")) {
+      acceptAny("global", "local");
+    }
+    expectsTemporaryName = acceptAny("temp", "temporary");
+  }
+
   QualifiedName parseQualifiedName() {
+    QualifiedName name = parseNameParts();
+    if (!expectsTemporaryName) {
+      return name;
+    }
+    expectsTemporaryName = false;
+    if (name.schema() != null && !name.schema().equals(SearchPath.TEMPORARY_SCHEMA)) {
+      throw new MuroException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
+    return new QualifiedName(SearchPath.TEMPORARY_SCHEMA, name.name());
+  }
+
+  private QualifiedName parseNameParts() {
     String first = parseIdentifier();
     if (!accept(".")) {
       return new QualifiedName(null, first);

@@ -66,7 +66,7 @@ final class TypeParser {
 
   /** Parses a type. The name of an array type ends with {@code []}. */
   static TypeName parseType(TokenStream tokens) {
-    TypeName type = parseElementType(tokens);
+    TypeName type = tokens.parseWithRange(() -> parseElementType(tokens));
     boolean isArray = tokens.accept("array");
     // As in PostgreSQL, declared sizes and dimensions are not part of the type.
     while (tokens.accept("[")) {

@@ -83,6 +83,7 @@ public record BoundStatement(
         case Truncate _ -> "TRUNCATE TABLE";
         case DropTable _ -> "DROP TABLE";
         case CreateView _ -> "CREATE VIEW";
+        case DropSchemas _ -> "DROP SCHEMA";
         case DropView _ -> "DROP VIEW";
         case DropIndex _ -> "DROP INDEX";
         case ObjectChange change -> change.commandTag();
@@ -304,6 +305,10 @@ public record BoundStatement(
 
   /** CREATE [OR REPLACE] VIEW. */
   public record CreateView(ViewDescriptor view, boolean replace) implements SchemaChange {}
+
+  /** DROP SCHEMA of the existing {@code names}. IF EXISTS has skipped {@code absentNames}. */
+  public record DropSchemas(List<String> names, List<String> absentNames, boolean cascade)
+      implements SchemaChange {}
 
   /** DROP VIEW. The names are as in {@link DropTable}. */
   public record DropView(List<QualifiedName> viewNames, boolean ifExists, boolean cascade)

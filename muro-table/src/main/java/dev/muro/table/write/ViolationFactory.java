@@ -6,6 +6,7 @@ import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -84,7 +85,8 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
         "%s is not present in table \"%s\"."
             .formatted(
                 describeKey(table, key.columns(), row),
-                catalog.getTable(key.referencedTableId()).name()),
+                Schemas.splitName(catalog, catalog.getTable(key.referencedTableId()).name())
+                    .name()),
         table.name(),
         key.name());
   }
@@ -98,7 +100,9 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
         "update or delete on table \"%s\" violates foreign key constraint \"%s\" on table \"%s\""
             .formatted(target.name(), key.name(), source.name()),
         "%s is still referenced from table \"%s\"."
-            .formatted(describeKey(target, key.referencedColumns(), removedRow), source.name()),
+            .formatted(
+                describeKey(target, key.referencedColumns(), removedRow),
+                Schemas.splitName(catalog, source.name()).name()),
         source.name(),
         key.name());
   }

@@ -8,6 +8,8 @@ import dev.muro.types.function.PlanFunctions;
 import java.math.BigDecimal;
 import java.time.ZoneOffset;
 import java.util.List;
+import java.util.function.BiFunction;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
@@ -16,13 +18,27 @@ import org.jspecify.annotations.Nullable;
 public final class ExpressionPrinter {
   private final IntFunction<String> columnNames;
 
-  private ExpressionPrinter(IntFunction<String> columnNames) {
+  /** Returns the text of a node, given the printer of its operands, or null for the usual text. */
+  private final BiFunction<Expression, Function<Expression, String>, @Nullable String> override;
+
+  private ExpressionPrinter(
+      IntFunction<String> columnNames,
+      BiFunction<Expression, Function<Expression, String>, @Nullable String> override) {
+    this.override = override;
     this.columnNames = columnNames;
   }
 
   /** Prints {@code expression}; {@code columnNames} maps a column index to its name. */
   public static String print(Expression expression, IntFunction<String> columnNames) {
-    return new ExpressionPrinter(columnNames).printNode(expression);
+    return print(expression, columnNames, (_, _) -> null);
+  }
+
+  /** As above, with the texts that {@code override} returns for some nodes. */
+  public static String print(
+      Expression expression,
+      IntFunction<String> columnNames,
+      BiFunction<Expression, Function<Expression, String>, @Nullable String> override) {
+    return new ExpressionPrinter(columnNames, override).printNode(expression);
   }
 
   /** Prints {@code value} as a literal. Timestamps are in UTC. */
@@ -38,6 +54,10 @@ public final class ExpressionPrinter {
   }
 
   private String printNode(Expression expression) {
+    String text = override.apply(expression, this::printNode);
+    if (text != null) {
+      return text;
+    }
     return switch (expression) {
       case Expression.ColumnReference column -> columnNames.apply(column.index());
       case Expression.Constant constant -> printLiteral(constant.getValue());

@@ -11,17 +11,19 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
-import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
+import dev.muro.types.SequenceAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -32,7 +34,13 @@ public final class CatalogFunctions {
   private static final Set<String> LITERAL_CAST_NAMES =
       Set.of("$catalog_constant", "$catalog_object");
   private static final Set<String> LOOKUP_NAMES =
-      Set.of("$catalog_lookup", "to_regclass", "to_regtype", "format_type");
+      Set.of(
+          "$catalog_lookup",
+          "to_regclass",
+          "to_regtype",
+          "format_type",
+          "current_schema",
+          "current_schemas");
 
   private CatalogFunctions() {}
 
@@ -42,6 +50,16 @@ public final class CatalogFunctions {
         List.of(TEXT),
         RECORD,
         (values, context) -> getCatalog(context).readRows((String) values[0]));
+    functions.addStable(
+        "$sequence_row",
+        List.of(TEXT),
+        RECORD,
+        (values, context) -> {
+          Map.Entry<Long, Boolean> position =
+              context.getAttachment(SequenceAccess.class).readPosition((String) values[0]);
+          return SqlArray.of(
+              List.of(SqlArray.of(List.<Object>of(position.getKey(), 0L, position.getValue()))));
+        });
     functions.addUnary("$number_elements", ANY, RECORD, value -> numberElements((SqlArray) value));
     functions.addStable(
         "to_regclass",
@@ -94,6 +112,34 @@ public final class CatalogFunctions {
         "catalog_rows", List.of(Expression.Constant.of(tableName, SqlType.TEXT)), SqlType.RECORD);
   }
 
+  /** Returns the only row of the sequence {@code name}, in the form of {@link #buildRows}. */
+  public static Expression buildSequenceRow(String name) {
+    return PlanFunctions.call(
+        "sequence_row", List.of(Expression.Constant.of(name, SqlType.TEXT)), SqlType.RECORD);
+  }
+
+  static List<String> listExistingSchemas(
+      SearchPath path, boolean includesImplicit, EvaluationContext context) {
+    return (includesImplicit ? path.listSearchedSchemas() : path.schemas())
+        .stream()
+            .map(path::resolveAlias)
+            .filter(schema -> containsSchema(schema, context))
+            .toList();
+  }
+
+  static void checkSchemaExists(NameString name, EvaluationContext context) {
+    if (name.schema() != null
+        && !containsSchema(SearchPath.of(context).resolveAlias(name.schema()), context)) {
+      throw SearchPath.createMissingSchemaError(name.schema());
+    }
+  }
+
+  private static boolean containsSchema(String schema, EvaluationContext context) {
+    return schema.equals(SearchPath.USER_SCHEMA)
+        || SearchPath.isBuiltInSchema(schema)
+        || getCatalog(context).containsSchema(schema);
+  }
+
   /** Returns the cast of {@code text}, a name or a number, to {@code type}, such as regclass. */
   public static Expression buildCast(Expression text, SqlType type) {
     return PlanFunctions.call(
@@ -113,15 +159,15 @@ public final class CatalogFunctions {
         type);
   }
 
-  /** Returns the regclass literal for the relation {@code name} in {@code public}. */
-  public static Expression buildRelationLiteral(String name) {
+  /** Returns the regclass literal for the qualified relation {@code name}. */
+  public static Expression buildRelationLiteral(NameString name) {
     return buildLiteralCast(
-        Expression.Constant.of(Identifiers.quoteIfNeeded(name), SqlType.TEXT),
+        Expression.Constant.of(name.toSql(), SqlType.TEXT),
         SqlType.of(REGCLASS),
         SearchPath.USER_SCHEMA_FIRST);
   }
 
-  /** Returns the name in {@code public} that {@code node} denotes, if it is a regclass literal. */
+  /** Returns the stored name that {@code node} denotes, if it is a regclass literal. */
   public static Optional<String> findLiteralRelation(Expression node) {
     if (!(node instanceof Expression.Call call
         && LITERAL_CAST_NAMES.contains(call.getName())
@@ -137,8 +183,11 @@ public final class CatalogFunctions {
             ? SearchPath.parse(pathText)
             : SearchPath.USER_SCHEMA_FIRST;
     return Optional.ofNullable(NameString.tryParse(text))
-        .filter(name -> SearchPath.USER_SCHEMA.equals(findRelationSchema(name, path)))
-        .map(NameString::name);
+        .flatMap(
+            name ->
+                Optional.ofNullable(findRelationSchema(name, path))
+                    .filter(schema -> !SearchPath.isBuiltInSchema(schema))
+                    .map(schema -> StoredNames.join(schema, name.name())));
   }
 
   /** Returns the schema of the relation {@code name}, assuming that {@code public} has one. */
@@ -193,7 +242,7 @@ public final class CatalogFunctions {
     String text = (String) values[1];
     NameString name = NameString.tryParse(text);
     if (name != null) {
-      SearchPath.checkSchemaExists(name.schema());
+      checkSchemaExists(name, context);
     }
     NamedOid object = findObject(kind, text, inputPath, context);
     if (object != null) {

@@ -27,6 +27,7 @@ import dev.muro.types.SessionAccess;
 import dev.muro.types.SessionValues;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -115,7 +116,10 @@ public final class GatewayFunctions {
                   .getAttachment(SequenceAccess.class)
                   .findOwnedSequence(
                       resolveUserRelation((String) values[0], context), (String) values[1]);
-          return name == null ? null : "public." + Identifiers.quoteIfNeeded(name);
+          return name == null
+              ? null
+              : StoredNames.split(name, context.getAttachment(CatalogAccess.class)::containsSchema)
+                  .toSql();
         });
     functions.add(
         new FunctionDefinition(
@@ -311,20 +315,30 @@ public final class GatewayFunctions {
     return PlanFunctions.call(USER_RELATION, List.of(name), SqlType.TEXT);
   }
 
-  /** Returns the name in {@code public} that {@code text} denotes, or fails with 42P01 or 42809. */
+  /** Returns the stored name that {@code text} denotes, or fails with 42P01 or 42809. */
   private static String resolveUserRelation(String text, EvaluationContext context) {
     NameString name = NameString.parse(text);
-    SearchPath.checkSchemaExists(name.schema());
-    String schema = CatalogFunctions.findRelationSchema(name, SearchPath.of(context));
+    CatalogFunctions.checkSchemaExists(name, context);
     // Like a literal, the name must exist in the statement's catalog. The counters use a newer one.
     CatalogAccess catalog = context.findAttachment(CatalogAccess.class);
-    if (SearchPath.USER_SCHEMA.equals(schema)
-        && (catalog == null || catalog.containsUserRelation(name.name()))) {
-      return name.name();
+    SearchPath path = SearchPath.of(context);
+    for (String schema :
+        name.schema() == null
+            ? path.listSearchedSchemas()
+            : List.of(path.resolveAlias(name.schema()))) {
+      if (SystemRelations.containsName(schema, name.name())) {
+        throw new MuroException(
+            SqlState.WRONG_OBJECT_TYPE, "\"" + text + "\" is a system relation");
+      }
+      String storedName =
+          catalog != null
+              ? catalog.findUserRelation(schema, name.name())
+              : schema.equals(SearchPath.USER_SCHEMA) ? name.name() : null;
+      if (storedName != null) {
+        return storedName;
+      }
     }
-    throw schema != null && SystemRelations.containsName(schema, name.name())
-        ? new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + text + "\" is a system relation")
-        : new MuroException(SqlState.UNDEFINED_TABLE, "relation \"" + text + "\" does not exist");
+    throw new MuroException(SqlState.UNDEFINED_TABLE, "relation \"" + text + "\" does not exist");
   }
 
   static boolean hasCall(Expression expression, String signaturePrefix) {

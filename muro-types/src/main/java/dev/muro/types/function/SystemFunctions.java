@@ -35,15 +35,18 @@ final class SystemFunctions {
         "current_schema",
         List.of(),
         NAME,
-        (_, context) -> getSearchPath(context).schemas().stream().findFirst().orElse(null));
+        (_, context) ->
+            CatalogFunctions.listExistingSchemas(getSearchPath(context), false, context).stream()
+                .findFirst()
+                .orElse(null));
     functions.addStable(
         "current_schemas",
         List.of(BOOLEAN),
         NAME.findArrayKind().orElseThrow(),
-        (values, context) -> {
-          SearchPath path = getSearchPath(context);
-          return SqlArray.of((Boolean) values[0] ? path.listSearchedSchemas() : path.schemas());
-        });
+        (values, context) ->
+            SqlArray.of(
+                CatalogFunctions.listExistingSchemas(
+                    getSearchPath(context), (Boolean) values[0], context)));
     functions.addStable(
         "session_user", List.of(), NAME, (_, context) -> getSetting(SessionValues.USER, context));
     for (String name : List.of("current_user", "current_role", "user")) {
@@ -93,7 +96,7 @@ final class SystemFunctions {
   }
 
   private static SearchPath getSearchPath(EvaluationContext context) {
-    return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context));
+    return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context), context.getSettings());
   }
 
   static @Nullable String findSetting(String name, EvaluationContext context) {

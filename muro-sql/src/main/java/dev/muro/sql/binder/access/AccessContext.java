@@ -33,6 +33,10 @@ public record AccessContext(BindContext binding, EvaluationContext session) {
                 switch (statement.change()) {
                   case AccessChange.RoleChange change ->
                       new RoleEditor(context).applyChange(change).storeIn(context.getCatalog());
+                  case AccessChange.CreateSchema change ->
+                      new SchemaEditor(context).createSchema(change);
+                  case AccessChange.RenameSchema change ->
+                      new SchemaEditor(context).renameSchema(change);
                   case AccessChange.ObjectChange change ->
                       new PrivilegeEditor(context).applyChange(change);
                 }));

@@ -2,6 +2,7 @@ package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumTypes;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -28,18 +29,26 @@ record ObjectResolver(AccessContext context) {
     targets.names().forEach(name -> checkUserSchema(name.name().name()));
     return SecuredObject.collectObjects(context.getCatalog()).stream()
         .filter(object -> hasKind(object, targets.kind()))
+        .filter(
+            object ->
+                targets.names().stream()
+                    .anyMatch(
+                        name ->
+                            name.name()
+                                .name()
+                                .equals(Schemas.getSchema(context.getCatalog(), object.name()))))
         .toList();
   }
 
-  static void checkUserSchema(String name) {
-    SearchPath.checkSchemaExists(name);
-    if (!name.equals(SearchPath.USER_SCHEMA)) {
+  void checkUserSchema(String name) {
+    context.binding().getNames().checkSchemaExists(name);
+    if (SearchPath.isBuiltInSchema(name) || name.startsWith(SearchPath.TEMPORARY_SCHEMA)) {
       throw SqlErrors.createUnsupported("a privilege in the schema " + name);
     }
   }
 
   private SecuredObject resolveObject(TargetKind kind, Statement.ObjectName name) {
-    SearchPath.checkSchemaExists(name.name().schema());
+    context.binding().getNames().checkSchemaExists(name.name().schema());
     SecuredObject object =
         findObject(kind, name)
             .orElseThrow(
@@ -64,7 +73,10 @@ record ObjectResolver(AccessContext context) {
           SqlState.WRONG_OBJECT_TYPE,
           "\"" + name.name() + "\" is not a " + kind.name().toLowerCase(Locale.ROOT));
     }
-    if (object.kind() == SecuredObject.Kind.TABLE && !object.name().equals(name.name().name())) {
+    if (object.kind() == SecuredObject.Kind.TABLE
+        && !object
+            .name()
+            .equals(context.binding().getNames().resolveRelation(name.name()).name())) {
       throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + name.name() + "\" is an index");
     }
     return object;
@@ -80,11 +92,13 @@ record ObjectResolver(AccessContext context) {
               .findAnyRoutine(context.getCatalog(), name)
               .map(SecuredObject::of);
       case TYPE ->
-          EnumTypes.findEnum(context.getCatalog(), text)
-              .map(_ -> new SecuredObject(SecuredObject.Kind.TYPE, text));
+          Optional.of(context.binding().getNames().resolveTypeName(name.name()))
+              .filter(NameResolver::isUserObject)
+              .flatMap(resolved -> EnumTypes.findEnum(context.getCatalog(), resolved.name()))
+              .map(type -> new SecuredObject(SecuredObject.Kind.TYPE, type.name()));
       case SCHEMA -> {
         checkUserSchema(text);
-        yield Optional.of(SecuredObject.PUBLIC_SCHEMA);
+        yield Optional.of(SecuredObject.ofSchema(text));
       }
       case DATABASE ->
           Optional.of(SecuredObject.DATABASE)

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Grant;
@@ -23,6 +24,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Applies one statement that changes grants, default privileges or owners. */
 record PrivilegeEditor(AccessContext context) {
@@ -136,7 +138,16 @@ record PrivilegeEditor(AccessContext context) {
   }
 
   private AccessControl changeDefaults(AccessChange.ChangeDefaults change) {
-    change.schemas().forEach(ObjectResolver::checkUserSchema);
+    change.schemas().forEach(new ObjectResolver(context)::checkUserSchema);
+    AccessControl access = context.getAccess();
+    for (String schema : change.schemas()) {
+      access = changeDefaults(change, schema, access);
+    }
+    return change.schemas().isEmpty() ? changeDefaults(change, null, access) : access;
+  }
+
+  private AccessControl changeDefaults(
+      AccessChange.ChangeDefaults change, @Nullable String schema, AccessControl original) {
     Recipients recipients = change.recipients();
     List<Integer> granteeIds = resolveGrantees(recipients);
     List<Privilege> privileges =
@@ -147,11 +158,10 @@ record PrivilegeEditor(AccessContext context) {
                         name, name.columns().isEmpty() ? change.kind().listPrivileges() : List.of())
                         .stream())
             .toList();
-    AccessControl access = context.getAccess();
+    AccessControl access = original;
     for (RoleName owner : change.owners()) {
       int ownerId = requireMembership(owner);
-      AccessControl.DefaultKey key =
-          new AccessControl.DefaultKey(ownerId, change.kind(), !change.schemas().isEmpty());
+      AccessControl.DefaultKey key = new AccessControl.DefaultKey(ownerId, change.kind(), schema);
       for (Privilege privilege : privileges) {
         for (int granteeId : granteeIds) {
           Grant grant =
@@ -200,7 +210,14 @@ record PrivilegeEditor(AccessContext context) {
     }
     int ownerId = requireMembership(change.owner());
     if (!access.isSuperuser(context.getRoleId())) {
-      access.checkPrivilege(ownerId, SecuredObject.PUBLIC_SCHEMA, Privilege.CREATE);
+      if (object.kind() == SecuredObject.Kind.SCHEMA) {
+        access.checkPrivilege(context.getRoleId(), SecuredObject.DATABASE, Privilege.CREATE);
+      } else {
+        access.checkPrivilege(
+            ownerId,
+            SecuredObject.ofSchema(Schemas.getSchema(catalog, object.name())),
+            Privilege.CREATE);
+      }
     }
     return Ownership.changeOwner(catalog, object, ownerId);
   }

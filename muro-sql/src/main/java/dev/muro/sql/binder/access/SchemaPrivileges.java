@@ -3,6 +3,7 @@ package dev.muro.sql.binder.access;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.access.AccessControl;
@@ -18,7 +19,9 @@ import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.ast.TriggerStatement;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.SearchPath;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Checks that the current role may run a schema statement. An object that does not exist fails the
@@ -36,34 +39,37 @@ public record SchemaPrivileges(AccessContext context) {
     }
     switch (statement) {
       case Statement.CreateTable create -> {
-        checkCreate();
-        if (!context.getCatalog().containsSettledName(create.name().name())) {
+        String name = checkCreate(create.name());
+        if (!context.getCatalog().containsSettledName(name)) {
           checkReferences(create.constraints());
         }
       }
       case Statement.CreateSequence create -> {
-        checkCreate();
+        checkCreate(create.name());
         checkOwningTable(create.options());
       }
-      case Statement.CreateEnum _ -> checkCreate();
       case Statement.Reindex reindex -> checkRelationOwner(reindex.name());
       case Statement.RenameIndex rename -> checkRelationOwner(rename.name());
       case Statement.CreateTableAs create -> checkStatement(create.table(), change);
-      case Statement.CreateExtension _ -> checkCreate();
+      case Statement.CreateEnum create -> checkCreate(create.name());
+      case Statement.CreateTemporary create -> checkStatement(create.creation(), change);
+      case Statement.CreateExtension _ ->
+          checkCreate(new QualifiedName(SearchPath.USER_SCHEMA, ""));
       case Statement.DropExtensions _, Statement.CommentOnExtension _ ->
           checkOwner(SecuredObject.PUBLIC_SCHEMA);
       case TriggerStatement.Create _ -> checkTriggerCreation((BoundStatement.ObjectChange) change);
       case TriggerStatement alter -> checkRelationOwner(alter.table());
       case Statement.CreateRoutine _ -> checkRoutineCreation((BoundStatement.ObjectChange) change);
       case Statement.CreateView create -> {
-        checkCreate();
-        if (create.replace()) {
-          checkRelationOwner(create.name());
+        String name = ((BoundStatement.CreateView) change).view().name();
+        checkCreateBeside(name);
+        if (create.replace() && context.getCatalog().containsSettledName(name)) {
+          checkOwner(SecuredObject.ofRelation(context.getCatalog(), name));
         }
       }
       case Statement.CreateIndex create -> {
         checkRelationOwner(create.table());
-        checkCreate();
+        checkCreateBeside(resolveRelation(create.table()));
       }
       case Statement.AlterSequence alter -> {
         checkRelationOwner(alter.name());
@@ -72,6 +78,9 @@ public record SchemaPrivileges(AccessContext context) {
       case Statement.AlterTable alter -> {
         checkRelationOwner(alter.table());
         alter.actions().forEach(this::checkAction);
+        if (alter.actions().stream().anyMatch(TableAction.RenameTable.class::isInstance)) {
+          checkCreateBeside(resolveRelation(alter.table()));
+        }
       }
       case Statement.IfTableExists alter -> checkStatement(alter.alteration(), change);
       case Statement.SetTableParameters alter -> {
@@ -82,50 +91,78 @@ public record SchemaPrivileges(AccessContext context) {
           checkOwner(Statement.ObjectKind.TYPE, new Statement.ObjectName(add.name(), null));
       case Statement.Comment comment -> checkOwner(comment.kind(), comment.name());
       case Statement.DropObjects drop ->
-          checkDrop(() -> drop.names().forEach(name -> checkOwner(drop.kind(), name)));
-      case Statement.DropTable drop ->
-          checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
-      case Statement.DropView drop ->
-          checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
-      case Statement.DropIndex drop ->
-          checkDrop(() -> drop.names().forEach(this::checkRelationOwner));
+          drop.names().forEach(name -> findObject(drop.kind(), name).ifPresent(this::checkDrop));
+      case Statement.DropTable drop -> checkRelationDrops(drop.names());
+      case Statement.DropView drop -> checkRelationDrops(drop.names());
+      case Statement.DropIndex drop -> checkRelationDrops(drop.names());
+      case Statement.DropSchemas _ ->
+          ((BoundStatement.DropSchemas) change)
+              .names()
+              .forEach(name -> checkOwner(SecuredObject.ofSchema(name)));
       case Statement.Truncate _ -> checkTruncate((BoundStatement.Truncate) change);
       // The first checks while it is applied, and the second skips other roles' tables.
       case Statement.ChangeAccess _, Statement.Maintenance _ -> {}
     }
   }
 
-  private void checkCreate() {
+  /** Returns the stored name of the new object {@code name}. */
+  private String checkCreate(QualifiedName name) {
+    String storedName = context.binding().getNames().resolveNewName(name);
+    checkCreateBeside(storedName);
+    return storedName;
+  }
+
+  private void checkCreateBeside(String storedName) {
+    String schema = Schemas.getSchema(context.getCatalog(), storedName);
+    boolean isTemporary = SearchPath.isTemporarySchema(schema);
     context
         .getAccess()
-        .checkPrivilege(context.getRoleId(), SecuredObject.PUBLIC_SCHEMA, Privilege.CREATE);
+        .checkPrivilege(
+            context.getRoleId(),
+            isTemporary ? SecuredObject.DATABASE : SecuredObject.ofSchema(schema),
+            isTemporary ? Privilege.TEMPORARY : Privilege.CREATE);
   }
 
   /** The schema's owner may drop any object. */
-  private void checkDrop(Runnable ownerCheck) {
+  private void checkDrop(SecuredObject object) {
     AccessControl access = context.getAccess();
     if (!access.hasPrivilegesOf(
-        context.getRoleId(), access.getAcl(SecuredObject.PUBLIC_SCHEMA).ownerId())) {
-      ownerCheck.run();
+        context.getRoleId(),
+        access
+            .getAcl(SecuredObject.ofSchema(Schemas.getSchema(context.getCatalog(), object.name())))
+            .ownerId())) {
+      checkOwner(object);
     }
   }
 
-  /** Ignores the qualifier, so that no way of naming a user's relation avoids the check. */
+  private void checkRelationDrops(List<QualifiedName> names) {
+    names.forEach(name -> findRelation(name).ifPresent(this::checkDrop));
+  }
+
+  private String resolveRelation(QualifiedName name) {
+    return context.binding().getNames().resolveRelation(name).name();
+  }
+
+  private Optional<SecuredObject> findRelation(QualifiedName name) {
+    return Optional.of(resolveRelation(name))
+        .filter(context.getCatalog()::containsSettledName)
+        .map(storedName -> SecuredObject.ofRelation(context.getCatalog(), storedName));
+  }
+
   private void checkRelationOwner(QualifiedName name) {
-    if (context.getCatalog().containsSettledName(name.name())) {
-      checkOwner(SecuredObject.ofRelation(context.getCatalog(), name.name()));
-    }
+    findRelation(name).ifPresent(this::checkOwner);
   }
 
   private void checkOwner(Statement.ObjectKind kind, Statement.ObjectName name) {
-    switch (kind) {
-      case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER ->
-          checkRelationOwner(name.name());
+    findObject(kind, name).ifPresent(this::checkOwner);
+  }
+
+  private Optional<SecuredObject> findObject(Statement.ObjectKind kind, Statement.ObjectName name) {
+    return switch (kind) {
+      case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER -> findRelation(name.name());
       case FUNCTION, PROCEDURE, TYPE, SCHEMA ->
-          new ObjectResolver(context)
-              .findObject(TargetKind.valueOf(kind.name()), name)
-              .ifPresent(this::checkOwner);
-    }
+          new ObjectResolver(context).findObject(TargetKind.valueOf(kind.name()), name);
+    };
   }
 
   private void checkOwner(SecuredObject object) {
@@ -140,7 +177,6 @@ public record SchemaPrivileges(AccessContext context) {
 
   /** A replacement is the last routine of the resulting catalog. */
   private void checkRoutineCreation(BoundStatement.ObjectChange change) {
-    checkCreate();
     Catalog catalog = context.getCatalog();
     String signature =
         change
@@ -150,6 +186,7 @@ public record SchemaPrivileges(AccessContext context) {
             .listObjects(RoutineDescriptor.class)
             .getLast()
             .getSignature();
+    checkCreateBeside(signature);
     catalog.findRoutine(signature).map(SecuredObject::of).ifPresent(this::checkOwner);
   }
 
@@ -174,7 +211,7 @@ public record SchemaPrivileges(AccessContext context) {
     switch (action) {
       case TableAction.AddColumn add -> checkReferences(add.constraints());
       case TableAction.AddConstraint add -> checkReferences(List.of(add.constraint()));
-      case TableAction.RenameTable _ -> checkCreate();
+
       default -> {}
     }
   }
@@ -186,7 +223,7 @@ public record SchemaPrivileges(AccessContext context) {
       } else if (constraint instanceof TableConstraint.ForeignKey key) {
         context
             .getCatalog()
-            .findTable(key.referencedTable().name())
+            .findTable(resolveRelation(key.referencedTable()))
             .ifPresent(table -> checkReferencedColumns(table, key.referencedColumns()));
       }
     }

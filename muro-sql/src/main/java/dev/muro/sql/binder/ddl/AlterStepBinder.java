@@ -2,6 +2,7 @@ package dev.muro.sql.binder.ddl;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Constraints;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableAction;
@@ -37,7 +38,16 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
       case TableAction.RenameConstraint(String name, String newName) ->
           ObjectBinder.createChange(
               "ALTER TABLE",
-              (catalog, _) -> Constraints.renameConstraint(catalog, table.name(), name, newName));
+              (catalog, _) -> {
+                String storedName = Schemas.toConstraintName(catalog, table, name);
+                return Constraints.renameConstraint(
+                    catalog,
+                    table.name(),
+                    storedName,
+                    storedName.equals(name)
+                        ? newName
+                        : Schemas.toSiblingName(catalog, table.name(), newName));
+              });
       default -> new AlterTableBinder(definitions, names, table).bindActions(alter.actions());
     };
   }

@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.GeneratedNames;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
@@ -95,7 +96,8 @@ final class AlterTableBinder {
           throw new IllegalArgumentException("action needs a step of its own: " + action);
       case TableAction.AddColumn add -> addColumn(add);
       case TableAction.DropColumn drop -> dropColumn(drop);
-      case TableAction.RenameTable(String newName) -> {
+      case TableAction.RenameTable(String unqualifiedName) -> {
+        String newName = Schemas.toSiblingName(resolver.getCatalog(), tableName, unqualifiedName);
         if (newName.equals(tableName)) {
           throw new MuroException(
               SqlState.DUPLICATE_TABLE, "relation \"" + newName + "\" already exists");
@@ -256,7 +258,7 @@ final class AlterTableBinder {
             : constraintNames.stream()
                 .filter(stored -> GeneratedNames.matchesIdentifier(stored, drop.name()))
                 .findFirst()
-                .orElse(drop.name());
+                .orElse(Schemas.toConstraintName(resolver.getCatalog(), table, drop.name()));
     if (constraintNames.remove(name)) {
       cascade |= drop.cascade();
       droppedConstraints.add(name);

@@ -37,7 +37,8 @@ record ExtensionBinder(BindContext context) {
           if (create.version() != null && !create.version().equals(extension.getVersion())) {
             throw SqlErrors.createUnsupported("version " + create.version() + " of " + subject);
           }
-          if (!new TargetResolver(context.getNames())
+          if (!context
+              .getNames()
               .resolveNewName(new QualifiedName(create.schema(), create.name()))
               .equals(create.name())) {
             throw SqlErrors.createUnsupported("an extension in a schema other than public");

@@ -6,6 +6,7 @@ import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.IndexOptions;
 import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.InvalidIndexes;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -66,7 +67,14 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
                   IndexTerms.buildTerms(create.columns().stream().map(this::bindKey).toList())));
     }
     return new IndexDefinition(
-        create.name(), tableName, columns, create.unique(), predicate, options);
+        create.name() == null
+            ? null
+            : Schemas.toSiblingName(context.getNames().getCatalog(), tableName, create.name()),
+        tableName,
+        columns,
+        create.unique(),
+        predicate,
+        options);
   }
 
   /** Binds REINDEX. A clustered index is the rows themselves, and so needs no rebuild. */

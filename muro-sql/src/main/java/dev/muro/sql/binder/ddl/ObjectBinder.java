@@ -6,6 +6,8 @@ import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerFunctions;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
@@ -49,7 +51,7 @@ public record ObjectBinder(BindContext context) {
   private static final int MAX_LABEL_BYTES = 63;
 
   BoundStatement.SchemaChange bindCreateEnum(Statement.CreateEnum create) {
-    String name = createTargetResolver().resolveNewName(create.name());
+    String name = context.getNames().resolveNewName(create.name());
     if (SqlType.isBuiltInName(name)) {
       throw SqlErrors.createUnsupported("an enum with the name of the built-in type " + name);
     }
@@ -103,7 +105,7 @@ public record ObjectBinder(BindContext context) {
   }
 
   BoundStatement.SchemaChange bindCreateSequence(Statement.CreateSequence create) {
-    String name = createTargetResolver().resolveNewName(create.name());
+    String name = context.getNames().resolveNewName(create.name());
     return createChange(
         "CREATE SEQUENCE",
         (catalog, notices) -> {
@@ -120,7 +122,7 @@ public record ObjectBinder(BindContext context) {
                   catalog,
                   name,
                   SqlType.INT8,
-                  createTargetResolver().checkOwner(create.options())));
+                  createTargetResolver().resolveOwner(create.options())));
         });
   }
 
@@ -129,7 +131,7 @@ public record ObjectBinder(BindContext context) {
         "ALTER SEQUENCE",
         SequenceBinder.bindAlteration(
             createTargetResolver().requireRelation(alter.name()),
-            createTargetResolver().checkOwner(alter.options())));
+            createTargetResolver().resolveOwner(alter.options())));
   }
 
   BoundStatement.SchemaChange bindCreateRoutine(Statement.CreateRoutine create) {
@@ -137,7 +139,7 @@ public record ObjectBinder(BindContext context) {
     List<RoutineDescriptor.Parameter> parameters = bindParameters(specification.parameters());
     RoutineDescriptor unbound =
         new RoutineDescriptor(
-            createTargetResolver().resolveNewName(specification.name()),
+            context.getNames().resolveNewName(specification.name()),
             specification.isProcedure(),
             specification.language(),
             parameters,
@@ -148,7 +150,11 @@ public record ObjectBinder(BindContext context) {
             specification.body(),
             specification.resultType() instanceof VariableType.Named named
                     && createTypeResolver().findRowType(named) != null
-                ? named.name().name()
+                ? context
+                    .getNames()
+                    .findRowType(named.name())
+                    .map(TableDescriptor::name)
+                    .orElse(null)
                 : null,
             resolveSearchPath(specification),
             specification.isSecurityDefiner(),
@@ -227,7 +233,7 @@ public record ObjectBinder(BindContext context) {
 
   private ObjectComment resolveComment(Catalog catalog, Statement.Comment statement) {
     QualifiedName target = statement.name().name();
-    SearchPath.checkSchemaExists(target.schema());
+    context.getNames().checkSchemaExists(target.schema());
     String name =
         switch (statement.kind()) {
           case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER ->
@@ -253,8 +259,8 @@ public record ObjectBinder(BindContext context) {
       case CONSTRAINT ->
           new ObjectComment(
               ObjectComment.Kind.CONSTRAINT,
-              catalog.getTable(name).name(),
-              statement.member(),
+              name,
+              Schemas.toConstraintName(catalog, catalog.getTable(name), statement.member()),
               text);
       case FUNCTION, PROCEDURE ->
           new ObjectComment(
@@ -277,8 +283,12 @@ public record ObjectBinder(BindContext context) {
       Statement.DropObjects drop,
       Statement.ObjectName objectName,
       Consumer<Notice> notices) {
-    String name = objectName.name().name();
     TargetResolver targets = new TargetResolver(createNameResolver(catalog));
+    String name =
+        (drop.kind() == ObjectKind.SEQUENCE
+                ? targets.resolveRelation(objectName.name())
+                : objectName.name())
+            .name();
     if (drop.kind() == ObjectKind.SEQUENCE) {
       if (NameResolver.isUserObject(targets.resolveRelation(objectName.name()))
           && catalog.containsSettledName(name)) {
@@ -306,7 +316,7 @@ public record ObjectBinder(BindContext context) {
     }
     MuroException error = createUndefinedError(drop.kind(), name);
     if (!drop.ifExists()) {
-      SearchPath.checkSchemaExists(objectName.name().schema());
+      context.getNames().checkSchemaExists(objectName.name().schema());
       throw error;
     }
     notices.accept(new Notice(SqlState.SUCCESSFUL_COMPLETION, error.getMessage() + ", skipping"));
@@ -353,7 +363,7 @@ public record ObjectBinder(BindContext context) {
   }
 
   private EnumDescriptor requireEnum(QualifiedName name) {
-    SearchPath.checkSchemaExists(name.schema());
+    context.getNames().checkSchemaExists(name.schema());
     return createTargetResolver()
         .findEnum(name)
         .orElseThrow(() -> createUndefinedError(ObjectKind.TYPE, name.toString()));

@@ -6,7 +6,9 @@ import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.Constraints;
 import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.GeneratedNames;
+import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
@@ -35,6 +37,7 @@ import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
@@ -97,6 +100,8 @@ public final class SchemaBinder {
       case Statement.CreateTable create ->
           new BoundStatement.CreateTable(bindTable(create), create.ifNotExists(), sequenceEdits);
       case Statement.CreateTableAs create -> bindTableQuery(create);
+      case Statement.CreateTemporary create -> bindTemporaryTable(create);
+      case Statement.DropSchemas drop -> targets.resolveSchemas(drop);
       case Statement.CreateSequence create -> new ObjectBinder(context).bindCreateSequence(create);
       case Statement.AlterSequence alter -> new ObjectBinder(context).bindAlterSequence(alter);
       case Statement.CreateRoutine create -> new ObjectBinder(context).bindCreateRoutine(create);
@@ -123,10 +128,14 @@ public final class SchemaBinder {
                   Constraints.renameIndex(
                       catalog,
                       IndexBinder.getIndex(catalog, targets.requireRelation(rename.name())),
-                      rename.newName()));
+                      Schemas.toSiblingName(
+                          catalog, targets.requireRelation(rename.name()), rename.newName())));
       case Statement.IfTableExists(var table, var alteration) ->
           NameResolver.isUserObject(targets.resolveRelation(table))
-                  && context.getNames().getCatalog().containsName(table.name())
+                  && context
+                      .getNames()
+                      .getCatalog()
+                      .containsName(targets.resolveRelation(table).name())
               ? bindChange(alteration)
               : skipAlteration(table);
       case Statement.SetTableParameters set ->
@@ -159,9 +168,47 @@ public final class SchemaBinder {
     };
   }
 
+  private BoundStatement.SchemaChange bindTemporaryTable(Statement.CreateTemporary create) {
+    String name = context.getNames().resolveNewName(create.creation().name());
+    if (!Schemas.isTemporary(context.getNames().getCatalog(), name)) {
+      throw new MuroException(
+          SqlState.INVALID_TABLE_DEFINITION, "ON COMMIT can only be used on temporary tables");
+    }
+    if (create.isDroppedAtCommit()) {
+      sequenceEdits.add(
+          (catalog, _) ->
+              SchemaObjects.replaceObjects(
+                  catalog, _ -> false, List.of(new SchemaObject.DroppedAtCommit(name))));
+    }
+    return bindStatement(create.creation());
+  }
+
+  private String resolveReferencedTable(String table, QualifiedName referenced) {
+    Catalog catalog = context.getNames().getCatalog();
+    String schema = Schemas.getSchema(catalog, table);
+    // The table itself may not exist yet.
+    boolean isOwnName =
+        referenced.schema() == null
+            && StoredNames.join(schema, referenced.name()).equals(table)
+            && context.getNames().getSearchPath().listSearchedSchemas().contains(schema);
+    String name =
+        isOwnName
+                && (SearchPath.isTemporarySchema(schema)
+                    || table.equals(context.getNames().resolveNewName(referenced)))
+            ? table
+            : targets.requireRelation(referenced);
+    if (Schemas.isTemporary(catalog, name) != Schemas.isTemporary(catalog, table)
+        && catalog.containsName(name)) {
+      throw new MuroException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "a foreign key cannot join a temporary and a permanent table");
+    }
+    return name;
+  }
+
   private List<QualifiedName> resolveNames(List<QualifiedName> names, boolean ifExists) {
     if (!ifExists) {
-      names.forEach(name -> SearchPath.checkSchemaExists(name.schema()));
+      names.forEach(name -> context.getNames().checkSchemaExists(name.schema()));
     }
     return names.stream().map(targets::resolveRelation).distinct().toList();
   }
@@ -171,7 +218,7 @@ public final class SchemaBinder {
     if (create.columnNames().size() > query.resultColumns().size()) {
       throw SqlErrors.createSyntaxError("too many column names were specified");
     }
-    String table = targets.resolveNewName(create.table().name());
+    String table = context.getNames().resolveNewName(create.table().name());
     checkColumnCount(query.resultColumns().size());
     List<ColumnDescriptor> columns = new ArrayList<>();
     for (ResultColumn result : query.resultColumns()) {
@@ -209,7 +256,7 @@ public final class SchemaBinder {
   }
 
   private TableDefinition bindTable(Statement.CreateTable create) {
-    String table = targets.resolveNewName(create.name());
+    String table = context.getNames().resolveNewName(create.name());
     createdNames.add(table);
     collectNames(create);
     KeyDefinition primaryKey = bindPrimaryKey(table, create.constraints());
@@ -280,14 +327,14 @@ public final class SchemaBinder {
         case TableConstraint.Unique unique ->
             uniqueKeys.add(
                 new KeyDefinition(
-                    chooseName(unique, table, unique.columns(), "key"),
+                    toSiblingName(table, chooseName(unique, table, unique.columns(), "key")),
                     resolveKeyColumns(unique.columns())));
         case TableConstraint.ForeignKey key ->
             foreignKeys.add(
                 new ForeignKeyDefinition(
                     chooseName(key, table, key.columns(), "fkey"),
                     resolveKeyColumns(key.columns()),
-                    targets.requireRelation(key.referencedTable()),
+                    resolveReferencedTable(table, key.referencedTable()),
                     key.referencedColumns(),
                     bindRules(key, isNotValid)));
         case TableConstraint.Check check ->
@@ -354,7 +401,8 @@ public final class SchemaBinder {
         }
         primaryKey =
             new KeyDefinition(
-                chooseName(key, table, List.of(), "pkey"), resolveKeyColumns(key.columns()));
+                toSiblingName(table, chooseName(key, table, List.of(), "pkey")),
+                resolveKeyColumns(key.columns()));
       }
     }
     return primaryKey;
@@ -387,10 +435,10 @@ public final class SchemaBinder {
     // An unqualified sequence is in the schema of its table.
     String name =
         declaredName == null
-            ? generateName(table, List.of(columnName), "seq")
+            ? toSiblingName(table, generateName(table, List.of(columnName), "seq"))
             : declaredName.schema() == null
-                ? declaredName.name()
-                : targets.resolveNewName(declaredName);
+                ? toSiblingName(table, declaredName.name())
+                : context.getNames().resolveNewName(declaredName);
     SequenceDescriptor.Identity kind =
         identity == null
             ? SequenceDescriptor.Identity.NONE
@@ -510,10 +558,16 @@ public final class SchemaBinder {
 
   private String generateName(String table, List<String> columns, String suffix) {
     return GeneratedNames.chooseName(
-        table,
+        context.getNames().removeSchema(table),
         columns,
         suffix,
-        name -> context.getNames().getCatalog().containsName(name) || !constraintNames.add(name));
+        name ->
+            context.getNames().getCatalog().containsName(toSiblingName(table, name))
+                || !constraintNames.add(name));
+  }
+
+  private String toSiblingName(String table, String name) {
+    return Schemas.toSiblingName(context.getNames().getCatalog(), table, name);
   }
 
   private static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {

@@ -10,8 +10,10 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.routine.BuiltInFunctions;
+import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.TypeKind;
 import dev.muro.types.function.SystemRelations;
@@ -24,27 +26,6 @@ import org.jspecify.annotations.Nullable;
  * system. Whether a user's object exists is checked when the change is applied.
  */
 record TargetResolver(NameResolver names) {
-  /** Returns the name in {@code public} of the new object {@code name}. */
-  String resolveNewName(QualifiedName name) {
-    List<String> schemas =
-        name.schema() == null ? names.getSearchPath().schemas() : List.of(name.schema());
-    if (schemas.isEmpty()) {
-      throw new MuroException(
-          SqlState.INVALID_SCHEMA_NAME, "no schema has been selected to create in");
-    }
-    return switch (schemas.getFirst()) {
-      case SearchPath.USER_SCHEMA -> name.name();
-      case SearchPath.SYSTEM_SCHEMA ->
-          throw new MuroException(
-              SqlState.INSUFFICIENT_PRIVILEGE,
-              "permission denied to create \"pg_catalog." + name.name() + "\"");
-      case SearchPath.TEMPORARY_SCHEMA -> throw createOtherSchemaError();
-      default -> {
-        SearchPath.checkSchemaExists(name.schema());
-        throw createOtherSchemaError();
-      }
-    };
-  }
 
   /**
    * Returns the relation {@code name} in {@code public}, or without a schema if the path lacks that
@@ -59,26 +40,32 @@ record TargetResolver(NameResolver names) {
               SqlState.INSUFFICIENT_PRIVILEGE,
               "permission denied: \"" + resolved + "\" is a system catalog");
     }
-    return SearchPath.isMissingSchema(name.schema())
+    return names.isMissingSchema(name.schema())
         ? new QualifiedName(null, name.name())
         : checkSchema(resolved);
   }
 
-  /** Returns the name in {@code public} of the relation {@code name}, or fails with 42P01. */
+  /** Returns the stored name of the relation {@code name}, or fails with 42P01. */
   String requireRelation(QualifiedName name) {
-    SearchPath.checkSchemaExists(name.schema());
-    if (!NameResolver.isUserObject(resolveRelation(name))) {
+    names.checkSchemaExists(name.schema());
+    QualifiedName resolved = resolveRelation(name);
+    if (!NameResolver.isUserObject(resolved)) {
       throw NameResolver.createUndefinedRelationError(name);
     }
-    return name.name();
+    return resolved.name();
   }
 
-  /** Returns {@code options}, or fails with 42P01 if the path hides the table of their OWNED BY. */
-  SequenceOptions checkOwner(SequenceOptions options) {
-    if (options.ownedBy() != null && !options.ownedBy().isEmpty()) {
-      var _ = requireRelation(QualifiedName.ofColumnOwner(options.ownedBy()));
-    }
-    return options;
+  /** Returns {@code options} with the stored name of the table in their OWNED BY. */
+  SequenceOptions resolveOwner(SequenceOptions options) {
+    List<String> ownedBy = options.ownedBy();
+    return ownedBy == null || ownedBy.isEmpty()
+        ? options
+        : new SequenceOptions(
+            options.numbers(),
+            options.type(),
+            options.cycles(),
+            List.of(requireRelation(QualifiedName.ofColumnOwner(ownedBy)), ownedBy.getLast()),
+            options.sequenceName());
   }
 
   /** Returns the enum {@code name}, if it exists. Fails with 2BP01 for a built-in type. */
@@ -88,7 +75,7 @@ record TargetResolver(NameResolver names) {
       throw createBuiltInError("type " + name);
     }
     return NameResolver.isUserObject(checkSchema(resolved))
-        ? EnumTypes.findEnum(names.getCatalog(), name.name())
+        ? EnumTypes.findEnum(names.getCatalog(), resolved.name())
         : Optional.empty();
   }
 
@@ -105,7 +92,7 @@ record TargetResolver(NameResolver names) {
                     parameters == null
                         || routine
                             .getSignature()
-                            .equals(RoutineDescriptor.formatSignature(name.name(), parameters)))
+                            .equals(RoutineDescriptor.formatSignature(routine.name(), parameters)))
             .toList();
     boolean isUnique = matches.size() <= 1;
     if (matches.size() == 1 && name.schema() == null && !matches.getFirst().isProcedure()) {
@@ -126,18 +113,34 @@ record TargetResolver(NameResolver names) {
     return matches.stream().findFirst();
   }
 
+  BoundStatement.DropSchemas resolveSchemas(Statement.DropSchemas drop) {
+    for (String name : drop.names()) {
+      if (!drop.ifExists()) {
+        names.checkSchemaExists(name);
+      }
+      if (SearchPath.isBuiltInSchema(name)
+          || List.of(SearchPath.USER_SCHEMA, SearchPath.TEMPORARY_SCHEMA).contains(name)) {
+        throw SqlErrors.createUnsupported("dropping the schema " + name);
+      }
+    }
+    List<String> absentNames = drop.names().stream().filter(names::isMissingSchema).toList();
+    return new BoundStatement.DropSchemas(
+        drop.names().stream().filter(name -> !absentNames.contains(name)).distinct().toList(),
+        absentNames,
+        drop.cascade());
+  }
+
   private static QualifiedName checkSchema(QualifiedName name) {
     if (name.schema() != null
         && !NameResolver.isUserObject(name)
-        && !SearchPath.isMissingSchema(name.schema())) {
+        && SearchPath.isBuiltInSchema(name.schema())) {
       throw createOtherSchemaError();
     }
     return name;
   }
 
   private static MuroException createOtherSchemaError() {
-    return SqlErrors.createUnsupported(
-        "schema change outside the schema " + SearchPath.USER_SCHEMA);
+    return SqlErrors.createUnsupported("a schema change in a built-in schema");
   }
 
   private static MuroException createBuiltInError(String subject) {

@@ -172,7 +172,11 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
               new Expression.ColumnReference(column.index(), columns.get(column.index()).type()));
     }
     Expression value =
-        bindOverRow(SqlParser.parseExpression(Definitions.formatExpression(table, old)), columns);
+        bindOverRow(
+            SqlParser.parseExpression(
+                new Definitions(context.getNames().getCatalog(), context.getNames().getSearchPath())
+                    .formatExpression(table, old)),
+            columns);
     if (Expressions.getVolatility(value) != Volatility.IMMUTABLE
         && table.checks().stream().noneMatch(check -> check.condition().equals(old))) {
       throw new MuroException(

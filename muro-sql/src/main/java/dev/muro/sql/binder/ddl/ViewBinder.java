@@ -2,11 +2,13 @@ package dev.muro.sql.binder.ddl;
 
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
@@ -19,6 +21,7 @@ import dev.muro.sql.binder.query.QueryBlock;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.HashSet;
@@ -41,7 +44,22 @@ public final class ViewBinder {
     if (!context.getParameterTypes().isEmpty()) {
       throw SqlErrors.createUnsupported("parameter in a view");
     }
-    String name = new TargetResolver(context.getNames()).resolveNewName(create.name());
+    boolean readsTemporary =
+        context.getNamedRelations().stream()
+            .anyMatch(
+                relationName -> Schemas.isTemporary(context.getNames().getCatalog(), relationName));
+    String name =
+        context
+            .getNames()
+            .resolveNewName(
+                readsTemporary && create.name().schema() == null
+                    ? new QualifiedName(SearchPath.TEMPORARY_SCHEMA, create.name().name())
+                    : create.name());
+    if (readsTemporary && !Schemas.isTemporary(context.getNames().getCatalog(), name)) {
+      throw new MuroException(
+          SqlState.INVALID_TABLE_DEFINITION,
+          "cannot create temporary relation in non-temporary schema");
+    }
     if (create.columns().size() > block.getOutputNames().size()) {
       throw new MuroException(
           SqlState.SYNTAX_ERROR, "CREATE VIEW specifies more column names than columns");

@@ -3,14 +3,19 @@ package dev.muro.sql.binder.ddl;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.query.FromBinder;
@@ -18,6 +23,7 @@ import dev.muro.sql.parser.SourceRanges;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.Identifiers;
+import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -56,7 +62,11 @@ public final class ViewDefinition {
   /** The aliases of the tables that a subquery replaces, which has no primary key. */
   private final Set<String> subqueryAliases = new HashSet<>();
 
-  private ViewDefinition(ViewDescriptor view, Set<String> overloadedNames) {
+  /** Resolves names as the reader of the result does. */
+  private final NameResolver reader;
+
+  private ViewDefinition(ViewDescriptor view, Set<String> overloadedNames, NameResolver reader) {
+    this.reader = reader;
     this.view = view;
     this.overloadedNames = overloadedNames;
   }
@@ -65,34 +75,34 @@ public final class ViewDefinition {
     return view;
   }
 
-  /** Returns a query that has the meaning of {@code view} in {@code catalog}. */
+  /**
+   * Returns a query that has the meaning of {@code view}, which may be a RETURN body, in {@code
+   * catalog} under {@code path}.
+   */
   public static String formatQuery(
-      Catalog catalog, List<SystemView> systemViews, ViewDescriptor view) {
+      Catalog catalog, List<SystemView> systemViews, ViewDescriptor view, SearchPath path) {
     String lowerCaseText = view.sql().toLowerCase(Locale.ROOT);
     Set<String> overloadedNames =
         catalog.listObjects(RoutineDescriptor.class).stream()
             .filter(routine -> !view.dependencies().contains(routine.getSignature()))
             .map(RoutineDescriptor::name)
             .filter(
-                name -> lowerCaseText.contains(name.toLowerCase(Locale.ROOT).replace("\"", "\"\"")))
+                name ->
+                    lowerCaseText.contains(
+                        Schemas.splitName(catalog, name)
+                            .name()
+                            .toLowerCase(Locale.ROOT)
+                            .replace("\"", "\"\"")))
             .collect(Collectors.toSet());
-    if (view.alteredTables().isEmpty() && overloadedNames.isEmpty()) {
+    NameResolver reader = new NameResolver(catalog, systemViews, path);
+    ViewDefinition definition = new ViewDefinition(view, overloadedNames, reader);
+    LongNames longNames = new LongNames(catalog, view.truncatesByBytes());
+    try {
+      definition.bindText(longNames);
+    } catch (MuroException _) {
+      // One definition that no longer binds must not hide the whole system catalog.
       return view.sql();
     }
-    ViewDefinition definition = new ViewDefinition(view, overloadedNames);
-    BindContext context =
-        new BindContext(
-            new NameResolver(catalog, systemViews, SearchPath.DEFAULT), List.of(), null);
-    context.setViewDefinition(definition);
-    new ViewBinder(context)
-        .bindReference(
-            view,
-            ((Statement.Select)
-                    SqlParser.parseWithRanges(
-                        view.sql(),
-                        new LongNames(catalog, view.truncatesByBytes()),
-                        definition.ranges))
-                .query());
     definition.insertions.forEach(
         (offset, inserted) ->
             definition.replacements.merge(
@@ -110,7 +120,100 @@ public final class ViewDefinition {
                     replacement.end(),
                     (start < text.length() && text.charAt(start) == '"' ? " " : "")
                         + replacement.text()));
+    return definition.qualifyRoutinesAndTypes(text, longNames);
+  }
+
+  private void bindText(LongNames longNames) {
+    RoutineDescriptor routine = reader.getCatalog().findRoutine(view.name()).orElse(null);
+    BindContext context =
+        new BindContext(
+            reader, routine == null ? List.of() : ReturnBodyBinder.listInputTypes(routine), null);
+    context.setViewDefinition(this);
+    if (routine == null) {
+      new ViewBinder(context)
+          .bindReference(
+              view,
+              ((Statement.Select) SqlParser.parseWithRanges(view.sql(), longNames, ranges))
+                  .query());
+    } else {
+      context.bindRoutineBody(view, () -> ReturnBodyBinder.bindBody(routine, context));
+    }
+  }
+
+  /**
+   * Adds the schema to each name in {@code text} for which the reader would not find the view's
+   * object.
+   */
+  private String qualifyRoutinesAndTypes(StringBuilder text, LongNames longNames) {
+    SourceRanges names = new SourceRanges();
+    SqlParser.parseWithRanges(text.toString(), longNames, names);
+    NameResolver own = reader.enterView(view);
+    names
+        .getNamedNodes()
+        .descendingMap()
+        .forEach(
+            (offset, node) ->
+                listObjects(own, node).stream()
+                    .findFirst()
+                    .filter(name -> !listObjects(reader, node).contains(name))
+                    .ifPresent(
+                        name ->
+                            text.insert(
+                                offset.intValue(),
+                                (text.charAt(offset) == '"' ? " " : "")
+                                    + Identifiers.quoteIfNeeded(
+                                        Schemas.getSchema(reader.getCatalog(), name))
+                                    + ".")));
     return text.toString();
+  }
+
+  /**
+   * Returns the stored names that the call or type name {@code node} can denote, if it is
+   * unqualified.
+   */
+  private static List<String> listObjects(NameResolver resolver, Object node) {
+    if (node instanceof Expr.Call call && call.getQualifiedName().schema() == null) {
+      return resolver.findExtensionOfFunction(call.getQualifiedName()).isPresent()
+          ? List.of(call.name())
+          : resolver.listRoutines(call.getQualifiedName()).stream()
+              .map(RoutineDescriptor::name)
+              .toList();
+    }
+    if (node instanceof TypeName type && type.schema() == null) {
+      QualifiedName resolved = resolver.resolveTypeName(new QualifiedName(null, type.name()));
+      return NameResolver.isUserObject(resolved)
+              && EnumTypes.findEnum(resolver.getCatalog(), resolved.name()).isPresent()
+          ? List.of(resolved.name())
+          : List.of();
+    }
+    return List.of();
+  }
+
+  /** Declares that {@code item} names the user's relation {@code storedName}. */
+  public void recordRelation(FromItem.Table item, String storedName) {
+    FromItem.Position position = item.position();
+    if (position != null && !denotesRelation(item.name(), storedName)) {
+      replacements.put(
+          position.start(),
+          new Replacement(
+              position.aliasStart(),
+              (position.isTableCommand() ? "TABLE " : "")
+                  + formatName(storedName)
+                  + (position.aliasStart() < position.end()
+                          && !Character.isWhitespace(view.sql().charAt(position.aliasStart()))
+                      ? " "
+                      : "")));
+    }
+  }
+
+  private boolean denotesRelation(QualifiedName name, String storedName) {
+    return reader
+        .resolveRelation(name)
+        .equals(new QualifiedName(SearchPath.USER_SCHEMA, storedName));
+  }
+
+  private String formatName(String storedName) {
+    return Schemas.splitName(reader.getCatalog(), storedName).toSql();
   }
 
   /** Gives {@code item}, which has the rows of {@code table}, its original columns. */
@@ -154,8 +257,7 @@ public final class ViewDefinition {
               + (needsSubquery ? formatSubqueryStart(values) : "");
       replacements.put(
           position.start(),
-          new Replacement(
-              position.aliasStart(), head + "public." + Identifiers.quoteIfNeeded(table.name())));
+          new Replacement(position.aliasStart(), head + formatName(table.name())));
     }
     String columnList =
         FromBinder.applyColumnAliases(alias.name(), names, alias.columns()).stream()
@@ -172,9 +274,11 @@ public final class ViewDefinition {
 
   public void addGroupingKeys(
       Query.SelectBlock select, List<BindContext.ColumnOrigin> dependentColumns) {
+    // Only pg_dump reads with an empty path. It restores views before primary keys.
+    boolean isForDump = reader.getSearchPath().schemas().isEmpty();
     String keys =
         dependentColumns.stream()
-            .filter(column -> subqueryAliases.contains(column.tableAlias()))
+            .filter(column -> isForDump || subqueryAliases.contains(column.tableAlias()))
             .map(
                 column ->
                     ", "
@@ -218,10 +322,14 @@ public final class ViewDefinition {
     }
   }
 
-  public void replaceLiteral(Expr.StringLiteral literal, String value) {
-    replacements.put(
-        literal.startOffset(),
-        new Replacement(literal.endOffset(), ExpressionPrinter.printLiteral(value)));
+  public void recordRelationLiteral(Expr.StringLiteral literal, String storedName) {
+    NameString name = NameString.parse(literal.value());
+    if (!denotesRelation(new QualifiedName(name.schema(), name.name()), storedName)) {
+      replacements.put(
+          literal.startOffset(),
+          new Replacement(
+              literal.endOffset(), ExpressionPrinter.printLiteral(formatName(storedName))));
+    }
   }
 
   private void castArgument(Expr argument, SqlType type) {

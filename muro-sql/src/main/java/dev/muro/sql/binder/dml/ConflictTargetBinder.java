@@ -1,6 +1,7 @@
 package dev.muro.sql.binder.dml;
 
 import dev.muro.catalog.IndexDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -36,7 +37,14 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
     if (name != null) {
       return List.of(
           candidates.stream()
-              .filter(index -> index.constraint() && index.name().equals(name))
+              .filter(
+                  index ->
+                      index.constraint()
+                          && index
+                              .name()
+                              .equals(
+                                  Schemas.toConstraintName(
+                                      context.getNames().getCatalog(), table, name)))
               .findFirst()
               .orElseThrow(
                   () ->

@@ -281,6 +281,16 @@ public final class ExpressionBinder {
     if (container.type().kind() == TypeKind.JSONB && subscript.lastIndex() == null) {
       return buildJsonSubscript(builder, container, index);
     }
+    if (container.type().kind() == TypeKind.NAME && subscript.lastIndex() == null) {
+      // pg_dump reads the first character of a name in this way.
+      Expr one = new Expr.NumberLiteral("1");
+      return bind(
+          Expr.Call.of(
+              "substr",
+              subscript.array(),
+              new Expr.Operator("+", List.of(subscript.index(), one)),
+              one));
+    }
     if (!container.type().kind().isArray()) {
       throw new MuroException(
           SqlState.DATATYPE_MISMATCH,

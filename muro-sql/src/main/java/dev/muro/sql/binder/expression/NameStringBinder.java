@@ -1,5 +1,6 @@
 package dev.muro.sql.binder.expression;
 
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -44,6 +45,7 @@ record NameStringBinder(BindContext context) {
     if (argument instanceof Expr.StringLiteral literal) {
       String name = context.getNames().resolveSequence(literal.value()).name();
       context.getNamedRelations().add(name);
+      context.editViewDefinition(definition -> definition.recordRelationLiteral(literal, name));
       return binder.bind(new Expr.StringLiteral(Identifiers.quoteIfNeeded(name)));
     }
     context.getNames().addDependency(Dependency.of(BaseTable.RELATIONS));
@@ -96,13 +98,13 @@ record NameStringBinder(BindContext context) {
         context.getNamedRelations().add(resolved.name());
       }
     }
-    if (!isStored || resolved.name().equals(original.name())) {
+    if (!NameResolver.isUserObject(resolved)) {
       return literal;
     }
-    String text =
-        new QualifiedName(resolved.schema(), Identifiers.quoteIfNeeded(resolved.name())).toString();
-    context.editViewDefinition(definition -> definition.replaceLiteral(literal, text));
-    return new Expr.StringLiteral(text);
+    context.editViewDefinition(
+        definition -> definition.recordRelationLiteral(literal, resolved.name()));
+    return new Expr.StringLiteral(
+        Schemas.splitName(context.getNames().getCatalog(), resolved.name()).toSql());
   }
 
   /**
@@ -113,7 +115,8 @@ record NameStringBinder(BindContext context) {
     boolean mayBeHidden =
         context.isInViewText()
             || !(context.isSchemaChange()
-                || context.getNames().getSearchPath().includesUserSchema());
+                || (context.getNames().getSearchPath().includesUserSchema()
+                    && Schemas.listCreatedNames(context.getNames().getCatalog()).isEmpty()));
     return mayBeHidden && Expressions.containsNode(type, NameStringBinder::isEnumOid)
         ? new SystemCatalogBinder(context)
             .castValue(context.getBuilder().cast(type, SqlType.of(TypeKind.OID)), type.type())

@@ -23,7 +23,9 @@ public final class ColumnNames {
         if (type.rowType() != null) {
           yield type.rowType().name();
         }
-        yield type.enumType() == null ? type.kind().getCatalogName() : type.enumType().name();
+        yield type.enumType() == null
+            ? type.kind().getCatalogName()
+            : context.getNames().removeSchema(type.enumType().name());
       }
       case Expr.Case _ -> "case";
       case Expr.Subscript subscript -> deriveName(context, subscript.array(), value);

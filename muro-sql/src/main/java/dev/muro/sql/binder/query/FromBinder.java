@@ -123,6 +123,9 @@ public final class FromBinder {
     }
     QualifiedName name = context.getNames().resolveRelation(item.name());
     context.getUnsupportedColumns().recordRelation(name);
+    if (NameResolver.isUserObject(name)) {
+      context.editViewDefinition(definition -> definition.recordRelation(item, name.name()));
+    }
     SystemView view = context.getNames().findSystemView(name);
     if (view != null) {
       if (!view.schema().equals(SearchPath.SYSTEM_SCHEMA)) {
@@ -140,6 +143,13 @@ public final class FromBinder {
     QueryBlock systemRelation = new SystemCatalogBinder(context).bindRelation(name);
     if (systemRelation != null) {
       return createSource(systemRelation.from(), alias, systemRelation.getOutputNames());
+    }
+    if (NameResolver.isUserObject(name)
+        && context.getNames().getCatalog().findSequence(name.name()).isPresent()) {
+      return createSource(
+          new SystemCatalogBinder(context).bindSequenceRow(name.name()),
+          alias,
+          List.of("last_value", "log_cnt", "is_called"));
     }
     // FOR SHARE needs no flag on the scan: every read of its statement is share-locked.
     Query.Locking lock = findLocking(alias);
@@ -160,10 +170,6 @@ public final class FromBinder {
           alias,
           userView.name(),
           IntStream.range(0, userView.columnNames().size()).boxed().toList());
-    }
-    if (NameResolver.isUserObject(name)
-        && context.getNames().getCatalog().findSequence(name.name()).isPresent()) {
-      throw SqlErrors.createUnsupported("reading the sequence " + name.name() + " as a table");
     }
     TableDescriptor table = context.getNames().resolveTable(item.name());
     context.recordFromItem(item, alias, table);
@@ -200,7 +206,7 @@ public final class FromBinder {
       LockWaitPolicy waitPolicy) {
     context.getNamedRelations().add(table.name());
     context.getUnsupportedColumns().recordTable();
-    FromItem.Alias alias = getAlias(tableAlias, table.name());
+    FromItem.Alias alias = getAlias(tableAlias, context.getNames().removeSchema(table.name()));
     Relation scan =
         context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate, waitPolicy));
     context.getColumnSources().addRelation(table.name(), scan.columns());
@@ -272,8 +278,16 @@ public final class FromBinder {
   }
 
   private Source bindFunction(FromItem.Function item, Scope scope) {
+    if (item.call().name().equals("pg_options_to_table")) {
+      QueryBlock block =
+          new QueryBinder(context).bindQuery(SystemCatalogBinder.createOptionsQuery(item), scope);
+      return createSource(
+          new BlockPlanner(context).planBlock(block),
+          getAlias(item.alias(), item.call().getQualifiedName().name()),
+          block.getOutputNames());
+    }
     Expr.Call call = item.call();
-    FromItem.Alias alias = getAlias(item.alias(), call.name());
+    FromItem.Alias alias = getAlias(item.alias(), call.getQualifiedName().name());
     ExpressionBinder binder = new ExpressionBinder(context, scope, "functions in FROM");
     RoutineCallBinder.BoundCall routineCall =
         new RoutineCallBinder(context).bindCall(call, binder, false);
@@ -331,7 +345,7 @@ public final class FromBinder {
   }
 
   private Source bindRoutineRows(FromItem.Function item, RoutineCallBinder.BoundCall call) {
-    FromItem.Alias alias = getAlias(item.alias(), call.routine().name());
+    FromItem.Alias alias = getAlias(item.alias(), item.call().getQualifiedName().name());
     Relation rows = new RoutineCallBinder(context).planRows(call);
     List<String> names = new ArrayList<>();
     String tableName = call.routine().resultTableName();

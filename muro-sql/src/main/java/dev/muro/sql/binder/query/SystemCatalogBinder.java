@@ -3,11 +3,16 @@ package dev.muro.sql.binder.query;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.SqlResources;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.RoutineSpecification;
@@ -41,6 +46,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -65,8 +71,19 @@ public record SystemCatalogBinder(BindContext context) {
 
   static {
     for (Statement statement :
-        SqlParser.parse(SqlResources.readText(SystemCatalogBinder.class, "system-catalog.sql"))) {
-      if (statement instanceof Statement.CreateView view) {
+        SqlParser.parse(
+            SqlResources.readText(SystemCatalogBinder.class, "system-catalog.sql")
+                + SqlResources.readText(SystemCatalogBinder.class, "empty-catalogs.sql"))) {
+      if (statement instanceof Statement.CreateTable table) {
+        String sql =
+            table.columns().stream()
+                .map(column -> "NULL::" + column.type().name() + " AS " + column.name())
+                .collect(Collectors.joining(", ", "SELECT ", ", 0::oid tableoid WHERE false"));
+        VIEWS.put(
+            "pg_catalog." + table.name(),
+            new ViewDescriptor(
+                table.name().name(), sql, List.of(), List.of(), List.of(), SYSTEM_PATH));
+      } else if (statement instanceof Statement.CreateView view) {
         VIEWS.put(
             view.name().toString(),
             new ViewDescriptor(
@@ -129,10 +146,61 @@ public record SystemCatalogBinder(BindContext context) {
             view,
             () ->
                 new QueryBinder(context).bindQuery(ViewBinder.parseQuery(view.sql()), Scope.EMPTY));
-    return QueryBinder.selectAll(
-        block.firstColumnId(),
-        new BlockPlanner(context).planBlock(block),
-        FromBinder.applyColumnAliases(view.name(), block.getOutputNames(), view.columnNames()));
+    Relation rows = new BlockPlanner(context).planBlock(block);
+    List<String> names =
+        FromBinder.applyColumnAliases(view.name(), block.getOutputNames(), view.columnNames());
+    Long oid = PostgresCatalog.findSystemRelationOid(view.name());
+    return oid == null || names.contains("tableoid")
+        ? QueryBinder.selectAll(block.firstColumnId(), rows, names)
+        : QueryBinder.selectAll(
+            block.firstColumnId(),
+            rows.append(
+                Expression.Constant.of(oid, SqlType.of(TypeKind.OID)),
+                context.createColumn(SqlType.of(TypeKind.OID))),
+            Relation.concatenate(names, List.of("tableoid")));
+  }
+
+  /** Returns the query for {@code item}, a call of {@code pg_options_to_table}. */
+  static Query createOptionsQuery(FromItem.Function item) {
+    Query.SelectBlock template =
+        (Query.SelectBlock)
+            ViewBinder.parseQuery(
+                    "SELECT split_part(unnest, '=', 1) option_name, substring(unnest FROM '=(.*)') option_value")
+                .body();
+    FromItem options =
+        new FromItem.Function(
+            Expr.Call.of("unnest", item.call().arguments().toArray(Expr[]::new)),
+            false,
+            null,
+            item.position());
+    return Query.of(
+        new Query.SelectBlock(
+            false,
+            List.of(),
+            template.items(),
+            List.of(options),
+            null,
+            List.of(),
+            false,
+            null,
+            Map.of()));
+  }
+
+  /** Returns the row that a query reads from the sequence {@code name}. */
+  Relation bindSequenceRow(String name) {
+    context
+        .getNames()
+        .requirePrivilege(
+            new SecuredObject(SecuredObject.Kind.SEQUENCE, name),
+            Privilege.SELECT,
+            Requirement.ANY_COLUMN);
+    context.getNamedRelations().add(name);
+    context.getRoutineUsage().recordGatewayCall();
+    context.getRoutineUsage().recordCatalogRead();
+    return new RowSetPlanner(context)
+        .readRows(
+            CatalogFunctions.buildSequenceRow(name),
+            List.of(SqlType.INT8, SqlType.INT8, SqlType.BOOLEAN));
   }
 
   /**
@@ -143,6 +211,8 @@ public record SystemCatalogBinder(BindContext context) {
     if (call.name().equals("to_regclass")
         || MonitoringFunctions.RELATION_FUNCTION_NAMES.contains(call.name())) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
+    } else if (call.name().startsWith("current_schema")) {
+      context.getRoutineUsage().recordGatewayCall();
     } else if (call.name().equals("to_regtype")) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.TYPES);
     } else if (PrivilegeFunctions.NAMES.contains(call.name())) {
@@ -276,7 +346,7 @@ public record SystemCatalogBinder(BindContext context) {
     }
     NameResolver names = context.getNames();
     return NameResolver.isUserObject(names.resolveRelation(name))
-        && names.getCatalog().containsName(name.name());
+        && names.getCatalog().containsName(names.resolveRelation(name).name());
   }
 
   private QueryBlock bindBaseTable(BaseTable table) {

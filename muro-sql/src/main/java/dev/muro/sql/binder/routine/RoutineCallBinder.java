@@ -28,7 +28,6 @@ import dev.muro.sql.binder.query.RowSetPlanner;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.ConstraintMode;
-import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -71,7 +70,7 @@ public record RoutineCallBinder(BindContext context) {
     List<RoutineDescriptor> overloads = context.getNames().listRoutines(name);
     int qualifierLength = call.name().indexOf('.');
     if (overloads.isEmpty() && qualifierLength > 0) {
-      SearchPath.checkSchemaExists(call.name().substring(0, qualifierLength));
+      context.getNames().checkSchemaExists(call.name().substring(0, qualifierLength));
     }
     if (overloads.isEmpty() || call.withinGroup()) {
       return null;

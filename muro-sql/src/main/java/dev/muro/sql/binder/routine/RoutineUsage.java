@@ -1,7 +1,9 @@
 package dev.muro.sql.binder.routine;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
@@ -14,6 +16,7 @@ import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.types.SearchPath;
+import dev.muro.types.StoredNames;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.Volatility;
@@ -145,7 +148,7 @@ public final class RoutineUsage {
     while (!pending.isEmpty()) {
       RoutineDescriptor next = pending.remove();
       for (String word : RoutineParser.collectWords(next, catalog)) {
-        addName(word, words, pending);
+        addWord(word, words, pending);
       }
       ViewDescriptor boundBody = next.boundBody();
       if (boundBody != null) {
@@ -263,6 +266,22 @@ public final class RoutineUsage {
     if (searchedTable != null) {
       resolver.addDependency(Dependency.of(searchedTable));
     }
+  }
+
+  /** Adds {@code word}, and the objects of that name in other schemas than {@code public}. */
+  private void addWord(String word, Set<String> names, Deque<RoutineDescriptor> pending) {
+    Catalog catalog = resolver.getCatalog();
+    Stream<String> temporaryNames =
+        Stream.ofNullable(resolver.getSearchPath().temporarySchema())
+            .map(schema -> StoredNames.join(schema, word));
+    Stream.concat(Schemas.listNamesakes(catalog, word).stream(), temporaryNames)
+        .filter(
+            name ->
+                name.equals(word)
+                    || catalog.containsName(name)
+                    || !catalog.listRoutines(name).isEmpty()
+                    || EnumTypes.findEnum(catalog, name).isPresent())
+        .forEach(name -> addName(name, names, pending));
   }
 
   private void addName(String name, Set<String> names, Deque<RoutineDescriptor> pending) {

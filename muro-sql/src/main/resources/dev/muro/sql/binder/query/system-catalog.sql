@@ -1,27 +1,30 @@
 -- PostgreSQL's system catalog, over the tables of BaseTable in the schema muro_catalog.
 -- The binder inlines these views and functions.
 
-CREATE VIEW pg_catalog.pg_namespace (oid, nspname, nspowner, nspacl) AS
-  SELECT column1::oid, column2::name, CASE column1 WHEN 2200 THEN owner_oid ELSE 10::oid END, CASE column1 WHEN 2200 THEN acl END
-  FROM (VALUES (11, 'pg_catalog'), (2200, 'public'), (13000, 'information_schema')) v, muro_catalog.owners WHERE kind = 'SCHEMA';
+CREATE VIEW pg_catalog.pg_namespace AS TABLE muro_catalog.schemas;
+
+CREATE VIEW pg_catalog.pg_default_acl AS TABLE muro_catalog.default_grants;
 
 CREATE VIEW pg_catalog.pg_class AS
-  SELECT oid, relname, 2200::oid relnamespace, 0::oid reltype, 0::oid reloftype, relowner,
+  SELECT oid, relname, schema_oid relnamespace, 0::oid reltype, 0::oid reloftype, relowner,
     CASE relkind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END::oid relam, 0::oid reltablespace, 0 relpages,
-    '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, 'p'::"char" relpersistence, relkind, relnatts,
+    '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, CASE WHEN schema_name LIKE 'pg\_temp%' THEN 't' ELSE 'p' END::"char" relpersistence, relkind, relnatts,
     relchecks, false relhasrules, relhastriggers, false relhassubclass, false relrowsecurity, false relforcerowsecurity,
-    'd'::"char" relreplident, false relispartition, relacl, NULL::text[] reloptions, NULL::text relpartbound
+    'd'::"char" relreplident, false relispartition, relacl, NULL::text[] reloptions, NULL::text relpartbound,
+    true relispopulated, 0 relfrozenxid, 0 relminmxid
   FROM muro_catalog.relations;
 
 CREATE VIEW pg_catalog.pg_attribute AS
   SELECT attrelid, attname, atttypid, -1 attstattarget, attlen, attnum, atttypmod,
     CASE attlen WHEN -1 THEN 'x' ELSE 'p' END::"char" attstorage, ''::"char" attcompression, attnotnull,
     default_text IS NOT NULL atthasdef, attidentity, ''::"char" attgenerated, false attisdropped, true attislocal,
-    0 attinhcount, 0::oid attcollation, attacl, NULL::text[] attoptions
+    0 attinhcount, 0::oid attcollation, attacl, NULL::text[] attoptions, 'i'::"char" attalign, NULL::text[] attfdwoptions,
+    false atthasmissing, NULL::text attmissingval
   FROM muro_catalog.columns;
 
-CREATE VIEW pg_catalog.pg_attrdef (adrelid, adnum, adbin) AS
-  SELECT attrelid, attnum, default_text FROM muro_catalog.columns WHERE default_text IS NOT NULL;
+CREATE VIEW pg_catalog.pg_attrdef AS
+  SELECT oid, adrelid, adnum, default_text adbin FROM muro_catalog.defaults JOIN muro_catalog.columns ON attrelid = adrelid AND attnum = adnum
+  WHERE default_text IS NOT NULL;
 
 CREATE VIEW pg_catalog.pg_index AS
   SELECT indexrelid, indrelid, cardinality(keys)::int2 indnatts, cardinality(keys)::int2 indnkeyatts, indisunique,
@@ -32,17 +35,18 @@ CREATE VIEW pg_catalog.pg_index AS
   FROM muro_catalog.indexes;
 
 CREATE VIEW pg_catalog.pg_constraint AS
-  SELECT oid, conname, 2200::oid connamespace, contype, condeferrable, condeferred, convalidated, conrelid,
+  SELECT oid, conname, (SELECT schema_oid FROM muro_catalog.relations r WHERE r.oid = conrelid) connamespace, contype, condeferrable, condeferred, convalidated, conrelid,
     0::oid contypid, conindid, 0::oid conparentid, confrelid,
     confupdtype, confdeltype, confdelsetcols,
     CASE contype WHEN 'f' THEN 's' ELSE ' ' END::"char" confmatchtype, true conislocal, conkey, confkey
   FROM muro_catalog.constraints;
 
 CREATE VIEW pg_catalog.pg_type AS
-  SELECT oid, typname, CASE WHEN is_user_type THEN 2200 ELSE 11 END::oid typnamespace, 10::oid typowner, typlen,
+  SELECT oid, typname, CASE WHEN is_user_type THEN schema_oid ELSE 11::oid END::oid typnamespace, 10::oid typowner, typlen,
     CASE typcategory WHEN 'E' THEN 'e' WHEN 'P' THEN 'p' ELSE 'b' END::"char" typtype, typcategory, true typisdefined,
     ','::"char" typdelim, 0::oid typrelid, typelem, typarray, CASE left(typname, 1) WHEN '_' THEN 750 ELSE 0 END::regproc typinput,
-    false typnotnull, 0::oid typbasetype, -1 typtypmod, 0 typndims, 0::oid typcollation, NULL::text typdefault, NULL::text[] typacl
+    false typnotnull, 0::oid typbasetype, -1 typtypmod, 0 typndims, 0::oid typcollation, NULL::text typdefault, NULL::text[] typacl,
+    CASE typlen WHEN -1 THEN 'x' ELSE 'p' END::"char" typstorage
   FROM muro_catalog.types;
 
 CREATE VIEW pg_catalog.pg_enum AS TABLE muro_catalog.enum_labels;
@@ -53,27 +57,41 @@ CREATE VIEW pg_catalog.pg_sequence AS
 CREATE VIEW pg_catalog.pg_depend AS
   SELECT 1259::oid classid, seqrelid objid, 0 objsubid, 1259::oid refclassid, owner_oid refobjid, owner_column refobjsubid,
     CASE WHEN is_identity THEN 'i' ELSE 'a' END::"char" deptype
-  FROM muro_catalog.sequences WHERE owner_oid IS NOT NULL;
+  FROM muro_catalog.sequences WHERE owner_oid IS NOT NULL
+  UNION ALL SELECT classid, objid, 0, refclassid, refobjid, 0, 'n' FROM muro_catalog.dependencies;
 
-CREATE VIEW pg_catalog.pg_language (oid, lanname) AS VALUES (14::oid, 'sql'::name), (13001::oid, 'plpgsql'::name);
+CREATE VIEW pg_catalog.pg_language AS
+  SELECT column1::oid oid, column2::name lanname, 10::oid lanowner, column3 lanispl, true lanpltrusted, 0::oid lanplcallfoid, 0::oid laninline,
+    0::oid lanvalidator, NULL::text[] lanacl
+  FROM (VALUES (14, 'sql', false), (13001, 'plpgsql', true)) v;
 
 CREATE VIEW pg_catalog.pg_proc AS
-  SELECT r.oid, proname, 2200::oid pronamespace, proowner, l.oid prolang, prokind, prosecdef, proisstrict, proretset,
+  SELECT r.oid, proname, schema_oid pronamespace, proowner, l.oid prolang, prokind, prosecdef, proisstrict, proretset,
     provolatile, 'u'::"char" proparallel, cardinality(input_types)::int2 pronargs, prorettype,
-    array_to_string(input_types, ' ')::oidvector proargtypes, proallargtypes, proargmodes, proargnames, prosrc, proacl
-  FROM muro_catalog.routines r JOIN pg_catalog.pg_language l USING (lanname);
+    array_to_string(input_types, ' ')::oidvector proargtypes, proallargtypes, proargmodes, proargnames, prosrc, proacl,
+    NULL::text probin, proconfig, 100::real procost, CASE WHEN proretset THEN 1000 ELSE 0 END::real prorows, false proleakproof,
+    NULL::oid[] protrftypes, '-' prosupport
+  FROM muro_catalog.routines r JOIN muro_catalog.routine_details d ON d.oid = r.oid JOIN pg_catalog.pg_language l USING (lanname);
 
 CREATE VIEW pg_catalog.pg_description AS TABLE muro_catalog.comments;
 
 CREATE VIEW pg_catalog.pg_settings AS TABLE muro_catalog.settings;
 
-CREATE VIEW pg_catalog.pg_am (oid, amname, amtype) AS VALUES (2::oid, 'heap'::name, 't'::"char"), (403::oid, 'btree'::name, 'i'::"char");
+CREATE VIEW pg_catalog.pg_am (oid, amname, amhandler, amtype) AS VALUES (2::oid, 'heap'::name, 0::oid, 't'::"char"), (403, 'btree', 0, 'i');
 
-CREATE VIEW pg_catalog.pg_tablespace (oid, spcname) AS VALUES (1663::oid, 'pg_default'::name), (1664::oid, 'pg_global'::name);
+CREATE VIEW pg_catalog.pg_tablespace AS
+  SELECT column1::oid oid, column2::name spcname, 10::oid spcowner, NULL::text[] spcacl, NULL::text[] spcoptions
+  FROM (VALUES (1663, 'pg_default'), (1664, 'pg_global')) v;
+
+CREATE VIEW pg_catalog.pg_sequences AS
+  SELECT schema_name schemaname, relname sequencename, pg_get_userbyid(relowner) sequenceowner, seqtypid::regtype data_type, seqstart start_value,
+    seqmin min_value, seqmax max_value, seqincrement increment_by, seqcycle AS cycle, seqcache cache_size
+  FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid;
 
 CREATE VIEW pg_catalog.pg_database AS
   SELECT 13002::oid oid, current_database() datname, owner_oid datdba, 6 AS encoding, 'c'::"char" datlocprovider, false datistemplate,
-    true datallowconn, -1 datconnlimit, 'C.UTF-8' datcollate, 'C.UTF-8' datctype, NULL::text daticulocale, acl datacl
+    true datallowconn, -1 datconnlimit, 'C.UTF-8' datcollate, 'C.UTF-8' datctype, NULL::text daticulocale, acl datacl,
+    1663::oid dattablespace, 0 datfrozenxid, 0 datminmxid, NULL::text datcollversion
   FROM muro_catalog.owners WHERE kind = 'DATABASE';
 
 CREATE VIEW pg_catalog.pg_roles AS
@@ -89,14 +107,14 @@ CREATE VIEW pg_catalog.pg_user AS
 CREATE VIEW pg_catalog.pg_auth_members AS SELECT roleid, member, admin_option FROM muro_catalog.members;
 
 CREATE VIEW pg_catalog.pg_tables AS
-  SELECT 'public'::name schemaname, relname tablename, pg_get_userbyid(relowner) tableowner, NULL::name tablespace, relhasindex hasindexes
+  SELECT schema_name schemaname, relname tablename, pg_get_userbyid(relowner) tableowner, NULL::name tablespace, relhasindex hasindexes
   FROM muro_catalog.relations WHERE relkind = 'r';
 
 CREATE VIEW pg_catalog.pg_views AS
-  SELECT 'public'::name schemaname, relname viewname, pg_get_userbyid(relowner) viewowner, definition FROM muro_catalog.relations WHERE relkind = 'v';
+  SELECT schema_name schemaname, relname viewname, pg_get_userbyid(relowner) viewowner, definition FROM muro_catalog.relations WHERE relkind = 'v';
 
 CREATE VIEW pg_catalog.pg_indexes AS
-  SELECT 'public'::name schemaname, t.relname tablename, i.relname indexname, NULL::name tablespace, i.definition indexdef
+  SELECT t.schema_name schemaname, t.relname tablename, i.relname indexname, NULL::name tablespace, i.definition indexdef
   FROM muro_catalog.indexes JOIN muro_catalog.relations t ON t.oid = indrelid JOIN muro_catalog.relations i ON i.oid = indexrelid;
 
 CREATE VIEW pg_catalog.pg_extension AS
@@ -106,19 +124,8 @@ CREATE VIEW pg_catalog.pg_extension AS
 
 -- The catalogs of features that Muro lacks are empty.
 
-CREATE VIEW pg_catalog.pg_collation AS SELECT 0::oid oid, ''::name collname, 0::oid collnamespace WHERE false;
 CREATE VIEW pg_catalog.pg_inherits AS SELECT 0::oid inhrelid, 0::oid inhparent, 0 inhseqno, false inhdetachpending WHERE false;
-CREATE VIEW pg_catalog.pg_opclass AS SELECT 0::oid oid, ''::name opcname, true opcdefault WHERE false;
-CREATE VIEW pg_catalog.pg_partitioned_table AS SELECT 0::oid partrelid, ''::"char" partstrat WHERE false;
-CREATE VIEW pg_catalog.pg_policy AS
-  SELECT ''::name polname, 0::oid polrelid, ''::"char" polcmd, false polpermissive, NULL::oid[] polroles, '' polqual, '' polwithcheck
-  WHERE false;
-CREATE VIEW pg_catalog.pg_publication AS SELECT 0::oid oid, ''::name pubname, false puballtables WHERE false;
-CREATE VIEW pg_catalog.pg_publication_namespace AS SELECT 0::oid pnpubid, 0::oid pnnspid WHERE false;
-CREATE VIEW pg_catalog.pg_publication_rel AS SELECT 0::oid prpubid, 0::oid prrelid, '' prqual, NULL::int2[] prattrs WHERE false;
 CREATE VIEW pg_catalog.pg_range AS SELECT 0::oid rngtypid, 0::oid rngsubtype, 0::oid rngmultitypid WHERE false;
-CREATE VIEW pg_catalog.pg_statistic_ext AS
-  SELECT 0::oid oid, 0::oid stxrelid, ''::name stxname, 0::oid stxnamespace, 0 stxstattarget, NULL::"char"[] stxkind WHERE false;
 CREATE VIEW pg_catalog.pg_trigger AS
   SELECT oid, tgrelid, 0::oid tgparentid, tgname, tgfoid, tgtype, tgenabled, false tgisinternal, 0::oid tgconstrrelid,
     0::oid tgconstrindid, tgconstraint, tgdeferrable, tginitdeferred, tgnargs, array_to_string(update_columns, ' ')::int2vector tgattr,
@@ -141,13 +148,13 @@ CREATE VIEW information_schema.schemata AS
   SELECT current_database() catalog_name, nspname schema_name, pg_get_userbyid(nspowner) schema_owner FROM pg_catalog.pg_namespace;
 
 CREATE VIEW information_schema.tables AS
-  SELECT current_database() table_catalog, 'public'::name table_schema, relname table_name,
+  SELECT current_database() table_catalog, schema_name table_schema, relname table_name,
     CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar table_type
   FROM muro_catalog.relations WHERE relkind IN ('r', 'v');
 
 CREATE VIEW information_schema.table_privileges AS
   SELECT pg_get_userbyid(grantor) grantor, coalesce(pg_get_userbyid(grantee), 'PUBLIC') grantee, current_database() table_catalog,
-    'public'::name table_schema, object_name::name table_name, privilege::varchar privilege_type,
+    schema_name table_schema, object_name::name table_name, privilege::varchar privilege_type,
     CASE WHEN is_grantable THEN 'YES' ELSE 'NO' END::varchar(3) is_grantable,
     CASE privilege WHEN 'SELECT' THEN 'YES' ELSE 'NO' END::varchar(3) with_hierarchy
   FROM muro_catalog.grants
@@ -161,7 +168,7 @@ CREATE VIEW information_schema.views AS
   FROM pg_catalog.pg_views;
 
 CREATE VIEW information_schema.columns AS
-  SELECT current_database() table_catalog, 'public'::name table_schema, relname table_name, attname column_name,
+  SELECT current_database() table_catalog, r.schema_name table_schema, relname table_name, attname column_name,
     attnum::int ordinal_position, default_text::varchar column_default, CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar(3) is_nullable,
     CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END::varchar data_type,
     CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END character_maximum_length,
@@ -169,36 +176,43 @@ CREATE VIEW information_schema.columns AS
       WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53 END numeric_precision,
     CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0 WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 END numeric_scale,
     CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END datetime_precision,
-    CASE WHEN is_user_type THEN 'public' ELSE 'pg_catalog' END::name udt_schema, typname udt_name,
+    CASE WHEN is_user_type THEN t.schema_name ELSE 'pg_catalog' END::name udt_schema, typname udt_name,
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar(3) is_identity,
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation, 'NEVER'::varchar is_generated
   FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = atttypid
   WHERE relkind IN ('r', 'v');
 
 CREATE VIEW information_schema.table_constraints AS
-  SELECT current_database() constraint_catalog, 'public'::name constraint_schema, conname constraint_name,
-    current_database() table_catalog, 'public'::name table_schema, relname table_name,
+  SELECT current_database() constraint_catalog, schema_name constraint_schema, conname constraint_name,
+    current_database() table_catalog, schema_name table_schema, relname table_name,
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type
   FROM (SELECT conname, contype, conrelid FROM muro_catalog.constraints
     UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid FROM muro_catalog.columns WHERE attnotnull) c
   JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind = 'r';
 
 CREATE VIEW information_schema.key_column_usage AS
-  SELECT current_database() constraint_catalog, 'public'::name constraint_schema, conname constraint_name,
-    current_database() table_catalog, 'public'::name table_schema, relname table_name, attname column_name,
+  SELECT current_database() constraint_catalog, schema_name constraint_schema, conname constraint_name,
+    current_database() table_catalog, schema_name table_schema, relname table_name, attname column_name,
     array_position(conkey, attnum) ordinal_position
   FROM muro_catalog.constraints JOIN muro_catalog.relations r ON r.oid = conrelid JOIN muro_catalog.columns ON attrelid = conrelid
   WHERE contype <> 'c' AND attnum = ANY (conkey);
 
+CREATE VIEW information_schema.constraint_column_usage AS
+  SELECT current_database() table_catalog, t.schema_name table_schema, t.relname table_name, attname column_name,
+    current_database() constraint_catalog, r.schema_name constraint_schema, conname constraint_name
+  FROM muro_catalog.constraints JOIN muro_catalog.relations r ON r.oid = conrelid
+  JOIN muro_catalog.relations t ON t.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END JOIN muro_catalog.columns ON attrelid = t.oid
+  WHERE attnum = ANY (coalesce(confkey, conkey));
+
 CREATE VIEW information_schema.sequences AS
-  SELECT current_database() sequence_catalog, 'public'::name sequence_schema, relname sequence_name,
+  SELECT current_database() sequence_catalog, schema_name sequence_schema, relname sequence_name,
     format_type(seqtypid, NULL)::varchar data_type, CASE seqtypid WHEN 21 THEN 16 WHEN 23 THEN 32 ELSE 64 END numeric_precision,
     2 numeric_precision_radix, 0 numeric_scale, seqstart::varchar start_value, seqmin::varchar minimum_value,
     seqmax::varchar maximum_value, seqincrement::varchar increment, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar(3) cycle_option
   FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid WHERE NOT is_identity;
 
 CREATE VIEW information_schema.routines AS
-  SELECT current_database() routine_catalog, 'public'::name routine_schema, proname routine_name,
+  SELECT current_database() routine_catalog, schema_name routine_schema, proname routine_name,
     CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END::varchar routine_type, prosrc::varchar routine_definition
   FROM muro_catalog.routines;
 
@@ -217,6 +231,13 @@ CREATE FUNCTION pg_get_constraintdef(_oid oid, _pretty bool = false) RETURNS tex
     '^CHECK \(\((.*)\)\)$', CASE WHEN _pretty THEN 'CHECK (\1)' ELSE 'CHECK ((\1))' END);
 CREATE FUNCTION pg_get_function_arguments(_oid oid) RETURNS text RETURN (SELECT arguments FROM muro_catalog.routines WHERE oid = _oid);
 CREATE FUNCTION pg_get_function_result(_oid oid) RETURNS text RETURN (SELECT result FROM muro_catalog.routines WHERE oid = _oid);
+CREATE FUNCTION pg_get_function_identity_arguments(_oid oid) RETURNS text
+  RETURN (SELECT identity_arguments FROM muro_catalog.routine_details WHERE oid = _oid);
+CREATE FUNCTION pg_get_function_sqlbody(_oid oid) RETURNS text RETURN (SELECT sql_body FROM muro_catalog.routine_details WHERE oid = _oid);
+CREATE FUNCTION acldefault(_kind text, _owner oid) RETURNS text[]
+  RETURN string_to_array(format(CASE _kind WHEN 'r' THEN '%1$s=arwdDxt/%1$s' WHEN 's' THEN '%1$s=rwU/%1$s' WHEN 'n' THEN '%1$s=UC/%1$s'
+      WHEN 'f' THEN E'=X/%1$s\n%1$s=X/%1$s' WHEN 'd' THEN E'=Tc/%1$s\n%1$s=CTc/%1$s' ELSE E'=U/%1$s\n%1$s=U/%1$s' END,
+    (SELECT CASE WHEN rolname ~ '^\w*$' THEN rolname::text ELSE quote_ident(rolname) END FROM muro_catalog.roles WHERE oid = _owner)), E'\n');
 CREATE FUNCTION pg_get_userbyid(_oid oid) RETURNS name RETURN (SELECT rolname FROM muro_catalog.roles WHERE oid = _oid);
 CREATE FUNCTION pg_encoding_to_char(_encoding int) RETURNS name RETURN CASE _encoding WHEN 6 THEN 'UTF8' END;
 CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_catalog.keywords));
@@ -224,10 +245,10 @@ CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_ca
 -- The text of an OID is qualified unless the search path finds its object.
 -- There are no statistics objects, publications or partitions.
 
-CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN _oid::regclass::text NOT LIKE 'public.%';
-CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN _oid::regtype::text NOT LIKE 'public.%';
+CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN _oid::regclass::text ~ '^("[^"]*"|[^."])*$';
+CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN _oid::regtype::text ~ '^("[^"]*"|[^."])*$';
 CREATE FUNCTION pg_collation_is_visible(_oid oid) RETURNS bool RETURN true;
-CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN _oid::regproc::text NOT LIKE 'public.%';
+CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN _oid::regproc::text ~ '^("[^"]*"|[^."])*$';
 CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text
   RETURN (SELECT event_clause || CASE WHEN _pretty THEN tgrelid::regclass::text ELSE quote_ident(nspname) || '.' || quote_ident(relname) END
       || firing_clause || tgfoid::regproc::text || arguments
@@ -236,3 +257,5 @@ CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text
 CREATE FUNCTION pg_get_statisticsobjdef_columns(_oid oid) RETURNS text RETURN NULL;
 CREATE FUNCTION pg_relation_is_publishable(_oid regclass) RETURNS bool RETURN false;
 CREATE FUNCTION pg_partition_ancestors(_oid regclass, OUT relid regclass) RETURN unnest('{}'::regclass[]);
+CREATE FUNCTION shobj_description(_oid oid, _catalog name) RETURNS text RETURN NULL;
+CREATE FUNCTION pg_tablespace_location(_oid oid) RETURNS text RETURN '';
