@@ -77,3 +77,13 @@ have a known value, which estimates the share of the traffic that it places corr
 
 An unread document of 1.9 KB stayed in its rows: each read saved 11 µs, and each insert paid 30 µs for another part. The missing term was the cache, which holds whole
 parts. With memory priced, it is separated 80 s after the previous rewrite. A single busy node, such as the one that runs audits, had also suspended all such rewrites.
+
+## A shift during a rewrite
+
+Five nodes on three saturated cores, regions of 347 MB, 1,000 operations/s. The load separated all three document columns. The slicing of the history began 105 s after the first request,
+and had not ended 200 s later. A shift in that time moved nothing in 125 s. By the code, the whole region was predicted to move within 30 s, so no first stage was considered, and
+a copy of that size waits for the rewrite. Such a move now starts with a first stage; only a test in virtual time has checked that.
+
+A first stage for every move of over 256 MiB failed an existing test: after the first placement, a region's history stayed in a group of its own.
+
+The index on the history was 0.8% of the region, and its narrow columns 1.3%. A transfer writes that index and the keys of all rows, so a single copy of what it needs is already near the target of 2%.

@@ -14,6 +14,9 @@ final class LoadBalancer {
   /** A node whose leaders need more shares than this gives up one of them, or a part of one. */
   static final double MAX_NODE_SHARES = 1.3;
 
+  /** Above this many shares, the imbalance itself may be what saturates a node. */
+  private static final double MAX_POSTPONED_NODE_SHARES = 2;
+
   /**
    * A settled group with only the samples of the window is split above this many shares, which
    * exceeds their noise.
@@ -89,7 +92,9 @@ final class LoadBalancer {
         rebalancing.isPresent()
             // A copy would take the CPU time that drains the backlog.
             && !round.histories.hasRecentFailover()
-            && (movesLeader || mayMoveFollower(group, rebalancing.get().target()))
+            && (movesLeader
+                ? mayMoveLeader(group, rebalancing.get().target())
+                : mayMoveFollower(group, rebalancing.get().target()))
             // Of a node's groups, the smallest then goes first.
             && history.getImbalanceSeconds() >= 2 * group.sizeBytes() / MAX_COPY_BYTES_PER_SECOND
             && round.reassignGroup(
@@ -136,6 +141,16 @@ final class LoadBalancer {
             && round.cluster.listResponsiveNodes(site).stream()
                 .anyMatch(node -> !round.cluster.getResources(node).isSaturated());
     return fitsNowhere ? 2 : 1;
+  }
+
+  /** A slight imbalance that only a surge would expose does not justify a copy off a busy node. */
+  private boolean mayMoveLeader(GroupState group, Assignment target) {
+    NodeId leader = group.assignment().leader();
+    return !round.cluster.getResources(leader).isSaturated()
+        || CopyLimits.isNegligible(group, target)
+        || round.loads.isOverloaded(leader)
+        || round.loads.countLeaderShares(leader) > MAX_POSTPONED_NODE_SHARES
+        || round.histories.pressure.isAtPeak(round.topology.getSiteOf(leader));
   }
 
   private boolean mayMoveFollower(GroupState group, Assignment target) {

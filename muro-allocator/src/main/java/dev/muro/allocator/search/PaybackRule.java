@@ -44,7 +44,13 @@ final class PaybackRule {
   Optional<MoveOption> findDueOption(GroupOptions source, MoveOption option) {
     double waitSeconds = computeWaitSeconds(option, 1);
     Optional<MoveOption> next = Optional.of(option).filter(_ -> waitSeconds <= 0);
-    if (Math.max(0, waitSeconds) + estimateCopySeconds(option) > INTERIM_MOVE_SECONDS
+    double copySeconds = estimateCopySeconds(option);
+    // A rewrite can take minutes, and no large copy starts meanwhile.
+    boolean awaitsRewrite =
+        round.cluster.families().isRewriting()
+            && copySeconds > 0
+            && option.movedBytes() > BulkLoadPlanner.MAX_MOVED_BYTES;
+    if ((awaitsRewrite || Math.max(0, waitSeconds) + copySeconds > INTERIM_MOVE_SECONDS)
         && !hasSuspectAt(option.target().leader())) {
       MoveOption cheaper = findCheaperOption(source, option).orElse(null);
       if (cheaper != null) {

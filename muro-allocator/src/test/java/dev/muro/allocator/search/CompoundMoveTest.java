@@ -65,6 +65,20 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void shiftDuringARewriteMovesTheHotFragmentsOfAGroupThatCouldMoveWhole() {
+    cluster = new SyntheticCluster(SITE_COUNT, 1, 1_000_000, 0.99);
+    cluster.run(50, createEvenLoad(OPERATIONS_PER_SECOND));
+    cluster.setRegionBytes(280_000_000);
+    cluster.isRewriting = true;
+    assertThat(getRegionPlacement(3).copies()).doesNotContain(new SiteId(4));
+
+    List<Move> moves = cluster.run(36, createShiftedLoad(3, 4));
+
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(4));
+    assertThat(moves.stream().mapToLong(Move::copiedBytes).sum()).isLessThan(10_000_000);
+  }
+
+  @Test
   void repairCopiesTheHotFragmentsFirstAndThenMergesAgain() {
     cluster = new SyntheticCluster(5, 2, 300_000_000, 0.9);
     bank = new SyntheticBank(1, 5, true);

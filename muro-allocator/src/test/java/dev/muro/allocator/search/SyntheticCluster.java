@@ -77,6 +77,7 @@ final class SyntheticCluster {
   final Map<Integer, PlacementConstraint> constraints = new HashMap<>();
   List<Family> families = SyntheticBank.FAMILIES;
   CopyGains copyGains = CopyGains.NONE;
+  boolean isRewriting;
   long searchCpuNanos;
   long maxRoundCpuNanos;
   int reportDelaySeconds;
@@ -378,7 +379,7 @@ final class SyntheticCluster {
     return new ClusterState(
         topology,
         CostModel.of(network),
-        new Families(families, constraints, false),
+        new Families(families, constraints, isRewriting),
         getGroups(),
         pendingMoves,
         Stream.concat(deadNodes.stream(), silentNodes.stream()).collect(Collectors.toSet()),
