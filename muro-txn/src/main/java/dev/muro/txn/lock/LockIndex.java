@@ -245,7 +245,8 @@ final class LockIndex {
             ? locks
             : locks.stream().sorted(Comparator.comparing(lock -> lock.range().start())).toList();
     for (Map.Entry<LockHolder, PackedWrites> held : packedLocksByHolder.entrySet()) {
-      if (!held.getKey().equals(requester) && hasConflict(held.getValue(), sortedLocks)) {
+      if (!held.getKey().equals(requester)
+          && hasConflict(held.getKey(), held.getValue(), sortedLocks)) {
         conflicts.add(held.getKey());
       }
     }
@@ -253,7 +254,7 @@ final class LockIndex {
   }
 
   /** Takes linear time for {@code locks} in key order, and a binary search for each other lock. */
-  private static boolean hasConflict(PackedWrites writes, List<Lock> locks) {
+  private static boolean hasConflict(LockHolder holder, PackedWrites writes, List<Lock> locks) {
     int index = 0;
     Bytes previousKey = Bytes.EMPTY;
     for (Lock lock : locks) {
@@ -266,7 +267,9 @@ final class LockIndex {
               && (end == null
                   ? writes.compareKey(index, key) == 0
                   : writes.compareKey(index, end) < 0);
-      if (overlaps && (lock.mode() != LockMode.PRESENCE || writes.get(index).value() == null)) {
+      if (overlaps
+          && !passesHolder(lock.mode(), holder)
+          && (lock.mode() != LockMode.PRESENCE || writes.get(index).value() == null)) {
         return true;
       }
     }
