@@ -87,3 +87,23 @@ a copy of that size waits for the rewrite. Such a move now starts with a first s
 A first stage for every move of over 256 MiB failed an existing test: after the first placement, a region's history stayed in a group of its own.
 
 The index on the history was 0.8% of the region, and its narrow columns 1.3%. A transfer writes that index and the keys of all rows, so a single copy of what it needs is already near the target of 2%.
+
+## All scenarios with audits
+
+This attempt failed as a comparison. One five-node cluster per mode ran side by side on the same three cores, with the quick compiler only, and went through the scenarios in turn for 30 to 150 s each:
+`--customers 4000 --accounts 10000 --history-rows 60000 --document-bytes 2800 --ids scattered --rate 100 --update-rate 40`. `static` had its documents separated by `ALTER TABLE`.
+I expected equal noise for all modes. But the cores were saturated, tests shared them up to `reference`, and leaders changed their sites without any move. Every answer was right.
+
+| Mean response in ms (objective) | `static` | `sequential` | `joint` | Missed, % |
+|---|---|---|---|---|
+| `steady`, during the first placement | 28 | 381 (7.35) | 542 (10.33) | 0, 0, 0 |
+| `payday` | 20 | 26 (1.26) | 39 (1.51) | 0, 0, 0 |
+| `spikes` | 101 | 55 (0.72) | 54 (0.73) | 0, 0, 0 |
+| `reference` | 650 | 148 (0.63) | 275 (0.74) | 0, 0, 0 |
+| `hot-keys` | 79 | 101 (1.18) | 99 (1.15) | 0, 0, 0 |
+| `burst` | 1,410 | 1,461 (1.02) | 1,030 (0.90) | 4.6, 3.8, 1.8 |
+| `month-end` | 659 | 2,222 (2.24) | 1,565 (1.70) | 0, 13.2, 9.1 |
+| `outage` | 546 | 1,070 (1.50) | 1,336 (1.81) | 0, 2.8, 5.0 |
+| `shift` | 119 | 551 (2.84) | 290 (1.74) | 0, 0.7, 0 |
+
+`joint` moved no region in `payday` or `spikes`, so 0.73 to 1.51 is probably the noise. A repetition needs a new cluster per run, and idle cores.

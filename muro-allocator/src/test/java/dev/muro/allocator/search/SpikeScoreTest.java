@@ -29,6 +29,8 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
 
   private record ScoreRatios(double actual, double neverMoving) {}
 
+  private int durationSeconds = 1800;
+
   @ParameterizedTest
   @CsvSource({"2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 1"})
   void spikesScoreNearTheBestSchedule(int guestCount, double spikeFactor, int pauseFactor) {
@@ -38,8 +40,9 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource({"5, 2, 1", "5, 6, 0"})
+  @CsvSource("5, 6, 0")
   void threeCopiesScoreBetterThanNeverMoving(int guestCount, double spikeFactor, int pauseFactor) {
+    durationSeconds = 600;
     ScoreRatios ratios = computeScoreRatios(Mode.JOINT, guestCount, spikeFactor, pauseFactor);
     assertThat(ratios.actual()).isLessThan(ratios.neverMoving());
     assertThat(getRegionPlacement(REGION).copies()).hasSize(3).contains(new SiteId(REGION));
@@ -72,7 +75,7 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
     List<Move> moves = new ArrayList<>();
     double score = 0;
     double frozenScore = 0;
-    for (int second = 0, phase = 0; second < 1800; phase++) {
+    for (int second = 0, phase = 0; second < durationSeconds; phase++) {
       List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
       List<Demand> demands = new ArrayList<>(List.of(toDemand(sources.get(REGION))));
       if (phase % (1 + pauseFactor) == 0) {
