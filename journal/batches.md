@@ -24,3 +24,20 @@ Only a complete set of chunks is applied. An owner that is lost during the query
 | 250; 8 | 16,700 |
 
 The postings' foreign key check share-locks the parent rows above 256 rows. All chunks then queued on the debited account, for a wide-area round trip each.
+
+## Pacing
+
+A posting costs about 130 µs of CPU over three copies. Eight concurrent chunks per leader saturated three nodes on three cores: 400,000 accounts took 55 s,
+and the median home transfer rose from 45 to 150 ms. A leader's own queue would not show a saturated follower, but a commit's duration shows both. So
+`ChunkPacer` lowers the rate while commits take 30 ms longer than the fastest. Its gain is not shown: it ran only with three nodes on two cores of an overloaded machine.
+There it posted 150,000 accounts in 63 s across a killed leader, each exactly once.
+
+`region` ran once, before the pacing, with 500,000 history rows at 10,200/s. The query took 45 s. The chunks then posted 23,000 accounts/s, also across a killed leader, and
+the run was stopped at 85%, so its answers were not checked. Tellers had timed out before the batch began, behind [the load's compaction](load-cost.md).
+
+## Statements that cannot fit
+
+An estimate alone would refuse statements that fit, so it only triggers a count at a snapshot. That count is a lower bound, since it omits index entries.
+
+`INSERT ... SELECT` still locks what it reads. It could read a snapshot and validate at its commit, but a single transfer would then fail it with 40001, and a
+replay could starve. Committing at the snapshot's timestamp would write below timestamps that readers of the target have already used.

@@ -17,11 +17,22 @@ final class LoadMode {
   static final int LEVEL_0_FILE_COUNT = 32;
 
   private enum State {
-    IDLE,
+    IDLE(RocksOptions.LEVEL_0_FILE_COUNT, RocksOptions.LEVEL_0_FILE_COUNT),
     /** The next level grows too, since all levels hold scattered index keys. */
-    NARROW,
-    /** The next level stays small, since each compaction of level 0 rewrites it. */
-    WIDE
+    NARROW(LEVEL_0_FILE_COUNT, LEVEL_0_FILE_COUNT),
+    /**
+     * Level 0 is compacted for its size. For its file count it would always precede the next level,
+     * which it rewrites and which would never shrink.
+     */
+    WIDE(CompactionBacklog.MAX_LEVEL_0_FILE_COUNT, RocksOptions.LEVEL_0_FILE_COUNT);
+
+    private final int triggerFileCount;
+    private final int baseFileCount;
+
+    State(int triggerFileCount, int baseFileCount) {
+      this.triggerFileCount = triggerFileCount;
+      this.baseFileCount = baseFileCount;
+    }
   }
 
   /** From this mean size of a write, rows outweigh their index entries. */
@@ -52,10 +63,6 @@ final class LoadMode {
     this.tuning = tuning;
   }
 
-  private static int getTriggerFileCount(boolean isLoading) {
-    return isLoading ? LEVEL_0_FILE_COUNT : RocksOptions.LEVEL_0_FILE_COUNT;
-  }
-
   /** Thread-safe. */
   void recordWrite(WriteBatch batch) {
     if (batch.getPointWrites().size() > MAX_SMALL_WRITE_COUNT) {
@@ -72,7 +79,7 @@ final class LoadMode {
   /** Starts or ends the mode, and has the files that a load leaves compacted first. Blocking. */
   synchronized void updateOptions(long nowNanos) throws RocksDBException {
     if (CompactionBacklog.countLevel0Files(database)
-        > getTriggerFileCount(isActive()) + MAX_EXCESS_FILE_COUNT) {
+        > Math.min(state.triggerFileCount, LEVEL_0_FILE_COUNT) + MAX_EXCESS_FILE_COUNT) {
       PriorityGovernor.prioritizeCompaction(TIMEOUT_NANOS);
     }
     boolean isLoading = loadedBytes.get() >= MIN_LOADED_BYTES;
@@ -87,9 +94,7 @@ final class LoadMode {
       IdlePolling.suspendPolling(TIMEOUT_NANOS);
     }
     if (next != state) {
-      database.setOptions(
-          tuning.createLevelOptions(
-              getTriggerFileCount(isLoading), getTriggerFileCount(next == State.NARROW)));
+      database.setOptions(tuning.createLevelOptions(next.triggerFileCount, next.baseFileCount));
       state = next;
     }
   }

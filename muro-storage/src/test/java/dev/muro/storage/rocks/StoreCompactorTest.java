@@ -79,7 +79,7 @@ final class StoreCompactorTest {
             }
           });
 
-      assertThat(pollLevel0Trigger(store, 0)).isEqualTo(LoadMode.LEVEL_0_FILE_COUNT);
+      assertThat(pollLevel0Trigger(store, 0)).isEqualTo(CompactionBacklog.MAX_LEVEL_0_FILE_COUNT);
       assertThat(pollLevel0Trigger(store, LoadMode.TIMEOUT_NANOS))
           .isEqualTo(RocksOptions.LEVEL_0_FILE_COUNT);
     }
