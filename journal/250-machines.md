@@ -16,14 +16,32 @@ A temporary counter in `Rpc` logged each node's messages by type, which found mo
 | Observation | Cause | Change |
 |---|---|---|
 | During the load, 43,000 probes a second and their answers were about 70% of all writes to peers' sockets. | A read of a global index waits for the load's prepares, and each answer that it still waits makes the gateway probe about 26 groups. From the code, the readers were the owners of hints, whose parents had timed out. | An owner asks its parent again. No load has run since. |
-| The first payday's misses were at five sites of one-core machines, while they had 830/s. | At the worst, r14, the warm-up of one node's code had failed. Nine of 190 one-core nodes had finished no transaction in it, and the median 2,300; four cores finish 30,000. | The warm-up may take 180 s on one core, and is repeated after a failure. |
+| The first payday's misses were at five sites of one-core machines, while they had 830/s. | At the worst, r14, the warm-up of one node's code had failed. Nine of 190 one-core nodes had finished no transaction in it, and the median 2,300; four cores finish 30,000. | A failed warm-up is repeated. See below for a longer one. |
 | Accounts loaded at 60,000/s in all. | The parts of the global indexes keep copies on the first group's sites, where one-core nodes had up to 25 replicas and no idle time. | Open |
 | In the first minute of traffic, 70 machines were saturated, and the allocator sent them 4,000 snapshot chunks a second. | Compilers took 20 to 30% of those cores. | Open |
 | One-core nodes still had safepoints of 0.9 s, and one of 2.5 s. | Not known. Only compaction is left at idle priority, so it may hold a lock. | Open |
-| The system group's leader took 46% of a core, 90 s after the last teller. | The allocator's searches and the collection of versions took 24 points. Its loop took 16: it led eight groups, and sent 490 heartbeats a second. | Open |
+| The system group's leader took 46% of a core, about 90 s after the last teller. | The allocator's searches and the collection of versions took 24 points. Its loop took 16: it led eight groups, and sent 490 heartbeats a second. | Open |
 | Leaders asked each other for their oldest prepare 2,400 times a second. | Each of about 300 groups asks each partner every 30 s. Transfers make all pairs partners, so 1,000 groups would send 33,000 a second (computed). | Open; one request per site would do. |
 
 ## Second question
 
 Does a restart of all nodes, with the longer warm-up, serve its first payday without those misses? And does the cluster outlast the loss of the hot site and of 2% of its machines?
 Both use the loaded cluster, since a new load takes 15 minutes.
+
+The third payday missed 0.0049% instead of 0.108%. It also had a settled layout and later changes to the allocator, so the gain of the 180 s warm-up is not known. Its first 30 s were no better.
+The cost was plain: nine nodes stayed unreachable for minutes after the restart, and the one that I examined until its warm-up ended. So the default is 45 s again. The late nodes were largely those
+whose first warm-up had done least. **So I had partly confused cause and effect: those machines were slower.**
+
+In the outage, the standby of 6 × 4 cores needed 30 s to carry the peak. The sites of the four killed nodes missed nothing.
+
+## Before 1,000 machines
+
+That run was not tried. These measurements suggest the following for it.
+
+| Topic | Expectation, computed |
+|---|---|
+| Hot site and standby | One-core machines will not carry the peak on such a network. Give each 24 × 2 cores. |
+| Generators | A quiet site's took 1.4 cores at 830/s, so one core is too little. |
+| Load | Customers and accounts take 11 minutes, whatever the number of nodes. History loaded at 12,000 to 44,000 rows/s per site on two connections, so 2 billion rows need many more connections. |
+| Checks | Reading the state takes 90 s before and after each run. |
+| Queries for the oldest prepare | They grow with the square of the groups; fix that first. |
