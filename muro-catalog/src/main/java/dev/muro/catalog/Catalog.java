@@ -394,7 +394,10 @@ public record Catalog(
   }
 
   void checkNameIsFree(String name) {
-    if (containsSettledName(name)) {
+    if (containsSettledName(name)
+        || UserType.findType(this, name)
+            .filter(CompositeDescriptor.class::isInstance)
+            .isPresent()) {
       throw createDuplicateNameError(name);
     }
   }

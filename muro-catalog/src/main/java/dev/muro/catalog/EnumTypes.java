@@ -3,6 +3,7 @@ package dev.muro.catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EnumType;
+import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -32,7 +33,7 @@ public final class EnumTypes {
    * is created again.
    */
   public static Catalog createEnum(Catalog catalog, String name, List<String> labels) {
-    if (findEnum(catalog, name).isPresent() || catalog.findTable(name).isPresent()) {
+    if (UserType.findType(catalog, name).isPresent() || catalog.findTable(name).isPresent()) {
       throw new MuroException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
     }
     List<Integer> usedOids =
@@ -64,6 +65,8 @@ public final class EnumTypes {
             switch (object) {
               case EnumDescriptor old when old.oid() == type.oid() -> EnumDescriptor.of(type);
               case RoutineDescriptor routine -> routine.mapTypes(refreshType);
+              case CompositeDescriptor(RowType rowType) ->
+                  new CompositeDescriptor(rowType.mapTypes(refreshType));
               case TriggerDescriptor trigger -> trigger.mapCondition(refreshExpression);
               default -> object;
             });
@@ -86,6 +89,9 @@ public final class EnumTypes {
                             routine.resultColumns().stream().map(RoutineDescriptor.Column::type))));
     if (!listTablesUsing(catalog, type).isEmpty()
         || otherTypes.anyMatch(type::isUsedBy)
+        || catalog.listObjects(CompositeDescriptor.class).stream()
+            .map(UserType::toSqlType)
+            .anyMatch(type::isUsedBy)
         || catalog.listObjects(RoutineDescriptor.class).stream()
             .anyMatch(routine -> routine.containsDefaultNode(node -> type.isUsedBy(node.type())))) {
       throw new MuroException(

@@ -37,7 +37,7 @@ public record ObjectComment(Kind kind, String objectName, String member, String 
               .isPresent();
       case TRIGGER -> Triggers.findTrigger(catalog, objectName, member).isPresent();
       case ROUTINE -> catalog.findRoutine(objectName).isPresent();
-      case TYPE -> EnumTypes.findEnum(catalog, objectName).isPresent();
+      case TYPE -> UserType.findType(catalog, objectName).isPresent();
       case SCHEMA -> Schemas.isUserSchema(catalog, objectName);
     };
   }

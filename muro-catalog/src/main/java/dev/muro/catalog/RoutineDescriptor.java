@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param resultColumns one unnamed column for a scalar or void result
  * @param strict whether a NULL argument gives NULL without a call
- * @param resultTableName the table whose row type the result has; see {@link RowTypes}
+ * @param resultTableName the table or composite type of the result; see {@link RowTypes}
  * @param searchPath the value of its SET clause
  * @param truncatesByBytes false if a release up to 0.3.0 has stored {@code body}; see {@link
  *     LongNames}
@@ -63,7 +63,8 @@ public record RoutineDescriptor(
       SqlType type,
       boolean isInput,
       boolean isOutput,
-      @Nullable Expression defaultValue) {}
+      @Nullable Expression defaultValue,
+      @AddedField boolean isVariadic) {}
 
   /** A column of a result. */
   public record Column(String name, SqlType type) {}
@@ -193,7 +194,8 @@ public record RoutineDescriptor(
                         old.isOutput(),
                         old.defaultValue() == null
                             ? null
-                            : Expressions.mapTypes(old.defaultValue(), mapper)))
+                            : Expressions.mapTypes(old.defaultValue(), mapper),
+                        old.isVariadic()))
             .toList(),
         resultColumns.stream()
             .map(old -> new Column(old.name(), mapper.apply(old.type())))

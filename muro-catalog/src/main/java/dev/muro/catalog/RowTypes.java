@@ -3,8 +3,10 @@ package dev.muro.catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.RowType;
+import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps the functions that return the rows of a table in step with that table. */
@@ -19,7 +21,12 @@ public final class RowTypes {
       Catalog catalog, List<TableDescriptor> tables, boolean cascade) {
     Catalog result = catalog;
     for (TableDescriptor table : tables) {
-      for (RoutineDescriptor routine : listRoutines(catalog, table)) {
+      for (RoutineDescriptor routine :
+          Stream.concat(
+                  listRoutines(catalog, table).stream(),
+                  listRoutinesUsing(catalog, table.name()).stream())
+              .distinct()
+              .toList()) {
         if (!cascade) {
           throw new MuroException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
@@ -46,8 +53,13 @@ public final class RowTypes {
     return SchemaObjects.mapObjects(
         catalog,
         object ->
-            object instanceof RoutineDescriptor routine && routines.contains(routine)
-                ? routine.withResultTable(newForm)
+            object instanceof RoutineDescriptor routine
+                ? (routines.contains(routine) ? routine.withResultTable(newForm) : routine)
+                    .mapTypes(
+                        type ->
+                            containsRowType(type, table.name())
+                                ? type.withRowType(describeRow(newForm))
+                                : type)
                 : object);
   }
 
@@ -89,5 +101,27 @@ public final class RowTypes {
               .toList();
     }
     return matches.size() == 1 ? matches.getFirst().name() : null;
+  }
+
+  /**
+   * Returns the routines that have the row type {@code typeName} in a parameter or in their result.
+   */
+  public static List<RoutineDescriptor> listRoutinesUsing(Catalog catalog, String typeName) {
+    return catalog.listObjects(RoutineDescriptor.class).stream()
+        .filter(
+            routine ->
+                containsRowType(routine.getResultType(), typeName)
+                    || hasParameterOf(routine, typeName))
+        .toList();
+  }
+
+  public static boolean hasParameterOf(RoutineDescriptor routine, String typeName) {
+    return routine.parameters().stream()
+        .anyMatch(parameter -> containsRowType(parameter.type(), typeName));
+  }
+
+  static boolean containsRowType(SqlType type, String typeName) {
+    return type.streamNestedTypes()
+        .anyMatch(nested -> nested.rowType() != null && nested.rowType().name().equals(typeName));
   }
 }

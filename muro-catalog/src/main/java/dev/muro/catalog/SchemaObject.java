@@ -16,7 +16,8 @@ public sealed interface SchemaObject
         SchemaObject.Access,
         TriggerDescriptor,
         SchemaObject.Schema,
-        SchemaObject.DroppedAtCommit {
+        SchemaObject.DroppedAtCommit,
+        CompositeDescriptor {
   /** A user's schema other than {@code public}. A temporary one needs no such object. */
   record Schema(String name) implements SchemaObject {}
 

@@ -165,6 +165,7 @@ public final class SchemaObjects {
                   TriggerDescriptor _,
                   TablePlacement _ ->
                   List.of();
+              case CompositeDescriptor _ -> before.tables().values();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }

@@ -1,7 +1,6 @@
 package dev.muro.catalog;
 
 import dev.muro.types.RowType;
-import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -58,7 +57,7 @@ public final class TriggerFunctions {
             .map(
                 entry ->
                     new RoutineDescriptor.Parameter(
-                        entry.getKey(), entry.getValue(), true, false, null))
+                        entry.getKey(), entry.getValue(), true, false, null, false))
             .toList(),
         List.of(new RoutineDescriptor.Column("", rowType.toSqlType())),
         false);
@@ -74,9 +73,9 @@ public final class TriggerFunctions {
       trigger.isRowLevel() ? "ROW" : "STATEMENT",
       event.name(),
       trigger.name(),
-      trigger.tableName(),
-      trigger.tableName(),
-      SearchPath.USER_SCHEMA,
+      Schemas.splitName(catalog, trigger.tableName()).name(),
+      Schemas.splitName(catalog, trigger.tableName()).name(),
+      Schemas.getSchema(catalog, trigger.tableName()),
       new ObjectIdentifiers(catalog).getRelationOid(trigger.tableName()),
       (long) trigger.arguments().size(),
       trigger.arguments().isEmpty() ? null : SqlArray.ofLowerBound(0, trigger.arguments())

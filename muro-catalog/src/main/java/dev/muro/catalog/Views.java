@@ -75,7 +75,9 @@ public final class Views {
                 object instanceof RoutineDescriptor routine
                     && dropped.contains(routine.getSignature()),
             List.of());
-    result = Triggers.dropWithoutFunction(result, cascade);
+    result =
+        RoutineDefaults.dropDefaults(
+            Triggers.dropWithoutFunction(result, cascade), dropped, cascade);
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     return views.keySet().removeAll(dropped) ? replaceViews(result, views) : result;
   }

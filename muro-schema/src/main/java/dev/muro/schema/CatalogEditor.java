@@ -1,8 +1,6 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumDescriptor;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
@@ -15,6 +13,7 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.catalog.access.AccessControl;
@@ -170,8 +169,9 @@ record CatalogEditor(
               ? SchemaObjects.dropSequence(result, sequence, true)
               : result;
     }
-    for (EnumDescriptor type : result.listObjects(EnumDescriptor.class)) {
-      result = names.contains(type.name()) ? EnumTypes.dropEnum(result, type) : result;
+    // A type can use only older ones.
+    for (UserType type : UserType.listTypes(result).reversed()) {
+      result = names.contains(type.name()) ? type.dropFrom(result) : result;
     }
     for (String schema : drop.names()) {
       result =

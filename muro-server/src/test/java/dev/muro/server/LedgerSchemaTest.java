@@ -53,7 +53,8 @@ class LedgerSchemaTest extends ClusterTestBase {
 
   static Stream<String> streamScriptNames() {
     return Stream.of(
-        System.getProperty("muro.scripts", "actions,triggers,rows,migrations,indexes").split(","));
+        System.getProperty("muro.scripts", "actions,triggers,rows,migrations,indexes,types")
+            .split(","));
   }
 
   /** A script drops what it creates. */
@@ -78,9 +79,9 @@ class LedgerSchemaTest extends ClusterTestBase {
         if (request.startsWith(LedgerScriptGenerator.LAYOUT_PREFIX)) {
           assertThat(muro.runRequest(request)).as(request).doesNotContain("error");
         } else {
-          assertThat(SqlScript.compareServers(List.of(request), postgres, muro))
-              .as("seed %d, after:%n%s%n", seed, String.join("\n", script.subList(0, index)))
-              .isEmpty();
+          assertThat(runWithoutDetail(muro, request))
+              .as("seed %d, after:%n%s%n", seed, String.join("\n", script.subList(0, index + 1)))
+              .isEqualTo(runWithoutDetail(postgres, request));
         }
       }
     }
@@ -100,5 +101,10 @@ class LedgerSchemaTest extends ClusterTestBase {
       assertThat(executeSql("SELECT tags FROM memos WHERE " + condition)).containsExactly("{1}");
     }
     executeSql("DROP TABLE memos", "DROP EXTENSION pg_trgm");
+  }
+
+  /** A violation's detail names one of several rows, by their physical order. */
+  private static String runWithoutDetail(SqlClient client, String request) {
+    return client.runRequest(request).replaceFirst(" detail=.*", "");
   }
 }

@@ -78,7 +78,7 @@ class MissingFeatureTest extends ClusterTestBase {
         "xmax FROM fees",
         "backend_xid FROM pg_stat_activity",
         "f.ctid FROM fees f",
-        "NULL::fees",
+        "NULL::pg_class",
         "current_time",
         "hashtext('a')"
       })

@@ -263,7 +263,7 @@ public record SqlType(
   @Override
   public String toString() {
     if (rowType != null && !rowType.isAnonymous()) {
-      return Identifiers.quoteIfNeeded(rowType.name()) + (kind.isArray() ? "[]" : "");
+      return StoredNames.quoteName(rowType.name()) + (kind.isArray() ? "[]" : "");
     }
     if (enumType != null) {
       return StoredNames.quoteName(enumType.name()) + (kind.isArray() ? "[]" : "");

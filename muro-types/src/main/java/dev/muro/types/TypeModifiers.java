@@ -1,11 +1,16 @@
 package dev.muro.types;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Enforces the precision, scale or maximum length of a type on its values. */
 public final class TypeModifiers {
@@ -22,7 +27,7 @@ public final class TypeModifiers {
    */
   public static Object apply(Object value, SqlType type, boolean explicit) {
     EnumType enumType = type.enumType();
-    if (!type.hasModifiers() && enumType == null) {
+    if (!type.hasModifiers() && enumType == null && type.rowType() == null) {
       return value;
     }
     return switch (value) {
@@ -43,10 +48,22 @@ public final class TypeModifiers {
           DateTimes.toTime(
               roundMicros(ROUNDING_ORIGIN_MICROS + DateTimes.toMicros(time), type.precision())
                   - ROUNDING_ORIGIN_MICROS);
+      // A key has neither field names nor labels.
+      case SqlArray fields when type.kind() == TypeKind.COMPOSITE ->
+          fields.isComposite() ? fields : restoreComposite(fields, type);
       case SqlArray array ->
           array.mapElements(element -> apply(element, type.getElementType(), explicit));
       default -> value;
     };
+  }
+
+  private static SqlArray restoreComposite(SqlArray fields, SqlType type) {
+    List<@Nullable Object> values = new ArrayList<>();
+    for (Object field : fields.getElements()) {
+      values.add(
+          field == null ? null : apply(field, type.getFields().get(values.size()).type(), false));
+    }
+    return SqlArray.of(requireNonNull(type.rowType()).listFieldNames(), values);
   }
 
   private static String applyMaxLength(String text, SqlType type, boolean explicit) {

@@ -1,10 +1,10 @@
 package dev.muro.catalog.access;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -93,8 +93,7 @@ public record SecuredObject(Kind kind, String name) {
     catalog.views().keySet().forEach(name -> objects.add(ofTable(name)));
     catalog.listObjects(SequenceDescriptor.class).forEach(sequence -> objects.add(of(sequence)));
     catalog.listObjects(RoutineDescriptor.class).forEach(routine -> objects.add(of(routine)));
-    catalog
-        .listObjects(EnumDescriptor.class)
+    UserType.listTypes(catalog)
         .forEach(type -> objects.add(new SecuredObject(Kind.TYPE, type.name())));
     Schemas.listCreatedNames(catalog).forEach(name -> objects.add(ofSchema(name)));
     return objects;

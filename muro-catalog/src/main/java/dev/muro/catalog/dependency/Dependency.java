@@ -1,12 +1,12 @@
 package dev.muro.catalog.dependency;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Triggers;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import java.util.List;
@@ -45,7 +45,7 @@ public record Dependency(Kind kind, String name) {
   public boolean isUnchanged(Catalog used, Catalog other) {
     return switch (kind) {
       case RELATION -> describeRelation(used).equals(describeRelation(other));
-      case TYPE -> EnumTypes.findEnum(used, name).equals(EnumTypes.findEnum(other, name));
+      case TYPE -> UserType.findType(used, name).equals(UserType.findType(other, name));
       case ROUTINE ->
           used.listRoutines(name).equals(other.listRoutines(name))
               && InstalledExtension.findByFunction(used, name)

@@ -3,9 +3,9 @@ package dev.muro.catalog.postgres;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.Deferral;
 import dev.muro.catalog.EnumDescriptor;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.ObjectComment;
@@ -16,10 +16,12 @@ import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.Triggers;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Grant;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.types.Identifiers;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -108,7 +110,9 @@ final class CatalogRows {
     catalog.listObjects(SequenceDescriptor.class).forEach(this::addSequence);
     catalog.listObjects(RoutineDescriptor.class).forEach(this::addRoutine);
     ExtensionRows.addRows(catalog, this::addRow);
-    catalog.listObjects(EnumDescriptor.class).forEach(this::addEnum);
+    UserType.listTypes(catalog).forEach(this::addUserType);
+    catalog.listObjects(CompositeDescriptor.class).forEach(this::addAttributes);
+    catalog.listObjects(EnumDescriptor.class).forEach(this::addLabels);
     catalog.listObjects(TriggerDescriptor.class).forEach(this::addTrigger);
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
     new DumpRows(catalog, this, access, oids, viewFormatter).addRows();
@@ -453,12 +457,36 @@ final class CatalogRows {
         access.formatAcl(SecuredObject.of(routine), Grant.WHOLE_OBJECT));
   }
 
-  private void addEnum(EnumDescriptor type) {
+  private void addUserType(UserType type) {
     addType(type.name(), type.toSqlType());
     addType(
         Schemas.toSiblingName(
             catalog, type.name(), "_" + Schemas.splitName(catalog, type.name()).name()),
         type.toSqlType().getArrayType());
+  }
+
+  /** The relation of a composite type has the type's OID. */
+  private void addAttributes(CompositeDescriptor type) {
+    int oid = type.toSqlType().getOid();
+    List<RowType.Field> fields = type.rowType().fields();
+    addRow(
+        BaseTable.RELATIONS,
+        oid,
+        type.name(),
+        "c",
+        fields.size(),
+        0,
+        false,
+        false,
+        null,
+        access.getOwnerId(new SecuredObject(SecuredObject.Kind.TYPE, type.name())),
+        null);
+    for (int index = 0; index < fields.size(); index++) {
+      addPlainColumn(oid, index, fields.get(index).name(), fields.get(index).type(), null);
+    }
+  }
+
+  private void addLabels(EnumDescriptor type) {
     for (int index = 0; index < type.labels().size(); index++) {
       String label = type.labels().get(index).name();
       addRow(
@@ -479,7 +507,9 @@ final class CatalogRows {
           case ENUM -> "E";
           case INTERVAL -> "T";
           case UNKNOWN -> "X";
-          case COMPOSITE, COMPOSITE_ARRAY, TRIGGER, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
+          case COMPOSITE, COMPOSITE_ARRAY ->
+              type.rowType() == null ? "P" : kind.isArray() ? "A" : "C";
+          case TRIGGER, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
           case UUID, BYTEA, JSON, JSONB -> "U";
           case INET, CIDR -> "I";
           default -> kind.isArray() ? "A" : kind.isCharacter() ? "S" : "N";
@@ -492,7 +522,7 @@ final class CatalogRows {
         kind.isArray() ? type.getElementType().getOid() : 0,
         kind.findArrayKind().isPresent() ? type.getArrayType().getOid() : 0,
         category,
-        kind.hasEnumType());
+        kind.hasEnumType() || type.rowType() != null);
   }
 
   private void addComment(ObjectComment comment) {
@@ -508,7 +538,9 @@ final class CatalogRows {
               Map.entry(
                   "pg_trigger", triggerOids.getOrDefault(List.of(name, comment.member()), 0L));
           case ROUTINE -> Map.entry("pg_proc", getRoutineOid(name));
-          case TYPE -> Map.entry("pg_type", EnumTypes.findEnum(catalog, name).orElseThrow().oid());
+          case TYPE ->
+              Map.entry(
+                  "pg_type", UserType.findType(catalog, name).orElseThrow().toSqlType().getOid());
           case SCHEMA -> Map.entry("pg_namespace", getSchemaOid(name));
         };
     addRow(

@@ -1,7 +1,8 @@
 package dev.muro.catalog.postgres;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.IndexOptions;
@@ -9,12 +10,14 @@ import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
@@ -29,6 +32,7 @@ import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,11 +61,15 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   private String formatType(SqlType type) {
-    if (type.enumType() == null) {
+    String userName =
+        type.enumType() != null
+            ? type.enumType().name()
+            : type.rowType() != null ? type.rowType().name() : "";
+    if (userName.isEmpty()) {
       // The name "character" alone means one character.
       return type.toString().replaceFirst("^character(?=\\[|$)", "bpchar");
     }
-    return formatName(type.enumType().name(), name -> EnumTypes.findEnum(catalog, name).isPresent())
+    return formatName(userName, name -> UserType.findType(catalog, name).isPresent())
         + (type.kind().isArray() ? "[]" : "");
   }
 
@@ -80,6 +88,36 @@ public record Definitions(Catalog catalog, SearchPath path) {
 
   /** Formats the nodes that name an object, or whose plain text would have another type. */
   private @Nullable String formatNode(Expression node, Function<Expression, String> printer) {
+    RoutineDescriptor routine =
+        Optional.ofNullable(GatewayFunctions.findRoutineKey(node))
+            .flatMap(catalog::findRoutine)
+            .orElse(null);
+    if (routine != null) {
+      List<Expression> arguments = Expressions.getChildren(node);
+      return IntStream.range(1, arguments.size())
+          .mapToObj(
+              index ->
+                  (routine.listCallParameters().get(index - 1).isVariadic() ? "VARIADIC " : "")
+                      + printer.apply(arguments.get(index)))
+          .collect(
+              Collectors.joining(
+                  ", ",
+                  formatName(routine.name(), name -> !catalog.listRoutines(name).isEmpty()) + "(",
+                  ")"));
+    }
+    if (node instanceof Expression.Cast cast
+        && cast.operand().type().equals(SqlType.RECORD)
+        && GatewayFunctions.findRoutineKey(cast.operand()) != null) {
+      return printer.apply(cast.operand());
+    }
+    if (Composites.findConstructorArguments(node) != null) {
+      return Composites.expandFields(node).stream()
+              .map(printer)
+              .collect(Collectors.joining(", ", "ROW(", ")"))
+          + (requireNonNull(node.type().rowType()).isAnonymous()
+              ? ""
+              : "::" + formatType(node.type()));
+    }
     Optional<String> literal =
         findSequenceName(node)
             .or(() -> CatalogFunctions.findLiteralRelation(node))
@@ -200,7 +238,9 @@ public record Definitions(Catalog catalog, SearchPath path) {
         routine.returnsSet() ? routine.listCallParameters() : routine.parameters()) {
       String mode = (parameter.isInput() ? "IN" : "") + (parameter.isOutput() ? "OUT " : " ");
       arguments.add(
-          (routine.isProcedure() || parameter.isOutput() ? mode : "")
+          (parameter.isVariadic()
+                  ? "VARIADIC "
+                  : routine.isProcedure() || parameter.isOutput() ? mode : "")
               + formatField(parameter.name(), parameter.type())
               + (!hasDefaults || parameter.defaultValue() == null
                   ? ""
@@ -214,6 +254,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
       return (routine.returnsSet() ? "SETOF " : "") + formatRelationName(routine.resultTableName());
     }
     if (routine.returnsSet()
+        && routine.resultTableName() == null
         && (routine.hasOutputParameters() || routine.resultColumns().size() > 1)) {
       return routine.resultColumns().stream()
           .map(column -> formatField(column.name(), column.type()))
@@ -223,6 +264,9 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   static SqlType getResultType(RoutineDescriptor routine) {
+    if (routine.resultTableName() != null) {
+      return routine.getResultType();
+    }
     return routine.resultColumns().size() > 1
             || (routine.isProcedure() && routine.hasOutputParameters())
         ? SqlType.RECORD

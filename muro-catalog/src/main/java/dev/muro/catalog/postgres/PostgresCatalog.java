@@ -1,10 +1,10 @@
 package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
@@ -167,8 +167,8 @@ public final class PostgresCatalog implements CatalogAccess {
         }
       }
       default -> {
-        for (EnumDescriptor type : catalog.listObjects(EnumDescriptor.class)) {
-          addUserName.accept(type.name(), (long) type.oid());
+        for (UserType type : UserType.listTypes(catalog)) {
+          addUserName.accept(type.name(), (long) type.toSqlType().getOid());
           index.addObject(
               Schemas.getSchema(catalog, type.name()),
               Schemas.splitName(catalog, type.name()).name(),

@@ -42,7 +42,10 @@ public final class LedgerScriptGenerator {
   public List<String> generateScript() {
     script.add("SET client_min_messages = warning");
     List<String> schema = new ArrayList<>(ROUTINES);
-    schema.add("CREATE TABLE log (event text, old_row jsonb, new_row jsonb)");
+    schema.add(
+        "CREATE TYPE origin AS (kind text, depth int); CREATE FUNCTION get_origin(VARIADIC words text[]) RETURNS origin LANGUAGE sql AS 'SELECT words[2], pg_trigger_depth()'");
+    schema.add(
+        "CREATE TABLE log (event text, old_row jsonb, new_row jsonb, origin text DEFAULT (get_origin('a', 'b')).kind)");
     schema.add(
         "CREATE TABLE totals (id int PRIMARY KEY, total numeric); INSERT INTO totals VALUES (1, 0)");
     for (int level = 0; level < TABLES.size(); level++) {
@@ -74,7 +77,8 @@ public final class LedgerScriptGenerator {
       script.add("TABLE totals");
       script.add("DELETE FROM log RETURNING *");
     }
-    script.add("DROP TABLE log, totals, " + String.join(", ", TABLES));
+    script.add(
+        "DROP TABLE log, totals, " + String.join(", ", TABLES) + "; DROP TYPE origin CASCADE");
     return script;
   }
 
@@ -150,7 +154,10 @@ public final class LedgerScriptGenerator {
                   "id TYPE int",
                   "parent TYPE int USING parent + 0",
                   "amount TYPE numeric",
-                  "amount TYPE int USING amount + 2");
+                  "amount TYPE int USING amount + 2")
+              // PostgreSQL's cached plans of the trigger functions would keep the old type.
+              + "; "
+              + String.join("; ", ROUTINES);
       case 5 ->
           "DO $$ BEGIN CREATE INDEX ON %s USING gin ((ARRAY[parent, amount])); %s; EXCEPTION WHEN OTHERS THEN NULL; END $$"
               .formatted(pickTable(), generateWrite());

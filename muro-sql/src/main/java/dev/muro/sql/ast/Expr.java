@@ -109,7 +109,10 @@ public sealed interface Expr {
       implements Expr {}
 
   /** {@code name => value} in a call. */
-  record NamedArgument(String name, Expr value) implements Expr {}
+  record NamedArgument(String name, Expr value) implements Expr {
+    /** The name that stands for {@code VARIADIC value}. */
+    public static final String VARIADIC = "VARIADIC";
+  }
 
   /** {@code (row).name}. */
   record Field(Expr row, String name) implements Expr {}

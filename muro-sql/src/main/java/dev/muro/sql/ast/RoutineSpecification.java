@@ -36,5 +36,6 @@ public record RoutineSpecification(
       VariableType type,
       boolean isInput,
       boolean isOutput,
-      @Nullable Expr defaultValue) {}
+      @Nullable Expr defaultValue,
+      boolean isVariadic) {}
 }

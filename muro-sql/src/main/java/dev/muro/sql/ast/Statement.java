@@ -128,6 +128,9 @@ public sealed interface Statement {
   record CreateTableAs(CreateTable table, List<String> columnNames, Query query, boolean withData)
       implements SchemaStatement {}
 
+  /** CREATE TYPE ... AS (...). {@code attributes} has its name, and columns without constraints. */
+  record CreateComposite(CreateTable attributes) implements SchemaStatement {}
+
   /** CREATE SEQUENCE. */
   record CreateSequence(QualifiedName name, boolean ifNotExists, SequenceOptions options)
       implements SchemaStatement {}

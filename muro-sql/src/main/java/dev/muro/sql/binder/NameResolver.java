@@ -2,14 +2,15 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.InstalledExtension;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Requirement;
@@ -324,7 +325,7 @@ public final class NameResolver {
     return resolveTypeName(
         name,
         Dependency.Kind.TYPE,
-        storedName -> EnumTypes.findEnum(catalog, storedName).isPresent());
+        storedName -> UserType.findType(catalog, storedName).isPresent());
   }
 
   private QualifiedName resolveTypeName(
@@ -344,14 +345,18 @@ public final class NameResolver {
     QualifiedName name = new QualifiedName(type.schema(), type.name());
     checkSchemaExists(name.schema());
     QualifiedName resolved = resolveTypeName(name);
-    if (SearchPath.SYSTEM_SCHEMA.equals(resolved.schema())) {
+    if (SearchPath.SYSTEM_SCHEMA.equals(resolved.schema()) && findRowType(type).isEmpty()) {
       return SqlType.resolveName(type.name(), type.modifiers());
     }
+    Optional<TableDescriptor> table = findRowType(type);
+    if (table.isPresent() && UserType.findType(catalog, resolved.name()).isEmpty()) {
+      return RowTypes.describeRow(table.get()).toSqlType();
+    }
     if (SearchPath.INFORMATION_SCHEMA.equals(resolved.schema())
-        || (EnumTypes.findEnum(catalog, resolved.name()).isEmpty() && isRowType(name))) {
+        || (UserType.findType(catalog, resolved.name()).isEmpty() && isRowType(name))) {
       throw SqlErrors.createUnsupported("type " + resolved);
     }
-    return EnumTypes.findEnum(catalog, resolved.name())
+    return UserType.findType(catalog, resolved.name())
         .filter(_ -> isUserObject(resolved))
         .orElseThrow(
             () -> ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, name.toString()))

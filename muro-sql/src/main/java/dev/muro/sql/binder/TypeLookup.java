@@ -1,7 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumTypes;
+import dev.muro.catalog.UserType;
 import dev.muro.sql.SqlResources;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
@@ -168,8 +168,7 @@ public final class TypeLookup {
   private boolean isReservedName(Expr expression) {
     return findValue(expression) instanceof String name
         && (SqlType.isBuiltInName(name)
-            || (EXTENSION_TYPE_NAMES.contains(name)
-                && EnumTypes.findEnum(catalog, name).isEmpty()));
+            || (EXTENSION_TYPE_NAMES.contains(name) && UserType.findType(catalog, name).isEmpty()));
   }
 
   private boolean isReservedOid(Expr expression) {

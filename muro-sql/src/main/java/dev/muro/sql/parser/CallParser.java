@@ -129,7 +129,6 @@ final class CallParser {
         tokens.expect("]");
         break;
       }
-      tokens.rejectUnsupported("variadic");
       arguments.add(parseArgument());
     } while (tokens.accept(","));
     return new Expr.Call(
@@ -145,6 +144,9 @@ final class CallParser {
   }
 
   Expr parseArgument() {
+    if (tokens.accept("variadic")) {
+      return new Expr.NamedArgument(Expr.NamedArgument.VARIADIC, expressions.parseExpression());
+    }
     if (!tokens.peek(1).is("=>") && !(tokens.peek(1).is(":") && tokens.peek(2).is("="))) {
       return tokens.parseWithRange(expressions::parseExpression);
     }

@@ -4,6 +4,7 @@ import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.ColumnSpecification;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.RoutineSpecification;
 import dev.muro.sql.ast.RoutineSpecification.Parameter;
@@ -107,8 +108,18 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
 
   private Statement parseCreateType() {
     QualifiedName name = tokens.parseQualifiedName();
+    if (tokens.isAt("as", "(")) {
+      tokens.next();
+      List<ColumnSpecification> attributes =
+          tokens.parseParenthesizedList(
+              () ->
+                  new ColumnSpecification(
+                      tokens.parseIdentifier(), TypeParser.parseType(tokens), false, null, null));
+      return new Statement.CreateComposite(
+          new Statement.CreateTable(name, false, attributes, List.of()));
+    }
     if (!tokens.accept("as", "enum")) {
-      throw SqlErrors.createUnsupported("CREATE TYPE other than AS ENUM");
+      throw SqlErrors.createUnsupported("CREATE TYPE other than of an enum or a composite type");
     }
     return new Statement.CreateEnum(
         name,
@@ -178,7 +189,7 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
   }
 
   private Parameter parseParameter() {
-    tokens.rejectUnsupported("variadic");
+
     String name = isAtMode(0) || !isAtMode(1) ? "" : tokens.parseIdentifier();
     String mode = isAtMode(0) ? tokens.next().text() : "in";
     if (name.isEmpty()
@@ -190,12 +201,13 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
         name,
         parseVariableType(tokens),
         !mode.equals("out"),
-        !mode.equals("in"),
-        tokens.acceptAny("default", "=") ? expressions.parseExpression() : null);
+        mode.endsWith("out"),
+        tokens.acceptAny("default", "=") ? expressions.parseExpression() : null,
+        mode.equals("variadic"));
   }
 
   private boolean isAtMode(int distance) {
-    return Stream.of("in", "out", "inout").anyMatch(tokens.peek(distance)::is);
+    return Stream.of("in", "out", "inout", "variadic").anyMatch(tokens.peek(distance)::is);
   }
 
   private RoutineSpecification parseRoutine(boolean isProcedure) {
@@ -208,7 +220,12 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
           tokens.parseParenthesizedList(
               () ->
                   new Parameter(
-                      tokens.parseIdentifier(), parseVariableType(tokens), false, true, null)));
+                      tokens.parseIdentifier(),
+                      parseVariableType(tokens),
+                      false,
+                      true,
+                      null,
+                      false)));
     } else if (!isProcedure && !tokens.isAt("returns", "null") && tokens.accept("returns")) {
       returnsSet = tokens.accept("setof");
       resultType = parseVariableType(tokens);

@@ -3,6 +3,7 @@ package dev.muro.types.expr;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.CancellationScope;
+import dev.muro.types.Identifiers;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.PlanFunctions;
 import java.math.BigDecimal;
@@ -97,6 +98,20 @@ public final class ExpressionPrinter {
 
   private String printCall(Expression.Call call) {
     String name = call.getName();
+
+    if (name.equals("$field")
+        && call.arguments().getFirst().type().rowType() != null
+        && call.arguments().getLast() instanceof Expression.Constant index) {
+      Expression row = call.arguments().getFirst();
+      return "("
+          + printNode(row)
+          + ")."
+          + Identifiers.quoteIfNeeded(
+              row.type()
+                  .getFields()
+                  .get(((Long) requireNonNull(index.getValue())).intValue())
+                  .name());
+    }
     if (PlanFunctions.isArrayMembership(call)) {
       return "("
           + printNode(call.arguments().getFirst())

@@ -31,11 +31,13 @@ import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -198,6 +200,23 @@ public final class GatewayFunctions {
     return Expressions.containsNode(
         expression,
         node -> node instanceof Expression.Call call && isGatewayFunction(call.getName()));
+  }
+
+  /** Returns the key of the routine that {@code node} itself calls, or null. */
+  public static @Nullable String findRoutineKey(Expression node) {
+    return node instanceof Expression.Call call
+            && Stream.of(STABLE_CALL, VOLATILE_CALL, WRITING_CALL)
+                .anyMatch(name -> call.getName().equals(PlanFunctions.PREFIX + name))
+        ? (String) ((Expression.Constant) call.arguments().getFirst()).getValue()
+        : null;
+  }
+
+  /** Returns the keys of all routines that {@code expression} calls. */
+  public static List<String> listRoutineKeys(Expression expression) {
+    List<String> keys = new ArrayList<>(0);
+    Expressions.visit(
+        expression, node -> Optional.ofNullable(findRoutineKey(node)).ifPresent(keys::add));
+    return keys;
   }
 
   /** Returns a call of {@link RoutineAccess#callRoutine}. */

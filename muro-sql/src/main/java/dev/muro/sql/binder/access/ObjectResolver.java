@@ -1,8 +1,8 @@
 package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -94,7 +94,7 @@ record ObjectResolver(AccessContext context) {
       case TYPE ->
           Optional.of(context.binding().getNames().resolveTypeName(name.name()))
               .filter(NameResolver::isUserObject)
-              .flatMap(resolved -> EnumTypes.findEnum(context.getCatalog(), resolved.name()))
+              .flatMap(resolved -> UserType.findType(context.getCatalog(), resolved.name()))
               .map(type -> new SecuredObject(SecuredObject.Kind.TYPE, type.name()));
       case SCHEMA -> {
         checkUserSchema(text);

@@ -48,6 +48,7 @@ public record SchemaPrivileges(AccessContext context) {
         checkCreate(create.name());
         checkOwningTable(create.options());
       }
+      case Statement.CreateComposite create -> checkStatement(create.attributes(), change);
       case Statement.Reindex reindex -> checkRelationOwner(reindex.name());
       case Statement.RenameIndex rename -> checkRelationOwner(rename.name());
       case Statement.CreateTableAs create -> checkStatement(create.table(), change);

@@ -3,6 +3,8 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.GeneratedNames;
+import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
@@ -98,6 +100,12 @@ final class AlterTableBinder {
       case TableAction.DropColumn drop -> dropColumn(drop);
       case TableAction.RenameTable(String unqualifiedName) -> {
         String newName = Schemas.toSiblingName(resolver.getCatalog(), tableName, unqualifiedName);
+        // The grants on a routine belong to its signature, which contains the name.
+        if (catalog.listObjects(RoutineDescriptor.class).stream()
+            .anyMatch(routine -> RowTypes.hasParameterOf(routine, table.name()))) {
+          throw SqlErrors.createUnsupported(
+              "renaming a table whose row type is that of a routine's parameter");
+        }
         if (newName.equals(tableName)) {
           throw new MuroException(
               SqlState.DUPLICATE_TABLE, "relation \"" + newName + "\" already exists");
@@ -203,6 +211,10 @@ final class AlterTableBinder {
     ColumnDescriptor column =
         definitions.bindColumn(tableName, columns.size(), add.column(), false);
     if (column.defaultValue() != null) {
+      if (GatewayFunctions.callsRoutine(column.defaultValue())) {
+        throw SqlErrors.createUnsupported(
+            "adding a column whose default calls a user-defined function");
+      }
       fillValues.put(columns.size(), column.defaultValue());
     }
     columns.add(column);

@@ -1,14 +1,17 @@
 package dev.muro.sql.binder.ddl;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
-import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerFunctions;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
@@ -34,6 +37,8 @@ import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.GatewayFunctions;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
@@ -150,11 +155,7 @@ public record ObjectBinder(BindContext context) {
             specification.body(),
             specification.resultType() instanceof VariableType.Named named
                     && createTypeResolver().findRowType(named) != null
-                ? context
-                    .getNames()
-                    .findRowType(named.name())
-                    .map(TableDescriptor::name)
-                    .orElse(null)
+                ? requireNonNull(context.getNames().resolveType(named.name()).rowType()).name()
                 : null,
             resolveSearchPath(specification),
             specification.isSecurityDefiner(),
@@ -238,7 +239,7 @@ public record ObjectBinder(BindContext context) {
         switch (statement.kind()) {
           case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER ->
               createTargetResolver().requireRelation(target);
-          case TYPE -> requireEnum(target).name();
+          case TYPE -> requireType(target).name();
           case FUNCTION, PROCEDURE, SCHEMA -> target.name();
         };
     String text = statement.text();
@@ -295,9 +296,18 @@ public record ObjectBinder(BindContext context) {
         return SchemaObjects.dropSequence(catalog, catalog.getSequence(name), drop.cascade());
       }
     } else if (drop.kind() == ObjectKind.TYPE) {
-      EnumDescriptor type = targets.findEnum(objectName.name()).orElse(null);
+      UserType type = targets.findType(objectName.name()).orElse(null);
       if (type != null) {
-        Catalog result = EnumTypes.dropEnum(catalog, type);
+        Catalog result =
+            type.dropFrom(
+                drop.cascade()
+                    ? Views.dropDefinitions(
+                        catalog,
+                        RowTypes.listRoutinesUsing(catalog, type.name()).stream()
+                            .map(RoutineDescriptor::getSignature)
+                            .toList(),
+                        true)
+                    : catalog);
         ViewBinder.checkTypesExist(createNameResolver(result), name);
         return result;
       }
@@ -363,9 +373,16 @@ public record ObjectBinder(BindContext context) {
   }
 
   private EnumDescriptor requireEnum(QualifiedName name) {
+    if (requireType(name) instanceof EnumDescriptor type) {
+      return type;
+    }
+    throw new MuroException(SqlState.WRONG_OBJECT_TYPE, name + " is not an enum");
+  }
+
+  private UserType requireType(QualifiedName name) {
     context.getNames().checkSchemaExists(name.schema());
     return createTargetResolver()
-        .findEnum(name)
+        .findType(name)
         .orElseThrow(() -> createUndefinedError(ObjectKind.TYPE, name.toString()));
   }
 
@@ -436,14 +453,25 @@ public record ObjectBinder(BindContext context) {
         }
       }
       SqlType type = resolveScalarType(parameter.type());
+      if ((parameter.isVariadic() && !type.kind().isArray())
+          || (parameter.isInput()
+              && parameters.stream().anyMatch(RoutineDescriptor.Parameter::isVariadic))) {
+        throw createDefinitionError(
+            "a VARIADIC parameter must be an array, and the last input parameter");
+      }
+      Expression defaultValue =
+          new SchemaBinder(context).bindDefault(parameter.defaultValue(), type, parameter.name());
+      if (defaultValue != null && GatewayFunctions.callsRoutine(defaultValue)) {
+        throw SqlErrors.createUnsupported("user-defined function in the default of a parameter");
+      }
       parameters.add(
           new RoutineDescriptor.Parameter(
               parameter.name(),
               type,
               parameter.isInput(),
               parameter.isOutput(),
-              new SchemaBinder(context)
-                  .bindDefault(parameter.defaultValue(), type, parameter.name())));
+              defaultValue,
+              parameter.isVariadic()));
     }
     return List.copyOf(parameters);
   }
@@ -486,10 +514,10 @@ public record ObjectBinder(BindContext context) {
   }
 
   private SqlType resolveScalarType(VariableType variableType) {
-    SqlType type = createTypeResolver().resolveType(variableType);
+    SqlType type = createTypeResolver().resolveDeclaredType(variableType);
     if (type.kind() == TypeKind.RECORD) {
       throw SqlErrors.createUnsupported(
-          "a parameter of a row type, or a result of type record without OUT parameters,");
+          "type record for a parameter, or for a result without OUT parameters,");
     }
     return type.withoutModifiers();
   }

@@ -3,6 +3,7 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.Constraints;
 import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.GeneratedNames;
@@ -35,6 +36,7 @@ import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
@@ -110,6 +112,17 @@ public final class SchemaBinder {
       case Statement.CommentOnExtension comment ->
           new ExtensionBinder(context).bindComment(comment);
       case TriggerStatement change -> new TriggerBinder(context).bindChange(change);
+      case Statement.CreateComposite(Statement.CreateTable attributes) -> {
+        TableDefinition definition = bindTable(attributes);
+        CompositeDescriptor type =
+            new CompositeDescriptor(
+                new RowType(
+                    definition.name(),
+                    definition.columns().stream()
+                        .map(column -> new RowType.Field(column.name(), column.type()))
+                        .toList()));
+        yield ObjectBinder.createChange("CREATE TYPE", (catalog, _) -> type.addTo(catalog));
+      }
       case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
       case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);
       case Statement.DropObjects drop -> new ObjectBinder(context).bindDrop(drop);
@@ -489,7 +502,7 @@ public final class SchemaBinder {
         columnNames.stream().map(name -> new NamedValue(name, context.createColumn(type))).toList();
     Expression value =
         new ExpressionBinder(context, Scope.EMPTY.createChild(columns), "DEFAULT expressions")
-            .bindWithoutSubquery(defaultValue);
+            .bindWithRoutines(defaultValue);
     if (!BindContext.collectColumns(List.of(value)).isEmpty()) {
       throw SqlErrors.createUnsupported("column reference in a DEFAULT expression");
     }

@@ -2,9 +2,8 @@ package dev.muro.sql.binder.ddl;
 
 import static java.util.Objects.requireNonNull;
 
-import dev.muro.catalog.EnumDescriptor;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -68,14 +67,14 @@ record TargetResolver(NameResolver names) {
             options.sequenceName());
   }
 
-  /** Returns the enum {@code name}, if it exists. Fails with 2BP01 for a built-in type. */
-  Optional<EnumDescriptor> findEnum(QualifiedName name) {
+  /** Returns the type {@code name}, if it exists. Fails with 2BP01 for a built-in type. */
+  Optional<UserType> findType(QualifiedName name) {
     QualifiedName resolved = names.resolveTypeName(name);
     if (name.schema() == null && SearchPath.SYSTEM_SCHEMA.equals(resolved.schema())) {
       throw createBuiltInError("type " + name);
     }
     return NameResolver.isUserObject(checkSchema(resolved))
-        ? EnumTypes.findEnum(names.getCatalog(), resolved.name())
+        ? UserType.findType(names.getCatalog(), resolved.name())
         : Optional.empty();
   }
 

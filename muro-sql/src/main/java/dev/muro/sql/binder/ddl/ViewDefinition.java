@@ -3,11 +3,11 @@ package dev.muro.sql.binder.ddl;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Expr;
@@ -182,7 +182,7 @@ public final class ViewDefinition {
     if (node instanceof TypeName type && type.schema() == null) {
       QualifiedName resolved = resolver.resolveTypeName(new QualifiedName(null, type.name()));
       return NameResolver.isUserObject(resolved)
-              && EnumTypes.findEnum(resolver.getCatalog(), resolved.name()).isPresent()
+              && UserType.findType(resolver.getCatalog(), resolved.name()).isPresent()
           ? List.of(resolved.name())
           : List.of();
     }

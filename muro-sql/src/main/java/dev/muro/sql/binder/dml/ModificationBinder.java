@@ -28,6 +28,7 @@ import dev.muro.sql.binder.query.QueryBinder;
 import dev.muro.sql.binder.query.QueryBlock;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.binder.query.SelectBinder;
+import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Assignment;
 import dev.muro.sql.plan.LogicalPlan;
@@ -284,9 +285,13 @@ public final class ModificationBinder {
             .mapToObj(i -> new Assignment(i, getDefault(table, i)))
             .toList();
     boolean isPlain =
-        TriggeredActions.find(
-                context.getNames().getCatalog(), table, TriggerDescriptor.Event.INSERT, List.of())
-            .isEmpty();
+        defaults.stream().map(Assignment::value).noneMatch(GatewayFunctions::callsRoutine)
+            && TriggeredActions.find(
+                    context.getNames().getCatalog(),
+                    table,
+                    TriggerDescriptor.Event.INSERT,
+                    List.of())
+                .isEmpty();
     return createStatement(
         new BoundStatement.CopyFrom(
             table,
@@ -403,6 +408,7 @@ public final class ModificationBinder {
     Expression defaultValue = column.defaultValue();
     if (defaultValue != null) {
       context.countStoredExpression(defaultValue);
+      new RoutineCallBinder(context).recordStoredCalls(defaultValue);
     }
     if (defaultValue != null && GatewayFunctions.callsGatewayFunction(defaultValue)) {
       context.getRoutineUsage().recordGatewayCall();

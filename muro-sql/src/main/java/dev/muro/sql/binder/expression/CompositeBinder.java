@@ -10,6 +10,7 @@ import dev.muro.sql.binder.WholeRows;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.types.RowType;
+import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
@@ -83,6 +84,14 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
     return rows.isNullable(columns)
         ? Composites.replaceWithNull(row, new Expression.And(testFields(row)))
         : row;
+  }
+
+  /**
+   * Binds {@code $number}, which is a record variable if it is a routine's parameter of a row type.
+   */
+  Expression bindParameter(int number) {
+    Expression parameter = context.createParameter(number - 1);
+    return parameter.type().equals(SqlType.RECORD) ? bindWholeRow("$" + number) : parameter;
   }
 
   Expression bindField(Expr.Field field) {

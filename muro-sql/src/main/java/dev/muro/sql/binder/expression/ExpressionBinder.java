@@ -32,7 +32,6 @@ import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.SetFunctions;
 import dev.muro.types.window.WindowFunction;
-import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -79,11 +78,17 @@ public final class ExpressionBinder {
   }
 
   /** Binds an expression for a position where the plan cannot evaluate a subquery. */
-  public Expression bindWithoutSubquery(Expr expr) {
+  public Expression bindWithRoutines(Expr expr) {
     Expression expression = bind(expr);
     if (context.hasDeferredValue(expression)) {
       throw SqlErrors.createUnsupported("subquery in " + clauseName);
     }
+    return expression;
+  }
+
+  /** As {@link #bindWithRoutines}, for a position where no routine can run either. */
+  public Expression bindWithoutSubquery(Expr expr) {
+    Expression expression = bindWithRoutines(expr);
     if (GatewayFunctions.callsRoutine(expression)) {
       throw SqlErrors.createUnsupported("user-defined function in " + clauseName);
     }
@@ -119,11 +124,11 @@ public final class ExpressionBinder {
     return switch (expr) {
       case Expr.NullLiteral _ -> Constant.of(null, SqlType.UNKNOWN);
       case Expr.BooleanLiteral(boolean value) -> Constant.of(value, SqlType.BOOLEAN);
-      case Expr.NumberLiteral(String text) -> bindNumber(text);
+      case Expr.NumberLiteral(String text) -> new NumberLiterals(builder).bindNumber(text);
       case Expr.StringLiteral literal -> context.bindLiteral(literal);
       case Expr.Default _ ->
           throw SqlErrors.createSyntaxError("DEFAULT is not allowed in this context");
-      case Expr.Parameter(int number) -> context.createParameter(number - 1);
+      case Expr.Parameter(int number) -> createCompositeBinder().bindParameter(number);
       case Expr.Column column -> bindName(column);
       case Expr.NamedArgument named ->
           throw SqlErrors.createUnsupported(
@@ -244,17 +249,6 @@ public final class ExpressionBinder {
   private Expression countNodes(Expression expression) {
     Expressions.visit(expression, _ -> context.countExpressionNode());
     return expression;
-  }
-
-  private Expression bindNumber(String text) {
-    if (text.length() <= 20 && text.chars().allMatch(c -> c == '-' || Character.isDigit(c))) {
-      BigInteger value = new BigInteger(text);
-      if (value.bitLength() < Long.SIZE) {
-        SqlType type = value.bitLength() < Integer.SIZE ? SqlType.INT4 : SqlType.INT8;
-        return Constant.of(value.longValue(), type);
-      }
-    }
-    return builder.cast(Constant.of(text, SqlType.UNKNOWN), SqlType.NUMERIC);
   }
 
   private Expression bindCast(Expr.Cast cast) {

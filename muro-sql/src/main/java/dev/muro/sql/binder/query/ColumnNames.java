@@ -21,7 +21,7 @@ public final class ColumnNames {
       case Expr.Cast cast -> {
         SqlType type = context.getNames().resolveType(cast.type().getElementType());
         if (type.rowType() != null) {
-          yield type.rowType().name();
+          yield cast.type().getElementType().name();
         }
         yield type.enumType() == null
             ? type.kind().getCatalogName()

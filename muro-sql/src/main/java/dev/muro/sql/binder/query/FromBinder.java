@@ -349,7 +349,7 @@ public final class FromBinder {
     Relation rows = new RoutineCallBinder(context).planRows(call);
     List<String> names = new ArrayList<>();
     String tableName = call.routine().resultTableName();
-    if (tableName == null) {
+    if (tableName == null || !context.getNames().getCatalog().containsName(tableName)) {
       call.routine()
           .resultColumns()
           .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));

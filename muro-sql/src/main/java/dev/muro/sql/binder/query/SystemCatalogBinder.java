@@ -1,7 +1,7 @@
 package dev.muro.sql.binder.query;
 
 import dev.muro.catalog.ColumnDescriptor;
-import dev.muro.catalog.EnumDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Requirement;
@@ -315,7 +315,7 @@ public record SystemCatalogBinder(BindContext context) {
     }
     if (type.kind() == TypeKind.REGCLASS && !namesUserRelation(value)) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
-    } else if (type.kind().isNamedOid() || type.enumType() != null) {
+    } else if (type.kind().isNamedOid() || type.enumType() != null || type.rowType() != null) {
       context.getRoutineUsage().recordCatalogRead();
     }
     TypeKind source = value.type().kind();
@@ -324,7 +324,7 @@ public record SystemCatalogBinder(BindContext context) {
             && source != type.kind()
             && Casts.canCast(source, type.kind(), CastContext.EXPLICIT)
             && (type.kind() != TypeKind.REGTYPE
-                || !context.getNames().getCatalog().listObjects(EnumDescriptor.class).isEmpty());
+                || !UserType.listTypes(context.getNames().getCatalog()).isEmpty());
     if (!needsCatalog) {
       return context.getBuilder().cast(value, type);
     }

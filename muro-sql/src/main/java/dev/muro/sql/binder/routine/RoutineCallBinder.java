@@ -311,9 +311,62 @@ public record RoutineCallBinder(BindContext context) {
             context.getRoutineUsage().recordRoutineCall(routine, false)));
   }
 
-  private static @Nullable Match matchArguments(
-      RoutineDescriptor routine, List<NamedValue> arguments) {
+  /**
+   * Adds the effects and privileges of the routines that {@code stored}, an expression of the
+   * catalog, calls.
+   */
+  public void recordStoredCalls(Expression stored) {
+    for (String key : GatewayFunctions.listRoutineKeys(stored)) {
+      RoutineDescriptor routine =
+          RoutineDescriptor.resolveKey(context.getNames().getCatalog(), key);
+      context
+          .getNames()
+          .requirePrivilege(SecuredObject.of(routine), Privilege.EXECUTE, Requirement.ANY_COLUMN);
+      var _ = context.getRoutineUsage().recordRoutineCall(routine, false);
+    }
+  }
+
+  /**
+   * Returns {@code arguments} with one array for the last of {@code parameters}, or null if they do
+   * not fit it.
+   */
+  private @Nullable List<NamedValue> packVariadicArguments(
+      List<RoutineDescriptor.Parameter> parameters, List<NamedValue> arguments) {
+    int lastIndex = parameters.size() - 1;
+    List<NamedValue> packed = new ArrayList<>(arguments.subList(0, lastIndex));
+    List<NamedValue> elements = arguments.subList(lastIndex, arguments.size());
+    SqlType type = parameters.getLast().type().getElementType();
+    if (elements.size() == 1 && elements.getFirst().name().equals(Expr.NamedArgument.VARIADIC)) {
+      packed.add(new NamedValue("", elements.getFirst().value()));
+    } else if (elements.stream()
+        .allMatch(
+            element ->
+                element.name().isEmpty()
+                    && Casts.canCast(
+                        element.value().type().kind(), type.kind(), CastContext.IMPLICIT))) {
+      packed.add(
+          new NamedValue(
+              "",
+              context
+                  .getBuilder()
+                  .buildArray(elements.stream().map(NamedValue::value).toList(), type)));
+    } else {
+      return null;
+    }
+    return packed;
+  }
+
+  private @Nullable Match matchArguments(RoutineDescriptor routine, List<NamedValue> written) {
     List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<NamedValue> arguments =
+        !parameters.isEmpty()
+                && parameters.getLast().isVariadic()
+                && written.size() >= parameters.size()
+            ? packVariadicArguments(parameters, written)
+            : written;
+    if (arguments == null) {
+      return null;
+    }
     List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
     Map<Integer, Expression> values = new HashMap<>();
     int score = 0;

@@ -1,12 +1,12 @@
 package dev.muro.sql.binder.routine;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
@@ -280,7 +280,7 @@ public final class RoutineUsage {
                 name.equals(word)
                     || catalog.containsName(name)
                     || !catalog.listRoutines(name).isEmpty()
-                    || EnumTypes.findEnum(catalog, name).isPresent())
+                    || UserType.findType(catalog, name).isPresent())
         .forEach(name -> addName(name, names, pending));
   }
 

@@ -15,36 +15,26 @@ import org.jspecify.annotations.Nullable;
 public record VariableTypeResolver(NameResolver names) {
   /** Returns the scalar type, or {@link SqlType#RECORD} for {@code record} and row types. */
   public SqlType resolveType(VariableType type) {
+    SqlType declared = resolveDeclaredType(type);
+    return declared.kind() == TypeKind.COMPOSITE ? SqlType.RECORD : declared;
+  }
+
+  /** As {@link #resolveType}, but keeps a row type. */
+  public SqlType resolveDeclaredType(VariableType type) {
     return switch (type) {
-      case VariableType.Resolved resolved ->
-          resolved.type().kind() == TypeKind.COMPOSITE ? SqlType.RECORD : resolved.type();
+      case VariableType.Resolved resolved -> resolved.type();
       case VariableType.OfColumn(QualifiedName tableName, String column) -> {
         TableDescriptor table = names.resolveTable(tableName);
         yield table.columns().get(table.getColumnIndex(column)).type();
       }
       case VariableType.Named(TypeName name) ->
-          name.name().equals("record") || findRowType(type) != null
-              ? SqlType.RECORD
-              : names.resolveType(name);
+          name.name().equals("record") ? SqlType.RECORD : names.resolveType(name);
     };
   }
 
-  /** Returns the columns of the table that {@code type} names, or null. */
+  /** Returns the fields of {@code type}, or null if it is no row type. */
   public @Nullable List<ResultColumn> findRowType(VariableType type) {
-    if (type instanceof VariableType.Resolved(SqlType resolved)
-        && resolved.kind() == TypeKind.COMPOSITE) {
-      return ResultColumn.listFields(resolved);
-    }
-    return type instanceof VariableType.Named(TypeName name)
-        ? names
-            .findRowType(name)
-            .map(
-                table ->
-                    table.columns().stream()
-                        .filter(column -> !column.hidden())
-                        .map(column -> new ResultColumn(column.name(), column.type()))
-                        .toList())
-            .orElse(null)
-        : null;
+    SqlType declared = resolveDeclaredType(type);
+    return declared.kind() == TypeKind.COMPOSITE ? ResultColumn.listFields(declared) : null;
   }
 }

@@ -43,8 +43,8 @@ CREATE VIEW pg_catalog.pg_constraint AS
 
 CREATE VIEW pg_catalog.pg_type AS
   SELECT oid, typname, CASE WHEN is_user_type THEN schema_oid ELSE 11::oid END::oid typnamespace, 10::oid typowner, typlen,
-    CASE typcategory WHEN 'E' THEN 'e' WHEN 'P' THEN 'p' ELSE 'b' END::"char" typtype, typcategory, true typisdefined,
-    ','::"char" typdelim, 0::oid typrelid, typelem, typarray, CASE left(typname, 1) WHEN '_' THEN 750 ELSE 0 END::regproc typinput,
+    CASE typcategory WHEN 'E' THEN 'e' WHEN 'C' THEN 'c' WHEN 'P' THEN 'p' ELSE 'b' END::"char" typtype, typcategory, true typisdefined,
+    ','::"char" typdelim, CASE typcategory WHEN 'C' THEN oid ELSE 0::oid END typrelid, typelem, typarray, CASE left(typname, 1) WHEN '_' THEN 750 ELSE 0 END::regproc typinput,
     false typnotnull, 0::oid typbasetype, -1 typtypmod, 0 typndims, 0::oid typcollation, NULL::text typdefault, NULL::text[] typacl,
     CASE typlen WHEN -1 THEN 'x' ELSE 'p' END::"char" typstorage
   FROM muro_catalog.types;
