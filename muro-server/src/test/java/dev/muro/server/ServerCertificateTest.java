@@ -16,6 +16,7 @@ import dev.muro.server.tls.CertificateMonitor;
 import dev.muro.server.tls.ServerCredentials;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -97,7 +98,10 @@ class ServerCertificateTest {
             Proxy.newProxyInstance(
                 getClass().getClassLoader(),
                 new Class<?>[] {Engine.class},
-                (_, _, _) -> {
+                (proxy, method, _) -> {
+                  if (method.getName().equals("getAuditLog")) {
+                    return InvocationHandler.invokeDefault(proxy, method);
+                  }
                   throw new MuroException(SqlState.CANNOT_CONNECT_NOW, REFUSAL);
                 });
     return PgServer.start(

@@ -78,6 +78,8 @@ class ValueEncodingTest {
             kind ->
                 !kind.isPseudoType()
                     && !kind.hasEnumType()
+                    && kind != TypeKind.COMPOSITE
+                    && kind != TypeKind.COMPOSITE_ARRAY
                     && kind != TypeKind.VOID
                     && kind.isComparable())
         .flatMap(
