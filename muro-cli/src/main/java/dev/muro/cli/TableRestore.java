@@ -13,6 +13,7 @@ import dev.muro.storage.Store;
 import dev.muro.storage.rocks.RocksStore;
 import dev.muro.table.read.TableCursor;
 import dev.muro.types.Identifiers;
+import dev.muro.types.StoredNames;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -61,7 +62,7 @@ record TableRestore(
             connection
                 .unwrap(PGConnection.class)
                 .getCopyAPI()
-                .copyIn("COPY " + Identifiers.quoteIfNeeded(newName) + " FROM STDIN"));
+                .copyIn("COPY " + StoredNames.quoteName(newName) + " FROM STDIN"));
       }
       connection.commit();
       return state.getTime();
@@ -87,7 +88,7 @@ record TableRestore(
               .collect(Collectors.joining(", ", "PRIMARY KEY (", ")")));
     }
     return "CREATE TABLE "
-        + Identifiers.quoteIfNeeded(newName)
+        + StoredNames.quoteName(newName)
         + " ("
         + String.join(", ", elements)
         + ")";
