@@ -1,5 +1,6 @@
 package dev.muro.cli.cluster;
 
+import java.util.ArrayList;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
@@ -23,5 +24,17 @@ class JvmOptionsTest {
     assertThat(JvmOptions.createSized(4096, overrides))
         .filteredOn(option -> option.startsWith("-Xm") || option.endsWith("GC"))
         .isEqualTo(overrides);
+  }
+
+  @Test
+  void jvmStartsWithTheOptionsOfANode() throws Exception {
+    List<String> command = new ArrayList<>();
+    command.add(ProcessHandle.current().info().command().orElseThrow());
+    command.addAll(JvmOptions.createSized(4096, List.of("-Xmx64m", "-version")));
+
+    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+
+    List<String> output = process.inputReader().lines().toList();
+    assertThat(process.waitFor()).as("exit code after %s", output).isZero();
   }
 }
