@@ -13,12 +13,16 @@ final class RealTimeBudget {
   /** The rest of the CPUs' time is for the collector, the compilers and the store. */
   private static final double MAX_TOTAL_SHARE = 0.88;
 
+  /** The loops need their cores most while they drain a backlog, so only a lasting one counts. */
+  static final int TOLERATED_INTERVAL_COUNT = 10;
+
   /** The priority returns after this many intervals within both limits. */
   static final int HOLD_INTERVAL_COUNT = 3;
 
   private final long intervalNanos;
   private final int cpuCount;
   private Map<Long, Long> previousCpuNanos = Map.of();
+  private int exceededCount;
   private int remainingHoldCount;
 
   RealTimeBudget(long intervalNanos, int cpuCount) {
@@ -40,7 +44,11 @@ final class RealTimeBudget {
     boolean isExceeded =
         maxNanos >= MAX_THREAD_SHARE * intervalNanos
             || totalNanos >= MAX_TOTAL_SHARE * cpuCount * intervalNanos;
-    remainingHoldCount = isExceeded ? HOLD_INTERVAL_COUNT : Math.max(0, remainingHoldCount - 1);
+    exceededCount = isExceeded ? Math.min(exceededCount, TOLERATED_INTERVAL_COUNT) + 1 : 0;
+    remainingHoldCount =
+        exceededCount > TOLERATED_INTERVAL_COUNT
+            ? HOLD_INTERVAL_COUNT
+            : Math.max(0, remainingHoldCount - 1);
     return remainingHoldCount == 0;
   }
 }
