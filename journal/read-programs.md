@@ -33,3 +33,8 @@ and a busy host. The allocated bytes are from one other run of each build.
 
 That misses the floor. Of the loop's samples, system calls are about 47%, the program 30%, of which half is the cache and the store, and the rest of the session 23%.
 No allocation site has over 8% of the bytes; the largest are the copies of rows out of the cache.
+
+## In a transaction block
+
+Queries before a block's first write also run as programs, on the transaction, which records their reads. The gain is not measured. Their latency is still
+[the snapshot's round](block-snapshots.md).

@@ -95,8 +95,8 @@ public final class JvmOptions {
   /** Prints the options of {@code muro node}, which has the machine to itself, for bin/muro. */
   public static void main(String[] overrides) {
     // The JVM would otherwise count the CPUs of whichever thread asks.
-    createForCores(Runtime.getRuntime().availableProcessors())
-        .forEach(option -> System.out.print(option + ' '));
+    System.out.print(
+        "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors() + ' ');
     System.out.println(String.join(" ", createSized(getMachineMib(), List.of(overrides))));
   }
 
@@ -118,7 +118,9 @@ public final class JvmOptions {
         isSmall
             ? SMALL_NODE_MIB
             : Math.clamp(getMachineMib() * 3 / 4 / nodeCount, SMALL_NODE_MIB, maxMib);
-    List<String> options = createForCores(coreCount);
+    List<String> options = new ArrayList<>();
+    // Sizes the collector's, the compiler's and the virtual threads' pools.
+    options.add("-XX:ActiveProcessorCount=" + coreCount);
     options.add("-D" + SHARED_CORES_PROPERTY + "=" + !isPinned);
     options.add(
         "-D"
@@ -185,22 +187,6 @@ public final class JvmOptions {
             "-Xmx768m",
             "-XX:MaxTenuringThreshold=1",
             "-XX:MaxDirectMemorySize=1g"));
-    return options;
-  }
-
-  /** Sizes the collector's, the compiler's and the virtual threads' pools. */
-  private static List<String> createForCores(int coreCount) {
-    List<String> options = new ArrayList<>(List.of("-XX:ActiveProcessorCount=" + coreCount));
-    if (coreCount > 1 && coreCount <= SMALL_MACHINE_MAX_CORES) {
-      // ZGC's single worker would get only the time that one loop leaves on its core, and long
-      // cycles start early. See journal/real-time-loops.md.
-      options.addAll(
-          List.of(
-              "-XX:+UnlockDiagnosticVMOptions",
-              "-XX:-UseDynamicNumberOfGCThreads",
-              "-XX:ZYoungGCThreads=2",
-              "-XX:ZOldGCThreads=1"));
-    }
     return options;
   }
 
