@@ -54,3 +54,13 @@ SELECT run('TABLE made')
 RESET ROLE
 SELECT run('DROP TABLE made')
 DROP TABLE books, lines; DROP TYPE state; DROP FUNCTION run, count_rows; DROP ROLE clerk
+# A default is converted from its literal, and an inverted index follows its column's type.
+CREATE TABLE rates (rate numeric(6,2) DEFAULT 1.255, days int DEFAULT 2.6, share real DEFAULT 0.1, fee numeric(6,2) DEFAULT 0,
+  since timestamp(0) DEFAULT '2020-01-01 00:00:00.6', tags int[] DEFAULT '{1,2}'); CREATE INDEX ON rates USING gin (tags)
+INSERT INTO rates DEFAULT VALUES RETURNING *
+ALTER TABLE rates ALTER rate TYPE numeric(9,1), ALTER days TYPE numeric, ALTER share TYPE float8, ALTER fee TYPE numeric, ALTER since TYPE timestamp
+ALTER TABLE rates ALTER rate TYPE numeric(9,4), ALTER tags TYPE numeric[]
+ALTER TABLE rates ALTER tags TYPE text
+INSERT INTO rates DEFAULT VALUES RETURNING *
+SELECT * FROM rates WHERE tags @> '{2.0}' ORDER BY rate
+DROP TABLE rates

@@ -23,6 +23,7 @@ import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.IndexTerms;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -73,7 +74,7 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
               old.notNull(),
               defaultValue == null
                   ? null
-                  : context.getBuilder().coerceForAssignment(defaultValue, type, old.name()),
+                  : definitions.coerceDefault(defaultValue, type, old.name()),
               false));
       context
           .getNames()
@@ -171,6 +172,9 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
           column ->
               new Expression.ColumnReference(column.index(), columns.get(column.index()).type()));
     }
+    if (table.indexes().stream().anyMatch(index -> index.isInverted() && index.expressions().contains(old))) {
+      return IndexTerms.buildTerms(Expressions.getChildren(old).stream().map(key -> rebindInvertedKey(key, columns)).toList());
+    }
     Expression value =
         bindOverRow(
             SqlParser.parseExpression(
@@ -186,6 +190,16 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
     return old.type().equals(SqlType.BOOLEAN)
         ? context.getBuilder().coerceToBoolean(value, "CHECK")
         : value;
+  }
+
+  private Expression rebindInvertedKey(Expression old, List<ColumnDescriptor> columns) {
+    Expression key = rebindExpression(old, columns);
+    TypeKind oldKind = old.type().kind();
+    TypeKind newKind = key.type().kind();
+    if (!oldKind.hasSameRepresentation(newKind) && !(oldKind.isArray() && newKind.isArray())) {
+      throw new MuroException(SqlState.UNDEFINED_OBJECT, "an inverted index of table " + table.name() + " has no operator class for type " + key.type());
+    }
+    return key;
   }
 
   private Expression bindOverRow(Expr expr, List<ColumnDescriptor> columns) {
