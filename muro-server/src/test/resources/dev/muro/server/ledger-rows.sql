@@ -20,3 +20,20 @@ DO $$ DECLARE r record; b books; c books%ROWTYPE; BEGIN RAISE NOTICE '% %', b, b
   b := NULL; RAISE NOTICE '%', b; END $$
 TABLE books
 DROP TABLE books, lines
+# Tables of one name in several schemas: a column reference's schema selects among them.
+CREATE SCHEMA archive; CREATE TABLE entries (id int PRIMARY KEY, amount int); CREATE TABLE archive.entries (id int PRIMARY KEY, amount int)
+INSERT INTO entries VALUES (1, 10), (2, 20), (3, 30); INSERT INTO archive.entries VALUES (1, 11)
+CREATE VIEW archived AS SELECT id FROM entries WHERE EXISTS (SELECT FROM archive.entries WHERE archive.entries.id = public.entries.id)
+TABLE archived
+SELECT id, (SELECT count(*) FROM archive.entries AS entries WHERE entries.id = public.entries.id) FROM entries ORDER BY public.entries.id
+UPDATE entries SET amount = (SELECT entries.amount FROM archive.entries WHERE entries.id = public.entries.id) WHERE id < 3
+DELETE FROM public.entries WHERE EXISTS (SELECT FROM archive.entries WHERE archive.entries.id = public.entries.id) RETURNING public.entries.amount
+INSERT INTO entries VALUES (3, 1) ON CONFLICT (id) DO UPDATE SET amount = public.entries.amount + excluded.amount
+SELECT public.entries.id, sum(public.entries.amount) FROM entries GROUP BY public.entries.id ORDER BY 1
+SELECT archive.entries.id FROM entries
+SELECT 1 FROM entries, public.entries
+SELECT pg_catalog.pg_class.relname FROM pg_class WHERE relname = 'archived'
+CREATE FUNCTION name_table() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE NOTICE '% % %', TG_TABLE_SCHEMA, TG_TABLE_NAME, TG_RELNAME; RETURN NULL; END $$;
+  CREATE TRIGGER name_table AFTER INSERT ON archive.entries FOR EACH ROW EXECUTE FUNCTION name_table()
+INSERT INTO archive.entries VALUES (2, 0)
+DROP VIEW archived; DROP TABLE entries, archive.entries; DROP FUNCTION name_table; DROP SCHEMA archive

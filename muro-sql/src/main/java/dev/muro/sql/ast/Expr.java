@@ -38,7 +38,11 @@ public sealed interface Expr {
   record Parameter(int number) implements Expr {}
 
   /** A column reference. */
-  record Column(@Nullable String table, String name) implements Expr {}
+  record Column(@Nullable String schema, @Nullable String table, String name) implements Expr {
+    public Column(@Nullable String table, String name) {
+      this(null, table, name);
+    }
+  }
 
   /** A prefix or infix operator such as {@code -} or {@code ||}. LIKE is {@code ~~}. */
   record Operator(String symbol, List<Expr> operands) implements Expr {}

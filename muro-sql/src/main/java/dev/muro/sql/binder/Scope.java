@@ -2,7 +2,10 @@ package dev.muro.sql.binder;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.sql.SqlErrors;
+import dev.muro.sql.ast.Expr;
 import dev.muro.sql.binder.query.CommonTable;
+import dev.muro.types.SearchPath;
 import dev.muro.types.expr.Expression;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -15,7 +18,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param parent the enclosing level
  * @param columns the columns for unqualified names and {@code *}; USING merges its columns here
- * @param tables the columns of each table alias
+ * @param tables the columns of each table alias, and of each name from {@link #addQualifiedName}
  */
 public record Scope(
     @Nullable Scope parent,
@@ -24,6 +27,9 @@ public record Scope(
     Map<String, Supplier<CommonTable>> commonTables) {
   public static final Scope EMPTY = new Scope(null, List.of(), Map.of(), Map.of());
 
+  /** No identifier contains it. */
+  private static final char KEY_SEPARATOR = '\0';
+
   public Scope createChild(List<NamedValue> childColumns) {
     return new Scope(this, childColumns, Map.of(), Map.of());
   }
@@ -31,6 +37,23 @@ public record Scope(
   /** Returns a child level with one table. */
   public Scope createChild(String alias, List<NamedValue> tableColumns) {
     return new Scope(this, tableColumns, Map.of(alias, tableColumns), Map.of());
+  }
+
+  /** Returns this level with its table {@code name} also visible as {@code schema.name}. */
+  public Scope addQualifiedName(String schema, String name) {
+    Map<String, List<NamedValue>> extended = new LinkedHashMap<>(tables);
+    extended.put(formatQualifiedKey(schema, name), getTableColumns(name));
+    return new Scope(parent, columns, extended, commonTables);
+  }
+
+  private static String formatQualifiedKey(String schema, String name) {
+    return (SearchPath.isTemporarySchema(schema) ? SearchPath.TEMPORARY_SCHEMA : schema)
+        + KEY_SEPARATOR
+        + name;
+  }
+
+  private List<String> listQualifiedKeys(String name) {
+    return tables.keySet().stream().filter(key -> key.endsWith(KEY_SEPARATOR + name)).toList();
   }
 
   public Scope addCommonTable(String name, CommonTable table) {
@@ -53,6 +76,12 @@ public record Scope(
     right.tables.forEach(
         (alias, tableColumns) -> {
           if (mergedTables.put(alias, tableColumns) != null) {
+            List<String> leftKeys = listQualifiedKeys(alias);
+            List<String> rightKeys = right.listQualifiedKeys(alias);
+            if (!leftKeys.containsAll(rightKeys) && !rightKeys.containsAll(leftKeys)) {
+              throw SqlErrors.createUnsupported(
+                  "joining two tables named " + alias + " without an alias");
+            }
             throw new MuroException(
                 SqlState.DUPLICATE_ALIAS, "table name \"" + alias + "\" specified more than once");
           }
@@ -74,7 +103,11 @@ public record Scope(
         return tableColumns;
       }
     }
-    throw new MuroException(
+    throw createMissingTableError(alias);
+  }
+
+  private static MuroException createMissingTableError(String alias) {
+    return new MuroException(
         SqlState.UNDEFINED_TABLE, "missing FROM-clause entry for table \"" + alias + "\"");
   }
 
@@ -97,9 +130,29 @@ public record Scope(
     return tableColumns.size() == 1 && tableColumns.getFirst().name().equals("value");
   }
 
-  public Expression resolveColumn(@Nullable String table, String name) {
+  /** Only the users' relations have qualified names. Any other table matches by its name alone. */
+  private List<NamedValue> getQualifiedTableColumns(String schema, String table) {
+    String key = formatQualifiedKey(schema, table);
+    if (hasTable(key)) {
+      return getTableColumns(key);
+    }
+    for (Scope level = this; level != null; level = level.parent) {
+      if (!level.listQualifiedKeys(table).isEmpty()) {
+        throw createMissingTableError(table);
+      }
+    }
+    return getTableColumns(table);
+  }
+
+  public Expression resolveColumn(Expr.Column reference) {
+    String schema = reference.schema();
+    String table = reference.table();
+    String name = reference.name();
     if (table != null) {
-      NamedValue column = findColumn(getTableColumns(table), name);
+      NamedValue column =
+          findColumn(
+              schema == null ? getTableColumns(table) : getQualifiedTableColumns(schema, table),
+              name);
       if (column == null) {
         throw new MuroException(
             SqlState.UNDEFINED_COLUMN, "column " + table + "." + name + " does not exist");

@@ -37,6 +37,6 @@ public final class UnsupportedColumns {
     if (existsInPostgres && !scope.hasColumn(column.table(), column.name())) {
       throw SqlErrors.createUnsupported("the system column " + column.name());
     }
-    return scope.resolveColumn(column.table(), column.name());
+    return scope.resolveColumn(column);
   }
 }

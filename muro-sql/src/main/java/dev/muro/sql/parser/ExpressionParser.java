@@ -414,8 +414,11 @@ final class ExpressionParser {
       return new Expr.WholeRow(first);
     }
     String second = tokens.parseLabel();
+    if (tokens.isAt(".") && tokens.peek(1).is("*")) {
+      throw SqlErrors.createUnsupported("a schema before " + second + ".*");
+    }
     return tokens.accept(".")
-        ? new Expr.Column(second, tokens.parseLabel())
+        ? new Expr.Column(first, second, tokens.parseLabel())
         : new Expr.Column(first, second);
   }
 

@@ -515,9 +515,14 @@ public final class SchemaBinder {
     if (!(coerced instanceof Expression.Constant folded)) {
       return coerced;
     }
-    Expression typed = value.type().equals(SqlType.UNKNOWN) ? context.getBuilder().coerceForAssignment(value, type.withoutModifiers(), columnName) : value;
-    return typed instanceof Expression.Constant literal && !literal.encodedValue().equals(folded.encodedValue())
-        ? new Expression.Cast(literal, type, false) : folded;
+    Expression typed =
+        value.type().equals(SqlType.UNKNOWN)
+            ? context.getBuilder().coerceForAssignment(value, type.withoutModifiers(), columnName)
+            : value;
+    return typed instanceof Expression.Constant literal
+            && !literal.encodedValue().equals(folded.encodedValue())
+        ? new Expression.Cast(literal, type, false)
+        : folded;
   }
 
   /** Binds {@code expr} over a row of {@code table}, which has {@code columns}. */

@@ -172,8 +172,12 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
           column ->
               new Expression.ColumnReference(column.index(), columns.get(column.index()).type()));
     }
-    if (table.indexes().stream().anyMatch(index -> index.isInverted() && index.expressions().contains(old))) {
-      return IndexTerms.buildTerms(Expressions.getChildren(old).stream().map(key -> rebindInvertedKey(key, columns)).toList());
+    if (table.indexes().stream()
+        .anyMatch(index -> index.isInverted() && index.expressions().contains(old))) {
+      return IndexTerms.buildTerms(
+          Expressions.getChildren(old).stream()
+              .map(key -> rebindInvertedKey(key, columns))
+              .toList());
     }
     Expression value =
         bindOverRow(
@@ -197,7 +201,12 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
     TypeKind oldKind = old.type().kind();
     TypeKind newKind = key.type().kind();
     if (!oldKind.hasSameRepresentation(newKind) && !(oldKind.isArray() && newKind.isArray())) {
-      throw new MuroException(SqlState.UNDEFINED_OBJECT, "an inverted index of table " + table.name() + " has no operator class for type " + key.type());
+      throw new MuroException(
+          SqlState.UNDEFINED_OBJECT,
+          "an inverted index of table "
+              + table.name()
+              + " has no operator class for type "
+              + key.type());
     }
     return key;
   }

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder.query;
 
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Privilege;
@@ -168,6 +169,7 @@ public final class FromBinder {
       return requireSelectOnUse(
           createSource(rows, alias, userView.columnNames()),
           alias,
+          item.alias() == null,
           userView.name(),
           IntStream.range(0, userView.columnNames().size()).boxed().toList());
     }
@@ -175,8 +177,8 @@ public final class FromBinder {
     context.recordFromItem(item, alias, table);
     Source source =
         lock == null
-            ? bindTable(table, alias, false)
-            : bindTable(table, alias, lock.exclusive(), lock.waitPolicy());
+            ? bindTable(table, alias, item.alias() == null, false, LockWaitPolicy.WAIT)
+            : bindTable(table, alias, item.alias() == null, lock.exclusive(), lock.waitPolicy());
     if (lock != null && lock.waitPolicy() == LockWaitPolicy.SKIP_LOCKED) {
       context
           .getLockedRows()
@@ -196,17 +198,18 @@ public final class FromBinder {
   /** Returns a scan of {@code table}, whose scope omits the hidden columns and the storage key. */
   public Source bindTable(
       TableDescriptor table, FromItem.@Nullable Alias tableAlias, boolean forUpdate) {
-    return bindTable(table, tableAlias, forUpdate, LockWaitPolicy.WAIT);
+    FromItem.Alias alias = getAlias(tableAlias, context.getNames().removeSchema(table.name()));
+    return bindTable(table, alias, tableAlias == null, forUpdate, LockWaitPolicy.WAIT);
   }
 
   private Source bindTable(
       TableDescriptor table,
-      FromItem.@Nullable Alias tableAlias,
+      FromItem.Alias alias,
+      boolean isOwnName,
       boolean forUpdate,
       LockWaitPolicy waitPolicy) {
     context.getNamedRelations().add(table.name());
     context.getUnsupportedColumns().recordTable();
-    FromItem.Alias alias = getAlias(tableAlias, context.getNames().removeSchema(table.name()));
     Relation scan =
         context.createRelation(new LogicalPlan.Scan(table, alias.name(), forUpdate, waitPolicy));
     context.getColumnSources().addRelation(table.name(), scan.columns());
@@ -227,13 +230,23 @@ public final class FromBinder {
     return requireSelectOnUse(
         new Source(scan, createScope(alias, names, columns, primaryKey)),
         alias,
+        isOwnName,
         table.name(),
         columnIndexes);
   }
 
-  /** Returns {@code source} with a scope in which naming a column requires SELECT on it. */
+  /**
+   * Returns {@code source} with a scope in which naming a column requires SELECT on it.
+   *
+   * @param isOwnName whether {@code alias} is the name of the relation, which its schema can
+   *     precede
+   */
   private Source requireSelectOnUse(
-      Source source, FromItem.Alias alias, String relationName, List<Integer> columnIndexes) {
+      Source source,
+      FromItem.Alias alias,
+      boolean isOwnName,
+      String relationName,
+      List<Integer> columnIndexes) {
     NameResolver resolver = context.getNames();
     List<NamedValue> values = new ArrayList<>();
     for (NamedValue column : source.scope().columns()) {
@@ -249,7 +262,13 @@ public final class FromBinder {
               }));
     }
     context.getWholeRows().recordType(values, relationName);
-    return new Source(source.relation(), outer.createChild(alias.name(), List.copyOf(values)));
+    Scope scope = outer.createChild(alias.name(), List.copyOf(values));
+    return new Source(
+        source.relation(),
+        isOwnName
+            ? scope.addQualifiedName(
+                Schemas.getSchema(resolver.getCatalog(), relationName), alias.name())
+            : scope);
   }
 
   private Source bindSubquery(FromItem.Subquery item, Scope scope) {

@@ -129,7 +129,7 @@ public final class SelectBinder {
       if (key instanceof Expr.Column column
           && isInputColumn(key, scope)
           && scope.hasColumn(column.table(), column.name())) {
-        inputKeys.add(scope.resolveColumn(column.table(), column.name()));
+        inputKeys.add(scope.resolveColumn(column));
       } else if (key instanceof Expr.Column column && column.table() == null) {
         names.add(column.name());
       }
