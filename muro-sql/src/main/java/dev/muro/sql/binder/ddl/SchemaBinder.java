@@ -506,23 +506,7 @@ public final class SchemaBinder {
     if (!BindContext.collectColumns(List.of(value)).isEmpty()) {
       throw SqlErrors.createUnsupported("column reference in a DEFAULT expression");
     }
-    return coerceDefault(value, type, columnName);
-  }
-
-  /** Does not fold a cast that changes a literal, since ALTER COLUMN TYPE converts the literal. */
-  Expression coerceDefault(Expression value, SqlType type, String columnName) {
-    Expression coerced = context.getBuilder().coerceForAssignment(value, type, columnName);
-    if (!(coerced instanceof Expression.Constant folded)) {
-      return coerced;
-    }
-    Expression typed =
-        value.type().equals(SqlType.UNKNOWN)
-            ? context.getBuilder().coerceForAssignment(value, type.withoutModifiers(), columnName)
-            : value;
-    return typed instanceof Expression.Constant literal
-            && !literal.encodedValue().equals(folded.encodedValue())
-        ? new Expression.Cast(literal, type, false)
-        : folded;
+    return TypeChangeBinder.coerceDefault(context, value, type, columnName);
   }
 
   /** Binds {@code expr} over a row of {@code table}, which has {@code columns}. */

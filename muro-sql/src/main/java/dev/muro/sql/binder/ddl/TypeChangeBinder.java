@@ -72,9 +72,7 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
               old.name(),
               type,
               old.notNull(),
-              defaultValue == null
-                  ? null
-                  : definitions.coerceDefault(defaultValue, type, old.name()),
+              defaultValue == null ? null : coerceDefault(context, defaultValue, type, old.name()),
               false));
       context
           .getNames()
@@ -115,6 +113,23 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
     return new BoundStatement.AlterTypes(
         new TypeChange(table.name(), List.copyOf(columns), conversions, expressions),
         sequenceEdits);
+  }
+
+  /** Does not fold a cast that changes a literal, since ALTER COLUMN TYPE converts the literal. */
+  static Expression coerceDefault(
+      BindContext context, Expression value, SqlType type, String columnName) {
+    Expression coerced = context.getBuilder().coerceForAssignment(value, type, columnName);
+    if (!(coerced instanceof Expression.Constant folded)) {
+      return coerced;
+    }
+    Expression typed =
+        value.type().equals(SqlType.UNKNOWN)
+            ? context.getBuilder().coerceForAssignment(value, type.withoutModifiers(), columnName)
+            : value;
+    return typed instanceof Expression.Constant literal
+            && !literal.encodedValue().equals(folded.encodedValue())
+        ? new Expression.Cast(literal, type, false)
+        : folded;
   }
 
   private void checkNoDependents(int index) {
