@@ -12,6 +12,8 @@ eight workers with 20 ms jobs did 29 jobs/s.
 
 No wall clock is compared. The holder counts 8 s from the start of its last renewal; the system group's leader deletes a lease record
 that it has seen unchanged for 9.9 s. A paused holder cannot notice in time, so its commits also require that record's presence.
+A review found that an online `ALTER TABLE` or `CREATE INDEX` still succeeded without the record, since it commits in transactions of its own. The one that starts
+its job now requires the record too (`AdvisoryLockFenceTest`).
 
 Replay was the difficult part. Releasing at once is wrong: the replay would continue with a lock that another session has held meanwhile.
 Keeping an attempt's locks for its replay is wrong too, since the same deadlock would recur. So locks that precede the checkpoint are released when

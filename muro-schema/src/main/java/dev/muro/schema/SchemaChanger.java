@@ -133,7 +133,8 @@ public final class SchemaChanger {
             statement::get,
             context.getEvaluationContext(),
             commandTag,
-            false);
+            false,
+            context.listFenceKeys());
     notices.forEach(notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()));
     // The job has started, so a cancellation must undo it. Without the catalog's lock, that gives
     // 40003.

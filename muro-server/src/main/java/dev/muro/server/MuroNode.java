@@ -51,6 +51,7 @@ import dev.muro.server.status.StatusOperations;
 import dev.muro.server.tls.CertificateMonitor;
 import dev.muro.server.tls.ServerCredentials;
 import dev.muro.storage.rocks.RocksStore;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.StagingLimits;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -114,6 +115,7 @@ public final class MuroNode implements AutoCloseable {
 
   private @Nullable GroupAdmin admin;
   private @Nullable Executor nodeLoop;
+  private @Nullable KvClient client;
 
   private @Nullable CatalogCache catalogCache;
   private boolean stopsCleanly = true;
@@ -226,6 +228,10 @@ public final class MuroNode implements AutoCloseable {
 
   NodeIdentity getIdentity() {
     return Objects.requireNonNull(baseServices).identity();
+  }
+
+  KvClient getClient() {
+    return Objects.requireNonNull(client);
   }
 
   Catalog getCatalog() {
@@ -350,6 +356,7 @@ public final class MuroNode implements AutoCloseable {
     admin = data.replicas().getAdmin();
     catalogCache = catalog;
     nodeLoop = loop;
+    client = data.client();
     base.recovery().attachReplicas(data.replicas(), loop);
     gate.closePorts();
     SqlServices sql = startSqlServices(environment, topology, transport, data, columns);

@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
@@ -114,9 +115,9 @@ final class CopyExecutor {
     return rows -> writer.insertCheckedRows(table, rows);
   }
 
-  /** Returns the error 23505 for {@code failure}, or null if no COPY has deferred its checks. */
+  /** Returns the error 23505 for {@code failure}, or null if no COPY has deferred that check. */
   @Nullable MuroException findUniqueViolation(ConditionFailedException failure) {
-    return deferringWriter == null ? null : deferringWriter.createUniqueViolation(failure.getKey());
+    return deferringWriter == null || SystemKeys.ADVISORY_LEASES.contains(failure.getKey()) ? null : deferringWriter.createUniqueViolation(failure.getKey());
   }
 
   void releaseMemory() {

@@ -1,5 +1,7 @@
 package dev.muro.pgwire.engine;
 
+import java.util.Set;
+import dev.muro.common.Bytes;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
@@ -34,5 +36,10 @@ public interface StatementContext {
   /** Returns the session's {@code lock_timeout}, or zero for none. */
   default Duration getLockTimeout() {
     return Duration.ZERO;
+  }
+
+  /** Returns {@link AdvisoryLockHolder#listFenceKeys}, for a statement that commits on its own. */
+  default Set<Bytes> listFenceKeys() {
+    return Set.of();
   }
 }

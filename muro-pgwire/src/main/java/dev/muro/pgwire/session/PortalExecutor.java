@@ -1,5 +1,7 @@
 package dev.muro.pgwire.session;
 
+import java.util.Set;
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.copy.CopyFormatter;
@@ -507,6 +509,11 @@ final class PortalExecutor {
     @Override
     public Duration getTimeout() {
       return Duration.ofMillis(transactions.getState().settings().getStatementTimeoutMillis());
+    }
+
+    @Override
+    public Set<Bytes> listFenceKeys() {
+      return objects.getLocks().listFenceKeys();
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
@@ -130,11 +131,9 @@ final class SessionLocks {
     releaseUnusedLocks();
   }
 
-  /** Makes the commit of {@code transaction} fail if another session may have taken a lock. */
-  void fenceCommit(EngineTransaction transaction) {
-    if (!acquiredLocks.isEmpty()) {
-      transaction.requireFenceKeys(getHolder().listFenceKeys());
-    }
+  /** Returns the keys that a commit requires, so that it fails if a lock may have passed on. */
+  Set<Bytes> listFenceKeys() {
+    return acquiredLocks.isEmpty() ? Set.of() : getHolder().listFenceKeys();
   }
 
   void releaseAllLocks() {

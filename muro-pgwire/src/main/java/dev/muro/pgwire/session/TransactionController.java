@@ -403,7 +403,7 @@ final class TransactionController {
     if (transaction != null) {
       // A trigger can take an advisory lock or send notices, as a statement can.
       transaction.runDeferredTriggers();
-      objects.getLocks().fenceCommit(transaction);
+      transaction.requireFenceKeys(objects.getLocks().listFenceKeys());
     }
     if (options != null && !options.readOnly()) {
       // The batch may have waited in the socket for longer than its client did.

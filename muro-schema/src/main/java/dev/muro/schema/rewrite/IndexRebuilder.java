@@ -67,7 +67,8 @@ public final class IndexRebuilder {
           () -> null,
           EvaluationContext.EMPTY,
           formatReason(indexes),
-          /* isAutomatic= */ false);
+          /* isAutomatic= */ false,
+          Set.of());
     } catch (RewriteInProgressException | GroupUnavailableException e) {
       LOG.info("the {} starts later: {}", formatReason(indexes), e.getMessage());
     }

@@ -1,5 +1,6 @@
 package dev.muro.schema.rewrite;
 
+import java.util.Set;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
@@ -115,7 +116,7 @@ public final class RewriteService implements LayoutRewriter {
                     () -> null,
                     EvaluationContext.EMPTY,
                     reason,
-                    true)
+                    true, Set.of())
                 .orElseThrow(
                     () ->
                         new MuroException(
@@ -162,10 +163,11 @@ public final class RewriteService implements LayoutRewriter {
    * Commits {@code change}. If that begins a rewrite, starts its job and returns the identifier.
    */
   private Optional<Long> commitNewRewrite(
-      UnaryOperator<StoredCatalog> change, EvaluationContext evaluation) {
+      UnaryOperator<StoredCatalog> change, EvaluationContext evaluation, Set<Bytes> fenceKeys) {
     AtomicReference<@Nullable JobRecord> inserted = new AtomicReference<>();
     store.changeCatalogAndKeys(
         (stored, transaction) -> {
+          fenceKeys.forEach(transaction::requirePresent);
           StoredCatalog result = change.apply(stored);
           long version = result.catalog().version();
           RewriteJob begun =
@@ -186,7 +188,7 @@ public final class RewriteService implements LayoutRewriter {
       var _ =
           commitNewRewrite(
               stored -> PostponedRewrites.restartJob(stored, job, context.environment().nodeId()),
-              EvaluationContext.EMPTY);
+              EvaluationContext.EMPTY, Set.of());
     } catch (RewriteInProgressException e) {
       LOG.debug("rewrite {} stays postponed: {}", job.id(), e.getMessage());
     }
@@ -264,6 +266,7 @@ public final class RewriteService implements LayoutRewriter {
    *
    * @param statement gives the client's statement as the last call of {@code change} has bound it,
    *     or null
+   * @param fenceKeys must exist when the job starts
    * @return its identifier, or empty if no table changes
    */
   public Optional<Long> startJob(
@@ -271,7 +274,7 @@ public final class RewriteService implements LayoutRewriter {
       Supplier<@Nullable SchemaChange> statement,
       EvaluationContext evaluation,
       String reason,
-      boolean isAutomatic) {
+      boolean isAutomatic, Set<Bytes> fenceKeys) {
     return commitNewRewrite(
         stored -> {
           RewriteTarget target = change.apply(stored);
@@ -297,7 +300,7 @@ public final class RewriteService implements LayoutRewriter {
           store.checkWritable(Rewrites.listUsedSpans(result.catalog(), id));
           return result;
         },
-        evaluation);
+        evaluation, fenceKeys);
   }
 
   /**
