@@ -222,7 +222,7 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   /** Executes a read-only statement on a fresh snapshot of its own, which the cursor closes. */
-  public ResultCursor executeAlone(
+  public ResultCursor executeOnOwnSnapshot(
       StatementPlan plan, EvaluationContext evaluation, Runnable cancellationCheck) {
     long schemaVersion = plan.getCatalog().version();
     if (!plan.needsFixedSnapshot() && !plan.isDistributed() && !plan.getReadSpans().isEmpty()) {

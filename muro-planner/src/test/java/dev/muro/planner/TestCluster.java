@@ -266,7 +266,7 @@ final class TestCluster implements AutoCloseable {
     return plan.needsTransaction()
         ? getGateway()
             .executeInTransaction(plan, store.begin(1, null), false, evaluation, cancellationCheck)
-        : getGateway().executeAlone(plan, evaluation, cancellationCheck);
+        : getGateway().executeOnOwnSnapshot(plan, evaluation, cancellationCheck);
   }
 
   List<String> query(String sql, Object... parameters) {

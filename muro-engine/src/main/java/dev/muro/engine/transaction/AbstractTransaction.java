@@ -132,14 +132,14 @@ public abstract sealed class AbstractTransaction
       return null;
     }
     return createResult(
-        statement, services.clock().getMonotonicNanos(), executeAlone(statement, context));
+        statement, services.clock().getMonotonicNanos(), executeOnOwnSnapshot(statement, context));
   }
 
   /** Runs a query that reads no table. */
-  final ResultCursor executeAlone(CompiledStatement statement, StatementContext context) {
+  final ResultCursor executeOnOwnSnapshot(CompiledStatement statement, StatementContext context) {
     return services
         .queries()
-        .executeAlone(
+        .executeOnOwnSnapshot(
             statement.getPlan(false, context.getEvaluationContext()),
             createEvaluation(context),
             context.getCancellation()::throwIfCancelled);

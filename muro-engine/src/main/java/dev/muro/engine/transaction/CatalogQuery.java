@@ -36,6 +36,6 @@ record CatalogQuery(
   }
 
   private ResultCursor openCursor(StatementPlan chosenPlan) {
-    return queries.executeAlone(chosenPlan, evaluation, CancellationScope::checkCancellation);
+    return queries.executeOnOwnSnapshot(chosenPlan, evaluation, CancellationScope::checkCancellation);
   }
 }

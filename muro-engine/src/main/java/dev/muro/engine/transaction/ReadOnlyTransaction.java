@@ -171,7 +171,7 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
               plan, Objects.requireNonNull(snapshot), createEvaluation(context), cancellationCheck);
     }
     ResultCursor cursor =
-        services.queries().executeAlone(plan, createEvaluation(context), cancellationCheck);
+        services.queries().executeOnOwnSnapshot(plan, createEvaluation(context), cancellationCheck);
     if (catalog.isSingleStatement()) {
       catalog.recordTimestamp();
     } else if (snapshot == null) {

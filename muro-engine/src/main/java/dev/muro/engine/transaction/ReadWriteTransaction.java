@@ -222,7 +222,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
         statement,
         () -> {
           catalog.unpinCatalog();
-          return executeAlone(statement, context);
+          return executeOnOwnSnapshot(statement, context);
         });
   }
 

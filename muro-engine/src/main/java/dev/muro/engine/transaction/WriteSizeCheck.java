@@ -124,7 +124,7 @@ record WriteSizeCheck(
     StatementPlan plan =
         queries.plan(
             query, statement.getSchema().catalog(), /* inReadWriteTransaction= */ true, evaluation);
-    try (ResultCursor rows = queries.executeAlone(plan, evaluation, cancellationCheck)) {
+    try (ResultCursor rows = queries.executeOnOwnSnapshot(plan, evaluation, cancellationCheck)) {
       long byteCount = 0;
       for (var row = rows.nextRow(); row != null; row = rows.nextRow()) {
         byteCount += computeMinWriteBytes(row);

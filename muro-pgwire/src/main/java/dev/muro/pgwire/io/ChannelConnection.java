@@ -36,7 +36,7 @@ final class ChannelConnection implements ClientConnection {
   private final ChannelInput input;
   private final KeepAlive keepAlive;
   private final SessionWorkers workers;
-  private final RunTimeDebt debt;
+  private final TimeSliceAccount debt;
   private final SessionLoop loop;
   private final SelectionKey key;
 
@@ -59,7 +59,7 @@ final class ChannelConnection implements ClientConnection {
   /** Set while no thread serves the connection. Whoever takes it queues it. */
   private final AtomicReference<@Nullable Runnable> workerStarter = new AtomicReference<>();
 
-  ChannelConnection(SocketChannel channel, SessionWorkers workers, RunTimeDebt debt)
+  ChannelConnection(SocketChannel channel, SessionWorkers workers, TimeSliceAccount debt)
       throws IOException {
     this.channel = channel;
     this.workers = workers;

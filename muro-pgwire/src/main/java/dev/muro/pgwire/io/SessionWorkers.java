@@ -40,7 +40,7 @@ final class SessionWorkers implements AutoCloseable {
   }
 
   /** Queues {@code task} on the loop, or on the pool if {@code debt} would delay the loop. */
-  void submitTask(RunTimeDebt debt, Runnable task) {
+  void submitTask(TimeSliceAccount debt, Runnable task) {
 
     if (debt.isAboveLimit() || closed) {
       pool.execute(task);
@@ -64,7 +64,7 @@ final class SessionWorkers implements AutoCloseable {
    * Runs {@code job} on a worker, which the calling platform thread carries until it first waits.
    * The job must not throw.
    */
-  void startJob(RunTimeDebt debt, Runnable job) {
+  void startJob(TimeSliceAccount debt, Runnable job) {
     Worker worker = idleWorkers.pollFirst();
     if (worker == null) {
       new Worker(debt, job).startThread();
@@ -90,7 +90,7 @@ final class SessionWorkers implements AutoCloseable {
     /** Null while the worker is idle. */
     private volatile @Nullable Runnable job;
 
-    Worker(RunTimeDebt debt, Runnable firstJob) {
+    Worker(TimeSliceAccount debt, Runnable firstJob) {
       scheduler = new SessionScheduler(SessionWorkers.this, pool, debt);
       job = firstJob;
     }

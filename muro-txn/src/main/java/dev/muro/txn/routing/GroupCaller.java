@@ -130,7 +130,7 @@ public final class GroupCaller {
     return !lacksReachableMajority(group)
         && (outages.getOutageNanos(group) == 0
             || deadline.getState(node.getMonotonicNanos()).ageNanos()
-                >= RetryPolicy.PROMISED_NANOS);
+                >= RetryPolicy.STATEMENT_DEADLINE_NANOS);
   }
 
   /** Sends {@code request} once to the last known leader and ignores the answer. */

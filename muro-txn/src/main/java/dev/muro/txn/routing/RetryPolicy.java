@@ -6,7 +6,7 @@ import dev.muro.txn.protocol.Timeouts;
 /** Decides whether a call that was not served makes another attempt. It has no state or clock. */
 final class RetryPolicy {
   /** 57P03 is due within this time of a statement's start. */
-  static final long PROMISED_NANOS = 5000 * Timeouts.MILLISECOND;
+  static final long STATEMENT_DEADLINE_NANOS = 5000 * Timeouts.MILLISECOND;
 
   /** The shortest timeout of a call. A planned leader change takes less. */
   static final long MIN_TIMEOUT_NANOS = 600 * Timeouts.MILLISECOND;
@@ -87,7 +87,7 @@ final class RetryPolicy {
     if (cluster.majorityUnreachable()
         && (call.stalledNanos()
                 >= (cluster.justRefused() ? REPEATED_REFUSAL_NANOS : MIN_TIMEOUT_NANOS)
-            || (isDue && statement.ageNanos() < PROMISED_NANOS))) {
+            || (isDue && statement.ageNanos() < STATEMENT_DEADLINE_NANOS))) {
       return Decision.MAJORITY_UNREACHABLE;
     }
     // A refusal that earlier stalls bring forward gains nothing if it arrives late. That risk is
@@ -95,16 +95,16 @@ final class RetryPolicy {
     boolean isInOutage =
         call.followsRefusal()
             || Math.max(call.stalledNanos(), cluster.groupOutageNanos()) >= FAILOVER_NANOS;
-    if (statement.ageNanos() >= (isInOutage ? PROMISED_NANOS : DELIVERY_DEADLINE_NANOS)
+    if (statement.ageNanos() >= (isInOutage ? STATEMENT_DEADLINE_NANOS : DELIVERY_DEADLINE_NANOS)
         && (statement.stalledNanos() > call.stalledNanos()
-            || statement.ageNanos() - call.stalledNanos() >= PROMISED_NANOS)
+            || statement.ageNanos() - call.stalledNanos() >= STATEMENT_DEADLINE_NANOS)
         && call.stalledNanos() < Timeouts.UNAVAILABLE_NANOS
         && !cluster.majorityUnreachable()) {
       return Decision.RETRY;
     }
     // The rest of the promised time is for the statement's fallbacks and replays.
     if (call.followsRefusal()
-        && statement.ageNanos() < PROMISED_NANOS
+        && statement.ageNanos() < STATEMENT_DEADLINE_NANOS
         && statement.stalledNanos() >= Timeouts.UNAVAILABLE_NANOS
         && cluster.groupOutageNanos() >= FAILOVER_NANOS) {
       return Decision.CALL_TIMED_OUT;
@@ -119,7 +119,7 @@ final class RetryPolicy {
     long stalledNanos = Math.max(statement.stalledNanos(), outageNanos);
     long failingNanos =
         Math.max(outageNanos, isDegraded ? call.stalledNanos() : call.leaderlessNanos());
-    boolean stalledInTime = statement.ageNanos() - stalledNanos <= PROMISED_NANOS - FAILOVER_NANOS;
+    boolean stalledInTime = statement.ageNanos() - stalledNanos <= STATEMENT_DEADLINE_NANOS - FAILOVER_NANOS;
     // After a stall that has ended, a planned leader change is no outage.
     boolean mayBePlanned =
         call.leaderlessNanos() >= call.stalledNanos()
@@ -136,7 +136,7 @@ final class RetryPolicy {
   static boolean isSharedWaitOverdue(
       StatementAge statement, boolean majorityUnreachable, long groupOutageNanos) {
     return statement.ageNanos() >= DEADLINE_NANOS
-        && statement.ageNanos() < PROMISED_NANOS
+        && statement.ageNanos() < STATEMENT_DEADLINE_NANOS
         && (majorityUnreachable
             || groupOutageNanos
                 >= (statement.stalledNanos() >= FAILOVER_NANOS
@@ -164,7 +164,7 @@ final class RetryPolicy {
     long stalledNanos = Math.max(statement.stalledNanos(), groupOutageNanos);
     long remainingNanos =
         Math.max(ATTEMPT_DEADLINE_NANOS - ageNanos, FAILOVER_NANOS - stalledNanos);
-    return isStalled && ageNanos > 0 && ageNanos + LAST_ATTEMPT_NANOS < PROMISED_NANOS
+    return isStalled && ageNanos > 0 && ageNanos + LAST_ATTEMPT_NANOS < STATEMENT_DEADLINE_NANOS
         ? Math.min(timeoutNanos, Math.max(LAST_ATTEMPT_NANOS, remainingNanos))
         : timeoutNanos;
   }

@@ -104,6 +104,6 @@ public final class StatementDeadline {
     long startNanos = statementStartNanos;
     return lastFailureNanos > startNanos
         && (nowNanos - lastFailureNanos <= RESET_NANOS
-            || (startNanos != NEVER && nowNanos - startNanos < RetryPolicy.PROMISED_NANOS));
+            || (startNanos != NEVER && nowNanos - startNanos < RetryPolicy.STATEMENT_DEADLINE_NANOS));
   }
 }

@@ -6,7 +6,7 @@ import java.util.concurrent.TimeUnit;
  * Decides from a session's runs, each between two waits, whether it would delay the other sessions
  * of its loop. A lost update affects only that choice. See journal/tail-latency.md.
  */
-final class RunTimeDebt {
+final class TimeSliceAccount {
   /** CPU time beyond this adds to the debt; a shorter run pays it off. */
   private static final long ALLOWANCE_NANOS = TimeUnit.MICROSECONDS.toNanos(500);
 

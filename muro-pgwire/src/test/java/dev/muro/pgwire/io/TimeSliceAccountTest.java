@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.Test;
 
-class RunTimeDebtTest {
-  private final RunTimeDebt debt = new RunTimeDebt();
+class TimeSliceAccountTest {
+  private final TimeSliceAccount debt = new TimeSliceAccount();
 
   @Test
   void preemptedSessionReturnsAfterOneShortRun() {
