@@ -4,6 +4,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Testing and measurement
 
+- [Payday on `small` against earlier releases](release-comparisons.md)
+- [The bank on 250 machines](250-machines.md)
 - [The benchmark's own tools at 82 nodes](benchmark-at-scale.md)
 - [Checking every answer of the benchmark](benchmark-checks.md)
 - [Separating the benchmark's delays from the database's](benchmark-instrument.md)
@@ -59,6 +61,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Transactions
 
+- [Validating scans by their filters](filtered-validation.md)
 - [Keeping audits on cached column blocks](audits-on-cached-blocks.md)
 - [Exact values of a hot row](chained-prepares.md)
 - [Column blocks and vectorized operators](column-blocks.md)
@@ -96,6 +99,7 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Latency and resources
 
+- [Real-time priority for the loops, again](real-time-loops.md)
 - [Admission control](admission-control.md)
 - [Admission intervals](admission-intervals.md)
 - [Audits beside the tellers](audits-beside-tellers.md)
@@ -122,6 +126,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## SQL and queries
 
+- [Triggers, referential actions and migrations](triggers-and-migrations.md)
+- [Schemas and temporary tables](schemas.md)
 - [Windows, correlated subqueries and new types](analytic-sql.md)
 - [Audits of 20 million rows, slow nodes and the interest run](audit-speed.md)
 - [The first query of a block, when a group is slow](block-snapshots.md)

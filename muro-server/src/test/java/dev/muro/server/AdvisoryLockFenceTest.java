@@ -19,16 +19,19 @@ class AdvisoryLockFenceTest extends ClusterTestBase {
       "SELECT *, (SELECT count(*) FROM pg_indexes WHERE tablename = 'jobs') FROM jobs";
 
   @ParameterizedTest
-  @ValueSource(strings = {
-    "UPDATE jobs SET run_count = run_count + 1 WHERE id = 1",
-    "BEGIN; DELETE FROM jobs; COMMIT",
-    "INSERT INTO jobs SELECT g, 0 FROM generate_series(2, 1000) g",
-    "COPY jobs FROM STDIN <<< 2<TAB>0<LF>",
-    "TRUNCATE jobs",
-    "ALTER TABLE jobs ADD note int DEFAULT 5",
-    "CREATE INDEX ON jobs (run_count)"})
+  @ValueSource(
+      strings = {
+        "UPDATE jobs SET run_count = run_count + 1 WHERE id = 1",
+        "BEGIN; DELETE FROM jobs; COMMIT",
+        "INSERT INTO jobs SELECT g, 0 FROM generate_series(2, 1000) g",
+        "COPY jobs FROM STDIN <<< 2<TAB>0<LF>",
+        "TRUNCATE jobs",
+        "ALTER TABLE jobs ADD note int DEFAULT 5",
+        "CREATE INDEX ON jobs (run_count)"
+      })
   void holderWithoutLeaseChangesNothing(String sql) throws Exception {
-    executeSql("DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id int PRIMARY KEY, run_count int); INSERT INTO jobs VALUES (1, 0)");
+    executeSql(
+        "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id int PRIMARY KEY, run_count int); INSERT INTO jobs VALUES (1, 0)");
     try (SqlClient holder = cluster.connectClient(0)) {
       holder.runRequest("SELECT pg_advisory_lock(" + sql.hashCode() + ")");
       assertThat(deleteLeases()).isOne();
@@ -43,11 +46,17 @@ class AdvisoryLockFenceTest extends ClusterTestBase {
 
   /** Returns the number of deleted leases. */
   private static int deleteLeases() {
-    List<ReadRequest> scan = List.of(new ReadRequest.Scan(SystemKeys.ADVISORY_LEASES, false, 10, 1 << 20));
-    return Transactions.runWithRetries(cluster.getNode(0).getClient(), KvClient.ANY_SCHEMA_VERSION, transaction -> {
-      List<KeyValue> leases = Futures.await(transaction.readForUpdate(scan)).getFirst().rows();
-      leases.forEach(lease -> transaction.delete(lease.key()));
-      return leases.size();
-    }).value();
+    List<ReadRequest> scan =
+        List.of(new ReadRequest.Scan(SystemKeys.ADVISORY_LEASES, false, 10, 1 << 20));
+    return Transactions.runWithRetries(
+            cluster.getNode(0).getClient(),
+            KvClient.ANY_SCHEMA_VERSION,
+            transaction -> {
+              List<KeyValue> leases =
+                  Futures.await(transaction.readForUpdate(scan)).getFirst().rows();
+              leases.forEach(lease -> transaction.delete(lease.key()));
+              return leases.size();
+            })
+        .value();
   }
 }

@@ -36,6 +36,7 @@ record CatalogQuery(
   }
 
   private ResultCursor openCursor(StatementPlan chosenPlan) {
-    return queries.executeOnOwnSnapshot(chosenPlan, evaluation, CancellationScope::checkCancellation);
+    return queries.executeOnOwnSnapshot(
+        chosenPlan, evaluation, CancellationScope::checkCancellation);
   }
 }

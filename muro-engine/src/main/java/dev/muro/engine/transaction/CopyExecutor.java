@@ -1,6 +1,5 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.schema.store.SystemKeys;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
@@ -16,6 +15,7 @@ import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.schema.BulkLoad;
 import dev.muro.schema.SchemaTransaction;
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
@@ -117,7 +117,9 @@ final class CopyExecutor {
 
   /** Returns the error 23505 for {@code failure}, or null if no COPY has deferred that check. */
   @Nullable MuroException findUniqueViolation(ConditionFailedException failure) {
-    return deferringWriter == null || SystemKeys.ADVISORY_LEASES.contains(failure.getKey()) ? null : deferringWriter.createUniqueViolation(failure.getKey());
+    return deferringWriter == null || SystemKeys.ADVISORY_LEASES.contains(failure.getKey())
+        ? null
+        : deferringWriter.createUniqueViolation(failure.getKey());
   }
 
   void releaseMemory() {

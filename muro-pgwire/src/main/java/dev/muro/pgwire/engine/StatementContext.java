@@ -1,10 +1,10 @@
 package dev.muro.pgwire.engine;
 
-import java.util.Set;
 import dev.muro.common.Bytes;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Set;
 
 /** The session's side of one execution. Call the report methods on the session's thread. */
 public interface StatementContext {

@@ -1,6 +1,5 @@
 package dev.muro.pgwire.session;
 
-import java.util.Set;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -31,6 +30,7 @@ import java.time.ZoneId;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 

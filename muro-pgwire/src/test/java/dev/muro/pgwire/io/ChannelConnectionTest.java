@@ -37,7 +37,8 @@ final class ChannelConnectionTest {
             new Socket(InetAddress.getLoopbackAddress(), server.socket().getLocalPort());
         SocketChannel channel = server.accept()) {
       SessionLoop loop = workers.getLoop();
-      ChannelConnection connection = new ChannelConnection(channel, workers, new TimeSliceAccount());
+      ChannelConnection connection =
+          new ChannelConnection(channel, workers, new TimeSliceAccount());
       CompletableFuture<Void> loopBlocked = new CompletableFuture<>();
       CompletableFuture<Void> loopReleased = new CompletableFuture<>();
       SelectionKey pipeKey =

@@ -1,6 +1,5 @@
 package dev.muro.schema.rewrite;
 
-import java.util.Set;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
@@ -40,6 +39,7 @@ import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
@@ -116,7 +116,8 @@ public final class RewriteService implements LayoutRewriter {
                     () -> null,
                     EvaluationContext.EMPTY,
                     reason,
-                    true, Set.of())
+                    true,
+                    Set.of())
                 .orElseThrow(
                     () ->
                         new MuroException(
@@ -188,7 +189,8 @@ public final class RewriteService implements LayoutRewriter {
       var _ =
           commitNewRewrite(
               stored -> PostponedRewrites.restartJob(stored, job, context.environment().nodeId()),
-              EvaluationContext.EMPTY, Set.of());
+              EvaluationContext.EMPTY,
+              Set.of());
     } catch (RewriteInProgressException e) {
       LOG.debug("rewrite {} stays postponed: {}", job.id(), e.getMessage());
     }
@@ -274,7 +276,8 @@ public final class RewriteService implements LayoutRewriter {
       Supplier<@Nullable SchemaChange> statement,
       EvaluationContext evaluation,
       String reason,
-      boolean isAutomatic, Set<Bytes> fenceKeys) {
+      boolean isAutomatic,
+      Set<Bytes> fenceKeys) {
     return commitNewRewrite(
         stored -> {
           RewriteTarget target = change.apply(stored);
@@ -300,7 +303,8 @@ public final class RewriteService implements LayoutRewriter {
           store.checkWritable(Rewrites.listUsedSpans(result.catalog(), id));
           return result;
         },
-        evaluation, fenceKeys);
+        evaluation,
+        fenceKeys);
   }
 
   /**

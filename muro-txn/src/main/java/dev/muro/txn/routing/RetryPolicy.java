@@ -119,7 +119,8 @@ final class RetryPolicy {
     long stalledNanos = Math.max(statement.stalledNanos(), outageNanos);
     long failingNanos =
         Math.max(outageNanos, isDegraded ? call.stalledNanos() : call.leaderlessNanos());
-    boolean stalledInTime = statement.ageNanos() - stalledNanos <= STATEMENT_DEADLINE_NANOS - FAILOVER_NANOS;
+    boolean stalledInTime =
+        statement.ageNanos() - stalledNanos <= STATEMENT_DEADLINE_NANOS - FAILOVER_NANOS;
     // After a stall that has ended, a planned leader change is no outage.
     boolean mayBePlanned =
         call.leaderlessNanos() >= call.stalledNanos()

@@ -104,6 +104,7 @@ public final class StatementDeadline {
     long startNanos = statementStartNanos;
     return lastFailureNanos > startNanos
         && (nowNanos - lastFailureNanos <= RESET_NANOS
-            || (startNanos != NEVER && nowNanos - startNanos < RetryPolicy.STATEMENT_DEADLINE_NANOS));
+            || (startNanos != NEVER
+                && nowNanos - startNanos < RetryPolicy.STATEMENT_DEADLINE_NANOS));
   }
 }
