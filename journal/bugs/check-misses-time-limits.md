@@ -43,3 +43,5 @@ All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in
 | Before c152625c, load average about 90 | 901 on 3 × 1: slow nodes, joins and `outage-restart` | 1 `SLOW_RECOVERY` |
 | c152625c, about 140 | 903 on 3 × 1: four kinds of faults | 2 `SLOW_RECOVERY`, 4 `LATE_REFUSAL` |
 | The same | 902 on 5 × 1: one round of all 15 faults | 21 `CONNECTION_LOST`, 4 `LATE_REFUSAL`, 4 `UNJUSTIFIED_REFUSAL` |
+
+One warm-up of payday on `region`, on a busy machine, also retried 1,790 errors 57P03 without a fault. Their cause is not known.
