@@ -30,3 +30,16 @@ Wound-wait cannot see a cycle through an advisory lock. A waiter therefore drops
 
 `UPDATE ... WHERE id IN (SELECT ... SKIP LOCKED)` needs its own plan. A semi join is not reordered, so the outer scan would lock the whole
 table. `DequeuePlanner` runs the subquery first.
+
+## Measurements
+
+pgbench, eight workers, 20 ms jobs, an index on `(state, id)`, nodes without warm-up on a shared machine. Every job ran once.
+
+| Cluster | Load average | Jobs/s |
+|---|---|---|
+| One node | 11 | 168, 175, 175 |
+| One node | 41 to 56 | 157, 132, 137 |
+| One node | 110 | 80, 101, 69 |
+| Three sites | High | 76 |
+
+The dequeuing query takes 13 to 16 ms, and is not profiled. Trying several candidates in one round is the next step.
