@@ -215,6 +215,9 @@ public final class SchemaObjects {
           if (object instanceof TriggerDescriptor trigger && trigger.tableName().equals(oldName)) {
             return trigger.withNames(trigger.name(), newName);
           }
+          if (object.equals(new SchemaObject.DroppedAtCommit(oldName))) {
+            return new SchemaObject.DroppedAtCommit(newName);
+          }
           return object instanceof ObjectComment(var kind, var name, var member, var text)
                   && tableKinds.contains(kind)
                   && name.equals(oldName)

@@ -37,3 +37,6 @@ CREATE FUNCTION name_table() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 
   CREATE TRIGGER name_table AFTER INSERT ON archive.entries FOR EACH ROW EXECUTE FUNCTION name_table()
 INSERT INTO archive.entries VALUES (2, 0)
 DROP VIEW archived; DROP TABLE entries, archive.entries; DROP FUNCTION name_table; DROP SCHEMA archive
+# ON COMMIT DROP follows a renamed table.
+BEGIN; CREATE TEMPORARY TABLE staged (id int) ON COMMIT DROP; ALTER TABLE staged RENAME TO checked; COMMIT
+TABLE checked

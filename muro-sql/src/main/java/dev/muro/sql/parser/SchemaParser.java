@@ -121,6 +121,7 @@ final class SchemaParser {
     boolean ifNotExists = tokens.accept("if", "not", "exists");
     QualifiedName name = tokens.parseQualifiedName();
     if (tokens.isAt("as")
+        || tokens.isAt("on", "commit")
         || (tokens.isAt("(") && (tokens.peek(2).is(",") || tokens.peek(2).is(")")))) {
       return parseTableQuery(new Statement.CreateTable(name, ifNotExists, List.of(), List.of()));
     }
@@ -166,6 +167,7 @@ final class SchemaParser {
 
   private Statement parseTableQuery(Statement.CreateTable table) {
     List<String> columnNames = tokens.parseOptionalColumnList();
+    tokens.rejectUnsupported("on", "commit");
     tokens.expect("as");
     tokens.rejectUnsupported("execute");
     QueryParser queries = new QueryParser(tokens);

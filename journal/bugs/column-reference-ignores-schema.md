@@ -1,0 +1,8 @@
+# A column reference ignored its schema
+
+- **Found by:** a comparison with PostgreSQL on tables of one name in several schemas.
+- **Symptom:** `DELETE FROM public.t WHERE EXISTS (SELECT FROM archive.t WHERE archive.t.id = public.t.id)` deleted every row.
+- **Cause:** The parser dropped the first of three names, so both sides denoted the inner table.
+- **Fix:** A scope also has each table and view without an alias under its qualified name.
+- **Left lenient:** If no such relation of that name is in scope, the schema is still ignored, as `pg_catalog.pg_class.relname` needs.
+- **Test:** `ledger-rows.sql` of `LedgerSchemaTest`.
