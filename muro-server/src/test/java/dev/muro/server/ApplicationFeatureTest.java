@@ -28,7 +28,6 @@ class ApplicationFeatureTest extends ClusterTestBase {
           "EXTRACT(year FROM due)", "\"extract\"('year'::text, due)",
           "id <> ALL (ARRAY['-1'::integer, '-2'::integer])",
               "NOT (id = ANY (ARRAY['-1'::integer, '-2'::integer]))",
-          "DEFAULT 0 NOT NULL", "DEFAULT 0.00 NOT NULL",
           "(ARRAY['open'::character varying, 'closed'::character varying])::text[]",
               "ARRAY['open'::text, 'closed'::text]",
           "(OUT id integer, OUT name text) RETURNS SETOF record",
