@@ -95,6 +95,19 @@ class BatchSqlTest extends ClusterTestBase {
   }
 
   @Test
+  void refusesATemporaryTableThatShadowsAPermanentOne() throws Exception {
+    createAccounts("shadowed", 3);
+    String call = formatCall("purge", "SELECT 1", "DELETE FROM shadowed WHERE id = ANY ($1)");
+    executeSql("CREATE TEMPORARY TABLE shadowed (id int)");
+
+    assertSqlState("0A000", call);
+    assertThat(executeSql("SELECT count(*) FROM public.shadowed")).containsExactly("3");
+
+    executeSql("ALTER TABLE shadowed RENAME TO unrelated", call);
+    assertThat(executeSql("SELECT count(*) FROM shadowed")).containsExactly("2");
+  }
+
+  @Test
   void passesRowsWithoutATableToARoutine() throws Exception {
     executeSql(
         "CREATE TYPE grade AS ENUM ('low', 'high')",

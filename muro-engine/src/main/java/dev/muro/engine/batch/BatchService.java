@@ -2,6 +2,9 @@ package dev.muro.engine.batch;
 
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Schemas;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
@@ -16,6 +19,8 @@ import dev.muro.jobs.JobType;
 import dev.muro.jobs.SpanPass;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.settings.Settings;
+import dev.muro.sql.SqlErrors;
+import dev.muro.types.SearchPath;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
@@ -67,6 +72,7 @@ public final class BatchService implements JobType {
           "batch \"%s\" is already complete, skipping".formatted(request.name()));
       return;
     }
+    checkNoShadowedTable(SearchPath.of(context.getEvaluationContext()).temporarySchema());
     long jobId = jobs.startJob(KIND, request.name(), BatchRequest.CODEC.encode(request));
     boolean runsOtherSql =
         jobs.findJob(jobId)
@@ -101,6 +107,22 @@ public final class BatchService implements JobType {
       throw createNameConflict(request);
     }
     return stored;
+  }
+
+  /** A job has no temporary schema, so its statements and routines would take the other table. */
+  private void checkNoShadowedTable(@Nullable String temporarySchema) {
+    if (temporarySchema == null) {
+      return;
+    }
+    services.catalogStore().refreshCache();
+    Catalog catalog = services.catalogStore().getCache().getCatalog();
+    for (SecuredObject member : Schemas.listMembers(catalog, temporarySchema)) {
+      String name = Schemas.splitName(catalog, member.name()).name();
+      if (Schemas.listNamesakes(catalog, name).stream().anyMatch(catalog::containsName)) {
+        throw SqlErrors.createUnsupported(
+            "a batch while the temporary relation " + name + " has the name of a permanent one");
+      }
+    }
   }
 
   private static MuroException createNameConflict(BatchRequest request) {
