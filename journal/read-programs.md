@@ -38,3 +38,8 @@ No allocation site has over 8% of the bytes; the largest are the copies of rows 
 
 Queries before a block's first write also run as programs, on the transaction, which records their reads. The gain is not measured. Their latency is still
 [the snapshot's round](block-snapshots.md).
+
+## In transaction blocks
+
+7944e79d ran the programs before a block's first write. It was reverted untimed: their scans carry no [validation filter](filtered-validation.md), so `FilteredScanTest` got a false 40001.
+Pass the filter in `CompiledSeek` before restoring it.

@@ -38,7 +38,6 @@ import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.txn.api.KvClient;
-import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.RoundReader;
@@ -256,29 +255,10 @@ public final class QueryEngine implements AutoCloseable {
       KvSnapshot snapshot,
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
-    ResultCursor cursor = tryExecuteProgram(plan, snapshot, evaluation);
-    return cursor != null
-        ? cursor
+    List<@Nullable Object[]> rows = tryRunProgram(plan, snapshot, node.hints(), evaluation);
+    return rows != null
+        ? openAccountedCursor(rows)
         : createExecution(plan, evaluation, cancellationCheck).runQuery(snapshot, () -> {});
-  }
-
-  /** Executes a query on the snapshot of a {@code transaction} that has not written or locked. */
-  public ResultCursor executeBeforeLocking(
-      StatementPlan plan,
-      KvTransaction transaction,
-      EvaluationContext evaluation,
-      Runnable cancellationCheck) {
-    ResultCursor cursor = tryExecuteProgram(plan, transaction, evaluation);
-    return cursor != null
-        ? cursor
-        : executeInTransaction(plan, transaction, false, evaluation, cancellationCheck);
-  }
-
-  /** Returns null unless {@code plan} has a {@link ReadProgram} that finishes on {@code reader}. */
-  private @Nullable ResultCursor tryExecuteProgram(
-      StatementPlan plan, KvReader reader, EvaluationContext evaluation) {
-    List<@Nullable Object[]> rows = tryRunProgram(plan, reader, node.hints(), evaluation);
-    return rows == null ? null : openAccountedCursor(rows);
   }
 
   /**
@@ -432,9 +412,9 @@ public final class QueryEngine implements AutoCloseable {
   }
 
   private static @Nullable List<@Nullable Object[]> tryRunProgram(
-      StatementPlan plan, KvReader reader, KeyHints hints, EvaluationContext evaluation) {
+      StatementPlan plan, KvSnapshot snapshot, KeyHints hints, EvaluationContext evaluation) {
     ReadProgram program = plan.getReadProgram();
-    return program == null ? null : program.readRows(RoundReader.of(reader), hints, evaluation);
+    return program == null ? null : program.readRows(RoundReader.of(snapshot), hints, evaluation);
   }
 
   StatementExecution createExecution(

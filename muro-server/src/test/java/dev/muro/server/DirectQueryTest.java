@@ -1,7 +1,6 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.InputStream;
 import java.net.URI;
@@ -26,7 +25,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /**
@@ -84,16 +82,12 @@ class DirectQueryTest {
   private enum Route {
     DIRECT,
     PROGRAM,
-    PROGRAM_IN_BLOCK,
     OPERATORS
   }
 
   @BeforeAll
   static void startCluster(@TempDir Path directory) throws Exception {
     cluster = new TestCluster(directory, 1);
-    try (Connection admin = cluster.connect(0)) {
-      TestCluster.executeSql(admin, "CREATE TABLE empty_table (id int PRIMARY KEY)");
-    }
   }
 
   @AfterAll
@@ -126,36 +120,13 @@ class DirectQueryTest {
           assertThat(
                   List.of(
                       runQuery(client, Route.DIRECT, sql, key),
-                      runQuery(client, Route.PROGRAM, sql, key),
-                      runQuery(client, Route.PROGRAM_IN_BLOCK, sql, key)))
+                      runQuery(client, Route.PROGRAM, sql, key)))
               .as("%s with %s in phase %d", sql, key, phase)
               .containsOnly(runQuery(client, Route.OPERATORS, sql, key));
         }
         changeTables(admin, random, phase);
       }
       assertThat(countDirectQueries() - initialCount).isGreaterThan(100);
-    }
-  }
-
-  @ParameterizedTest
-  @ValueSource(
-      strings = {"UPDATE seats SET price = 2 WHERE id = 1", "INSERT INTO seats VALUES (1, 2, 1)"})
-  void commitValidatesTheReadsOfAProgram(String concurrentWrite) throws Exception {
-    try (Connection admin = cluster.connect(0);
-        Connection client = cluster.connect(0)) {
-      TestCluster.executeSql(
-          admin,
-          "DROP TABLE IF EXISTS seats",
-          "CREATE TABLE seats (hall int, id int, price int, PRIMARY KEY (hall, id))",
-          "INSERT INTO seats VALUES (1, 1, 1)");
-      client.setAutoCommit(false);
-      TestCluster.executeSql(client, "SELECT price FROM seats WHERE hall = 1 ORDER BY id LIMIT 5");
-      TestCluster.executeSql(admin, concurrentWrite);
-
-      assertThatThrownBy(
-              () -> TestCluster.executeSql(client, "INSERT INTO seats VALUES (9, 9, 1)", "COMMIT"))
-          .isInstanceOfSatisfying(
-              SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("40001"));
     }
   }
 
@@ -309,11 +280,7 @@ class DirectQueryTest {
   /** Returns the rows or the SQLSTATE. */
   private static String runQuery(Connection client, Route route, String sql, @Nullable Integer key)
       throws SQLException {
-    boolean isInBlock = route == Route.PROGRAM_IN_BLOCK || route == Route.OPERATORS;
-    client.setAutoCommit(!isInBlock);
-    if (route == Route.OPERATORS) {
-      TestCluster.executeSql(client, "DELETE FROM empty_table");
-    }
+    client.setAutoCommit(route != Route.OPERATORS);
     try (PreparedStatement query = client.prepareStatement(sql)) {
       // A row limit in the Execute message needs a portal.
       query.setMaxRows(route == Route.PROGRAM ? 1000 : 0);
@@ -337,7 +304,7 @@ class DirectQueryTest {
     } catch (SQLException e) {
       return e.getSQLState();
     } finally {
-      if (isInBlock) {
+      if (route == Route.OPERATORS) {
         client.rollback();
         client.setAutoCommit(true);
       }

@@ -203,17 +203,17 @@ public final class ReadWriteTransaction extends AbstractTransaction
       StatementContext context) {
     return catalog.executeWithCurrentRelations(
         statement,
-        () -> {
-          if (!isLocking && plan.isAnalyticQuery()) {
-            return executeOnSnapshot(statement, plan, current, context);
-          }
-          EvaluationContext evaluation = createEvaluation(context);
-          Runnable check = context.getCancellation()::throwIfCancelled;
-          boolean defers = deferChecks || deferredWrites != null;
-          return isLocking
-              ? services.queries().executeInTransaction(plan, current, defers, evaluation, check)
-              : services.queries().executeBeforeLocking(plan, current, evaluation, check);
-        });
+        () ->
+            (!isLocking && plan.isAnalyticQuery())
+                ? executeOnSnapshot(statement, plan, current, context)
+                : services
+                    .queries()
+                    .executeInTransaction(
+                        plan,
+                        current,
+                        deferChecks || deferredWrites != null,
+                        createEvaluation(context),
+                        context.getCancellation()::throwIfCancelled));
   }
 
   private ResultCursor executeWithoutTables(CompiledStatement statement, StatementContext context) {

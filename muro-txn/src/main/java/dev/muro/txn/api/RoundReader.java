@@ -7,9 +7,9 @@ import org.jspecify.annotations.Nullable;
 /** Reads the rounds of one statement from one snapshot. Not thread-safe. */
 @FunctionalInterface
 public interface RoundReader {
-  /** Returns a reader that waits for each round of {@code source}. */
-  static RoundReader of(KvReader source) {
-    return requests -> Futures.await(source.read(requests));
+  /** Returns a reader that waits for each round of {@code snapshot}. */
+  static RoundReader of(KvSnapshot snapshot) {
+    return requests -> Futures.await(snapshot.read(requests));
   }
 
   /** Returns a result for each of {@code requests}, or null if this reader cannot serve them. */
