@@ -20,8 +20,8 @@ A temporary counter in `Rpc` logged each node's messages by type, which found mo
 | Accounts loaded at 60,000/s in all. | The parts of the global indexes keep copies on the first group's sites, where one-core nodes had up to 25 replicas and no idle time. | Open |
 | In the first minute of traffic, 70 machines were saturated, and the allocator sent them 4,000 snapshot chunks a second. | Compilers took 20 to 30% of those cores. | Open |
 | One-core nodes still had safepoints of 0.9 s, and one of 2.5 s. | Not known. Only compaction is left at idle priority, so it may hold a lock. | Open |
-| The system group's leader took 46% of a core, about 90 s after the last teller. | The allocator's searches and the collection of versions took 24 points. Its loop took 16: it led eight groups, and sent 490 heartbeats a second. | Open |
-| Leaders asked each other for their oldest prepare 2,400 times a second. | Each of about 300 groups asks each partner every 30 s. Transfers make all pairs partners, so 1,000 groups would send 33,000 a second (computed). | Open; one request per site would do. |
+| The system group's leader took 46% of a core, about 90 s after the last teller. | The allocator's searches and the collection of versions took 24 points. Its loop took 16: it led eight groups, and sent 490 heartbeats a second. | An idle search runs every 1 s per 16 groups, and version collection skips groups without new writes. [See below](#the-idle-leader-at-82-nodes). |
+| Leaders asked each other for their oldest prepare 2,400 times a second. | Each of about 300 groups asks each partner every 30 s. Transfers make all pairs partners, so 1,000 groups would send 33,000 a second (computed). | A group now waits 0.5 s per partner between its rounds, so it sends at most two requests a second, and keeps its outcomes longer. One request per site would avoid that, but needs a new safety argument. |
 
 ## Second question
 
@@ -34,6 +34,14 @@ whose first warm-up had done least. **So I had partly confused cause and effect:
 
 In the outage, the standby of 6 × 4 cores needed 30 s to carry the peak. The sites of the four killed nodes missed nothing.
 
+## The idle leader at 82 nodes
+
+These changes were measured only on [41 machines](full-bank-on-41-sites.md), two to nine minutes after the last teller. The median node took 8% of a core, and all but one at most 10%.
+That one took **28%**, and had taken over five groups from the head office, so I take it for the system group's leader. It was not profiled, and 210 nodes were not run again.
+
+An earlier build's leader took 24% in a profile within two minutes of the last teller: 9 points on its loop, 5 for planning audits in the design search, 2.5 for the compiler and 2 for cache loads. The design search runs
+every 10 s without traffic, so it is the next thing to pace. The gain of each change is not known.
+
 ## Before 1,000 machines
 
 That run was not tried. These measurements suggest the following for it.
@@ -44,4 +52,4 @@ That run was not tried. These measurements suggest the following for it.
 | Generators | A quiet site's took 1.4 cores at 830/s, so one core is too little. |
 | Load | Customers and accounts take 11 minutes, whatever the number of nodes. History loaded at 12,000 to 44,000 rows/s per site on two connections, so 2 billion rows need many more connections. |
 | Checks | Reading the state takes 90 s before and after each run. |
-| Queries for the oldest prepare | They grow with the square of the groups; fix that first. |
+| Queries for the oldest prepare | At most two a second per group. With 5,000 partners, a group keeps its outcomes for 42 minutes. |

@@ -16,6 +16,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The link emulator](link-emulator.md)
 - [Running a cluster from a checkout](local-cluster.md)
 - [Payday on 41 sites](payday-on-41-sites.md)
+- [The full bank on 41 sites](full-bank-on-41-sites.md)
 - [Planted protocol bugs](planted-bugs.md)
 - [Checking the promises against real processes](promise-check.md)
 - [Simulating blocking SQL code, and what the seeds found](schema-simulation.md)
@@ -38,6 +39,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Placing rows while they are loaded](placement-during-loads.md)
 - [Audits and schema changes that took over 20 s](slow-audits-and-rewrites.md)
 - [Keeping a settled layout still](steady-layouts.md)
+- [Spreading the followers](follower-sites.md)
 
 ## Replication, membership and faults
 
@@ -99,7 +101,8 @@ Each entry records one design decision: the problem, the options with their numb
 
 ## Latency and resources
 
-- [Real-time priority for the loops, again](real-time-loops.md)
+- [Real-time priority for the loops](real-time-loops.md)
+- [Collections and cache loads at the peak](collection-frequency.md)
 - [Admission control](admission-control.md)
 - [Admission intervals](admission-intervals.md)
 - [Audits beside the tellers](audits-beside-tellers.md)
@@ -127,7 +130,9 @@ Each entry records one design decision: the problem, the options with their numb
 ## SQL and queries
 
 - [Triggers, referential actions and migrations](triggers-and-migrations.md)
+- [Domains and MERGE](domains-and-merge.md)
 - [Schemas and temporary tables](schemas.md)
+- [Restoring many small tables](restore-speed.md)
 - [Windows, correlated subqueries and new types](analytic-sql.md)
 - [Audits of 20 million rows, slow nodes and the interest run](audit-speed.md)
 - [The first query of a block, when a group is slow](block-snapshots.md)

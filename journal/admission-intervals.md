@@ -14,3 +14,14 @@ first admission, a decline and any read still cost the round. So transfers that 
 
 **Result.** In the simulator, with 60 ms to the other region and 20 ms to the nearest copy, such a transfer takes its baseline of 200 ms, within 6 ms
 (`TellerRoundTripTest`). `AdmissionIntervalTest` checks that admissions from two states are still refused.
+
+## Hot rows
+
+On `region`, over 1% of interactive cross-region transfers and salaries still took the trip: their p99 was 48 and 82 ms above the baseline at a calm peak. A tenth of transfers pay a merchant, whose row nearly always has an unreplicated delta.
+
+At any timestamp from its stored version to the leader's clock, such a row is that version plus some subset of its unapplied, queued and pending deltas. The escrow already tests a delta against every subset of
+the pending ones, so it now gets the others too, up to 256. Waiting for them to be applied would have cost as much as the trip.
+
+The next run's p99s were 11 ms for both, against 58 ms for transfers before. [Real-time priority](real-time-loops.md) came in between and explains part of that.
+
+The trip remains if the second row's stored version is newer than the first admission, which needs a remote leader more than twice as far as the nearest copy.

@@ -34,5 +34,21 @@ Only the version before these changes was timed, in single runs of five nodes an
 | 730,000; 1.2 million; 2,000 | 4.0 to 5.3 | 3.4 s |
 | 400,000; 1.5 million; 1,200, beside a test run | 2.0 to 2.5 | 45 s for one `skewed_exposure`; otherwise 1.3 s |
 
-**The 45 s are not explained.** All blocks of that bank cost about 8 core-seconds, and the audits before it had read the same tables. A plan from the statistics of a
-partly loaded table is a candidate, since the run followed the load. Its plan was not recorded.
+## A replica scan at a node without the table
+
+A later `skewed_exposure` took 24 s instead of 0.3 s on three sites. A profile showed a hot node decoding all accounts as rows, which its neighbor read for it. The planner had left that busy node out, and so chose a
+`Replica Scan` of `accounts`, while the scheduler kept chunks there for their blocks. Such a scan is now priced for every copy that may get chunks. The 45 s above were the same audit, but their plan was not recorded.
+
+## Rows above the snapshot
+
+A patch sought the older version of each row that was inserted after the query's snapshot, which was about a tenth of the audits' CPU time at the peak. One seek per view now finds that a table has no older versions. It was not timed.
+
+## What remains
+
+In one quiet run of `region` with all these changes, the five audits' medians were 1.9 to 3.1 times their idle times. The slowest took 3.5 to 7.1 times, and at most 1.5 s. The target is 3 times for each answer.
+
+Building blocks was 28% of the queries' CPU time while the hot site handed its chunks over. A sixteenth of a node's share takes about 200 ms to build, and its whole share 70 ms to scan.
+Smaller steps would lower the slowest answers, but keep scans at the hot site for longer. They were not tried. Once the handover had ended, audits took 2.1 to 2.6 times their idle time.
+
+**Open.** In [three later runs](../docs/reference/performance.md#payday-with-regions-of-the-real-size), the slowest answers took 6.6, 42 and 2.6 s. The first two were `segment_totals`, which takes 0.25 s when idle.
+With the seed of the 42 s, the same audit took 51 s before the replica scan's fix, so that was not its cause. No plan or profile was recorded. Seed 62002 is the first thing to try.

@@ -32,6 +32,15 @@ A client-side record of transfers, loads and batches was compared with restores,
 | Four of five minutes could not be restored, because the job twice began a new snapshot. | The owner's snapshot pinned its versions only from its first read, and it never read. So any round or snapshot that took over the 60 s of retention failed. `openSnapshotAt` now pins at once (`OpenSnapshotTest`). |
 | With that fix, the same faults left one gap, after a pause had changed the job's owner. | A node's newer pin replaced its older one at once, while the new owner needs 10 to 20 s to announce its own. Each pin now lasts its 40 s. |
 
+## Restores of a payday
+
+Four sites ran payday at 500 operations/s, beside clients that recorded their own transfers and counted payday's postings. A continuous backup covered 169 s. Meanwhile three nodes were
+killed in turn, each during a forced move and a rewrite or index build, the first during the snapshot. Twenty random times were restored into clusters of four other shapes. Each had every recorded transfer that was
+acknowledged before that time and none that was sent after it. All balances agreed with their postings, and the number of postings lay between the counts before and after.
+
+At the peak of `region`, one of three runs with a backup stalled for a second, in the 5 s in which its snapshot ended. The cause is not known. Two suspects are untested: the first round exports
+all keys that changed during the snapshot without pacing, and backup tasks run at ordinary thread priority.
+
 ## Where a restore's time goes
 
 One node restored 2 GB of wide rows in 51 CPU seconds: compaction 11, the JIT compiler 9, the node loop 8, flushes 5.
@@ -41,3 +50,6 @@ One node restored 2 GB of wide rows in 51 CPU seconds: compaction 11, the JIT co
 | Importing files in key order instead of digest order | 55 s, of which compaction took 14. Not kept. |
 | Warming AES-GCM with small messages | From 300 to 700 MB/s in a microbenchmark, which would save 4 s. Not kept. |
 | For one table: the optimizing compiler in the command, and `COPY` text written in runs | From 157 to 49 s together |
+| Two files at a time for each leader | No gain on one core, which was never idle: 112 and 113 s for 5.1 GB. Kept, since one slow file no longer holds up every leader; not measured on more cores. |
+| [Ingested runs](loading-sorted-files.md), with commits of 1 MiB | 225 s, of which compaction took 84. The store now leaves runs that small to its memtables. |
+| The same with commits of 4 MiB | 95 s, of which compaction took 3 and the compilers 20. |

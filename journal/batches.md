@@ -29,11 +29,18 @@ The postings' foreign key check share-locks the parent rows above 256 rows. All 
 
 A posting costs about 130 µs of CPU over three copies. Eight concurrent chunks per leader saturated three nodes on three cores: 400,000 accounts took 55 s,
 and the median home transfer rose from 45 to 150 ms. A leader's own queue would not show a saturated follower, but a commit's duration shows both. So
-`ChunkPacer` lowers the rate while commits take 30 ms longer than the fastest. Its gain is not shown: it ran only with three nodes on two cores of an overloaded machine.
+`ChunkPacer` lowers the rate when commits take longer than the fastest, at first by 30 ms. Its gain is not shown: it ran only with three nodes on two cores of an overloaded machine.
 There it posted 150,000 accounts in 63 s across a killed leader, each exactly once.
 
-`region` ran once, before the pacing, with 500,000 history rows at 10,200/s. The query took 45 s. The chunks then posted 23,000 accounts/s, also across a killed leader, and
-the run was stopped at 85%, so its answers were not checked. Tellers had timed out before the batch began, behind [the load's compaction](load-cost.md).
+That pacer started at 16 chunks/s, and never fell below 8. On `region` at 10,200/s, transfers had a p99 of 155 and 167 ms above the baseline, and the batch took 293 s.
+Three nodes of one core gave the same 155 and 165 ms. Their profile was flat, at 16 µs of each loop per posting, so no chunk took long by itself. The query was harmless too.
+The worst 10 s were those of the first chunks: their code was cold on every copy, the optimizing compiler took up to a third of a core, and the minimum rate kept the nodes saturated.
+
+The pacer now starts at 4 chunks/s, may fall to 2, and rises by a constant per commit. It falls by a quarter, but only once for all commits behind one pause, and tolerates 40 ms.
+One run on `region` then had a p99 of 7.4 and 8.8 ms. That machine was faster and had other changes, so the pacer's own gain is not known.
+
+**The batch is no faster:** about 11 chunks/s per leader, with loops that were half idle. Without tellers it reached 30. Perhaps a tenth of the commits take a further round trip whatever the
+rate, which the pacer would take for a backlog. Counting only consecutive delays would test that; it was not tried.
 
 ## Statements that cannot fit
 

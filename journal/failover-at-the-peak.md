@@ -54,6 +54,38 @@ cache loads, reads at the other node, and C2. Next: keep mirrors between the sta
 The two sites that only send remote requests were served again after 1.2 to 1.3 s at 6,120/s and in the second run at 12,240/s. At the peak, a few of their operations still took
 over 0.5 s as late as 15 s. The substitute's own clients share its saturated nodes, and stalled until 5 and 20 s.
 
+## The real region size
+
+`bench outage --profile region --ids scattered --seed 51001 --seconds 105` after a payday, on an idle 32-core machine; one run per row. Each row has several changes, so none isolates a gain.
+
+| Build | Missed | Other sites served again | The lost site's reads have home latency |
+|---|---|---|---|
+| 0c2ac4b6, on a slower machine | 22.7% | 40 s | Never |
+| ed0f813c | 0.26% | 27 s | Never |
+| The changes below, on a host that was 1.3 times slower, with profilers | 3 operations | 1.8 s | 17 s |
+| Later, with the earlier total of memory, real-time loops, seed 51002 and another hot site | 2 operations | 34 s | Never |
+
+Per-thread CPU times of the second run showed one saturated node, the new leader. Its neighbor used 1.3 cores.
+
+| Cause | Evidence | Change |
+|---|---|---|
+| The standby was not warm. It counted a quarter of the leader's reads, and its own mirror's four times. | By arithmetic. Its sessions took 80% of a core, against 43% at the lost leader. | The factor grows with the square of the leader's rate. In the third run the standby had given up a fifth of its own mirror's hits before the fault. |
+| Weights rose as slowly as they fall, with a half-life of a minute. | Cache loads went on for over 20 s after the fault. | A second estimate, with a half-life of 2 s, raises them. Only the slow one falls, so nothing oscillates. |
+| Two regions need 900 MB, and resident spans had at most 690. | | A higher limit; the third run had 940 to 1,030 MB. That run also had a higher total, which was reverted. |
+| A saturated node lowers its admission limit to the minimum, and each transfer holds its permit across the wide area. | By arithmetic: 128 permits at 70 ms allow 1,800 of the 2,800 transfers a second. Only transfers were missed. | The minimum is 320. With 384, `AdmissionQueueTest` still refused requests 2 s after an overload. The third run never fell below 471. |
+| After 8 s of starvation, the optimizing compiler got half of a core. | It took 32% from 12 s after the fault, when the misses began. | After 45 s of CPU time it starves like other background threads. |
+
+Retry storms and abandoned prepares were wrong guesses: the backlog of the first second drained within 5 s in both runs.
+
+In the fourth run the standby's nodes had only 510 and 580 MB for resident spans. The leader's loop stayed 70 to 80% busy, and the neighbor's mirror still missed 1,700 times a second after 33 s.
+Memory is the likely cause of the difference, but no run isolates it. The higher total would break the limit of 3.25 GiB resident for a node of 4 GiB.
+
+What remained in the third run:
+
+- The neighbor's mirror starts empty. Its misses fell from 12,700 to 2,400 a second in 8 s, and ended after 18 s. Until then the leader's loop answered them, 2 to 7 ms late. A mirror of the follower before the failure would avoid that; it was not built.
+- Young collections ran back to back for 15 s and took, with the old ones, a quarter of a core on each node. A cycle at idle priority lasts 0.3 to 1.4 s, so the next is due at once.
+- Transfers never counted as local. The remaining follower is [no longer the nearest site](follower-sites.md), so a commit takes 8 of the allowed 15 ms above its baseline.
+
 ## One lost node
 
 The health check now removes a single node; its clients had waited for their 6 s timeout. Other sites were served again after 1.15 and 1.39 s.

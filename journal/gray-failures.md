@@ -21,4 +21,6 @@ These options were compared by reasoning.
 | A node is slow only while it leads | The time for which it stays degraded doubles with each relapse. |
 | The transfer waits for the slow disk, and times out | A degraded leader does not wait to apply its last entries. Their gateways ask the successor for the outcome. |
 
+A clean stop uses the same transfer. It had left its groups to the election timeout, so each step of a rolling upgrade stalled them for 1.5 s.
+
 **Not detected:** a disk of which only some syncs are slow, and a process that is slowed evenly, without stalls of 150 ms.

@@ -43,3 +43,10 @@ In three runs on `region`, the generator's timer fell 4 to 5 s behind, or most o
 The likely cause is a kernel that packs unpinned threads onto few virtual CPUs. Beside a pinned cluster each loop is now pinned, and the dispatcher has a loop of its own.
 That cut the timer's p99 lag to 29 ms, but did not solve it: in the next run the generator still used only 3.0 cores, and its median read took 70 ms where the probe's took 0.3 ms.
 Steal on the generator's cores was not recorded, so it is also possible that the nodes' polling costs those cores their share of the host. The one run without any polling had a generator at 4.8 cores.
+
+## Polling without a need
+
+On a host with almost no steal, all ten nodes of `region` polled. One second above 1% had started it, and the first touch of a node's memory counts as steal. The steal must now last for 8 s.
+
+`sched_yield` did not keep the pollers from competing: on a saturated node they took 26% of a core, beside 19% for compaction and 12% for audits. Beside
+[real-time loops](real-time-loops.md) no other thread has idle priority, which ends that. With 1 to 3% steal, polling showed no gain in that entry's comparison.

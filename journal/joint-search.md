@@ -107,3 +107,59 @@ I expected equal noise for all modes. But the cores were saturated, tests shared
 | `shift` | 119 | 551 (2.84) | 290 (1.74) | 0, 0.7, 0 |
 
 `joint` moved no region in `payday` or `spikes`, so 0.73 to 1.51 is probably the noise. A repetition needs a new cluster per run, and idle cores.
+
+## A cut, its copies and their plans as one move
+
+The fragmentation search priced queries under the present copies, and the copy search priced copies under the present fragmentation. So neither found a move whose halves pay only together:
+a site reads some columns of a table whose other columns are updated too often for it to follow. The copy is refused for the writes, and the cut only adds a seek.
+
+`QueryCopies` now prices every candidate for column groups and slices with its best copies at the query sites, their upkeep and the plans that use them. With `PartPlacements`, a candidate's score
+therefore includes all four decisions. The moves still run one after the other, and each must pay by itself once the previous one is done; that keeps one set of rules against oscillation.
+
+| Mistake | Correction |
+|---|---|
+| After the cut, the placement search made the query site the second follower of the *whole* group, counter included. That is free by the model, and evades the cap on a site's applied writes. | If most of a group's commits write nothing that queries read, only a part may go to a new query site. |
+| The merger returned a small written part to the copies of its rows. | It stays apart while those have a copy for queries that it lacks. |
+| The candidate that merges the column groups again inherited the copy, and so looked free. | Copies of only some parts of a table are priced as new ones. |
+| My first test found no gain. Its documents were all equal, and the planner rightly expected them to compress. | |
+
+A running cluster found two more. A single `sum` of the counter at another site vetoed the cut for eleven minutes; now only the copying site's queries count.
+And the copy never followed the cut, since its gain was under 2% of a score that the counter's commits dominated; the margin is now that of the copied part.
+
+That run had four nodes on four busy cores, 420 updates/s and 900 reads/s at `hq`, and three clients at `r03` that each read 100,000 rows of 200 bytes in a loop.
+
+| `alpha` | Result |
+|---|---|
+| 0.5, with 1,200 reads/s | No move in 195 s. By the model the cut costs about 50 a second, and the copy gains under 20. |
+| 0.01 | The cut after 60 s. After the second correction and a restart, the split after 38 s and the copy after 53 s. A query then took 2.1 s instead of 6.6. The sum of the counters stayed exact. |
+
+The planner predicted 0.42 s for that query, so it undervalues such a copy about tenfold while queries are paced. Feeding measured times back is the next step.
+I did not isolate the cost to the updates: they took 42 to 48 ms afterwards, beside a test run, and 35 to 38 ms in the earlier runs.
+
+It gains nothing in the bank. The audits aggregate where the rows are, and every transfer writes the columns that they read.
+
+I also considered a compound of a cut and a shift: rewrite a table because a region's move is too expensive. It loses by arithmetic. A rewrite costs about 70 µs for each row of *all* regions, and
+two copies of a row of 3 KB cost 260 µs for one region. Beyond three regions, copying the region whole is cheaper. So slices for shifts remain a cap that is applied in advance.
+
+## Slicing read every document
+
+The first slicing writes only the key-only fragment, but its copy and both checksums read whole rows: three times 1.75 GB for 47 MB of output, across the wide area where the documents lay elsewhere.
+`SliceChange` reads only column group 0, and whole rows only above the new bound. 600,000 rows on five nodes that shared four cores:
+
+| Version | Time | Documents |
+|---|---|---|
+| Whole rows | The copy was at 80% after 160 s, when I stopped it | Those of three regions at other sites |
+| Group 0 | 25 s, with both checksums | With their rows |
+
+So the two runs differ in more than the change. The trim must still read whole rows, since it deletes the entries of the groups that a row lacks.
+
+## The shift, once more
+
+With the slices in place before the shift, reads had home latency after 34 s and transfers after 35 s, instead of 108 s. One first stage of 19.5 MB went to two new sites: 9.7% of the region's 375 MB.
+
+The benchmark printed 0.0%, because a move reports its bytes when it ends, and this one was still making its third copy. It now counts all bytes of the moves that had started.
+
+The target of 2% is below the floor for these rows. A transfer checks the key-only fragment and writes the index, which were 9.4 and 3.3 MB, or 3.4% for a single copy, and home latency needs a second copy at the nearest site.
+Both would have to be sliced too. The index could be, since it contains the slice column; but the uniqueness of a key without that column needs all old keys, or a filter of them.
+
+A run of `sequential` on the same cluster afterwards was invalid, and looked better than `joint`: it inherited the split of the first stage, and the previous run's samples.

@@ -3,21 +3,56 @@
 ## Problem
 
 A wide row was written 3.7 to 9.8 times: to the log, a memtable's flush and two or more compactions, and in a staged commit also as a
-spill and as a chunk. The targets were a write amplification (WA) under 2.5, 60 MB/s per core, and `region` in 60 s. **Only the first was met, and
-only for commits of up to 8 MiB.**
+spill and as a chunk. The targets were a write amplification (WA) under 2.5, a disk peak of 1.25 times the rows, and 60 MB/s per core.
+[The cost of a load](load-cost.md) has the speed.
 
 ## Decision
 
-The ingestion that this file describes was built, measured and removed. It made no load faster, and it could split a commit: after a crash, an export held 300 of a
+The rows stay in the log, and each store ingests a commit's largest sorted run behind an undo record. **That serves only commits of up to 8 MiB whose key range is empty.**
+
+A first version (41e813ef) had no undo record, and was removed in 0bc4653d. It could split a commit: after a crash, an export held 300 of a
 commit's 310 rows, because only long runs were durable before the applied index. A forced recovery from such a snapshot would have kept them.
 
-| Fix, not tried | Obstacle |
+| Fix | Verdict |
 |---|---|
 | Send no snapshot until the log's end at the restart is applied. | That end may be uncommitted, and its commit may need the follower that waits for the snapshot. |
 | Sync the commit index before each ingestion, and send no snapshot below it. | The store's writer thread would have to wait for the Raft log. |
 | A recovery deletes the versions above the copy's last commit timestamp. | Prepares resolve out of timestamp order, so an unapplied run can lie below it. |
+| Ingest the whole batch, with its applied index. | Each commit needs a flush first, and leaves three small files in level 0. |
+| Sync the run's range in RocksDB's log, and delete that record with the rest of the batch. | Chosen. It costs one sync, and no layer above the store changes. |
 
-The figures below include the ingestion.
+The undo clears a range, so it is right only if that range is empty in every prefix of the batches that a crash can leave. Three cases break that:
+
+| Case | Guard |
+|---|---|
+| A memtable holds the deletion that emptied the range. | The memtables are flushed first. |
+| A snapshot of another group is imported between the run's keys. | An import flushes the runs first. |
+| The check for stored keys skips a file by its prefix filter. | It seeks in total order. This was a real bug: prefix filters were added at the same time, and no test combined the two. |
+
+If RocksDB's log is damaged and the node also crashes, a record can be lost. The run then stays until the replay writes it again, as in the first version.
+
+Both builds loaded 3.5 GB side by side, on one core each of a busy 32-core virtual machine, once:
+
+| | Memtables | Ingestion |
+|---|---|---|
+| MB/s | 38 | 42 |
+| WA | 4.5 | 2.3 |
+| Disk peak, by the rows | 1.75 | 1.10 |
+
+A run of 1 MiB was too small. Restoring 5.1 GB in such commits, in random order, took 225 s instead of 112 s. Probably the smaller commits took the memtable, their compaction
+left files that covered the gaps, and later runs then landed in level 0. The minimum is now 1.5 MiB, and a file that misses the last level starts a backoff.
+The store alone then wrote 2.5 GB at 120 MB/s as follows, once each:
+
+| Commits | CPU, s: memtables; ingestion | WA without the log |
+|---|---|---|
+| 4 MiB, random order | 21.6; 14.0 | 3.0; 1.03 |
+| 2 MiB, random order | 21.0; 15.1 | 3.7; 1.04 |
+| 2 MiB, ascending | 20.9; 18.2, and a fifth slower than the offered rate | 2.8; 1.04 |
+
+A second load of 18.4 GB, on a saturated machine, had a WA of 2.6 and a disk peak of 1.21. Near its end, runs took the memtables, and one compaction wrote 2.2 GB. By reading, the few commits that pass
+during a long compaction of level 0 all miss, which raised the backoff and ended the back-pressure. They now do neither. A third load, on a less busy machine, had 2.2 and 1.02.
+
+An open snapshot gives a file a sequence number, which RocksDB later erases by a rewrite. That hit 4% of the files of an 18 GB load, and up to 27% of a short one, during which statistics are read.
 
 ## Options
 
@@ -30,19 +65,7 @@ Only the last was built. The others were rejected by argument.
 | A second memtable for loads | 2 | An automatic flush of the first would make an applied index durable without its rows. |
 | The rows stay in the log, and each store ingests their sorted runs | 2 | Chosen. No protocol changes, and the commit waits for a majority's log as before. |
 
-## Why a run may be durable early
-
-An ingested file is durable at once, while the applied index is still in a memtable. After a crash the store thus has rows of an entry that it
-has not applied. That is harmless:
-
-- The entry is committed and durable in this node's log, since only such entries are applied. The replay writes the same versions without reading them.
-- RocksDB flushes before it ingests over a memtable's keys or range deletions. So no earlier entry that wrote those keys is replayed.
-- A delta of a cleared row deletes the absent key, so the previous rule covers it. At first it wrote nothing, and its replay over a later run failed an invariant.
-- The versions are above every timestamp that the replica serves until then.
-
-One gap remained: a snapshot that is sent between the restart and the replay has those rows.
-
-## What failed on the way
+## What failed in the first version
 
 | Observation | Cause | Change |
 |---|---|---|
@@ -55,7 +78,7 @@ One gap remained: a snapshot that is sent between the restart and the replay has
 
 ## Measured
 
-43de9884 and 41e813ef ran side by side, twice, as single pinned nodes on a 32-core virtual machine with a load average of 60 to 80 and 3 to 9% steal.
+These figures are of the first version. 43de9884 and 41e813ef ran side by side, twice, as single pinned nodes on a 32-core virtual machine with a load average of 60 to 80 and 3 to 9% steal.
 The builds also differ in unrelated changes, and the gain of each change alone was not measured.
 
 | Load | Before | After |
@@ -74,11 +97,10 @@ So the interval of full compactions also grows with the number of files.
 
 ## What is left
 
-A wide load's profile is flat: compilers 28%, parsing and encoding 22%, writing files 14%, the collector 13%, the node loop 12% and the log 4%.
-Each byte is copied about twenty times, and separate documents add a key per row. Ingesting alone runs at 567 MB/s per core.
-
 `region` took 223 s through head office before, and 216 and 314 s through all sites after, unpinned at load averages of 63, 80 and 135. Its nodes used
 1,380 to 1,450 s of CPU in each run, so twenty cores would need 70 s. In the second, compaction took 21% and compilers 21%. Two nodes
 held a copy of nearly every group and wrote two thirds of all bytes, so the followers of a load should be spread too.
 
-A staged commit still writes each row four times at its gateway, and needs three times its size there until it ends.
+A staged commit still writes each row four times at its gateway, and needs three times its size there until it ends. Its chunks of 64 KiB are too small to ingest.
+
+Narrow runs were not ingested again. Their index entries keep a compaction of level 0 running, below which no file fits.

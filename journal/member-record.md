@@ -25,6 +25,23 @@ change for ever, and its groups resumed after a restart only by an override that
 - **Recovery tokens.** A holder drops them after 120 s with fewer than half of its members. A removal needs more than half of the current members, and a join needs most of the previous ones reachable, so a minority cannot grow into a majority of its own.
 - **The hybrid clock** only needs most wall clocks of its sample to be right. Timestamps stay monotonic when the sample changes.
 
+## Joins, a drain and an upgrade during payday
+
+Four sites of one node ran the `demo` profile on four cores. A node and a site joined, a node was decommissioned, and `cluster upgrade` installed a patched build with protocol 9,
+which wraps every transaction message once that version is active. After `--finalize` every node received such messages.
+
+| Run | Missed | Errors other than lost connections and repeated keys | Wrong answers |
+|---|---|---|---|
+| First, partly beside a build | 2.6% | None | None |
+| With the change below, beside a build | None | None | None |
+
+In the first run the hot site's node restarted, and its clients went to another site. Within 7 s the allocator had replaced that node's copy of 18 MB by one there, as an early repair.
+The clients then returned to a site without a copy, and their small pool fell behind for 50 s. For 15 s after a failure or a return, no copy is now replaced by one for a new leader.
+The restarts of the second run were also faster, 7 s each instead of 11. Postponing every early repair failed `displacedRegionGetsACopyNearItsNewLeader`, so a small follower can still move.
+
+The clean stops that precede each restart passed 1,999 of 2,000 new seeds of `RaftSimulationTest`. Seed 7101013 is safe but does not resume: two voters of an uncommitted promotion have no replica.
+The test's model supplies only applied voters, where `announceInterruptedPromotions` also supplies those. With that in the model, the seed resumes.
+
 ## Not built
 
-Automatic removal of dead nodes, rolling upgrades, and an authority for the SQL certificates of joined nodes. The handshake has version ranges, and the record an active version, for the second.
+Automatic removal of dead nodes, and an authority for the SQL certificates of joined nodes.

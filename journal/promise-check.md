@@ -266,3 +266,46 @@ the four passes at 9090b5fe do not count against the original rule.
 Finding 14 is not closed. In the failed run, three batch audits reached their 20 s timeout after all nodes were killed. The checker
 excused them because they had begun before the last node was up. A profile of that situation, on an overloaded machine, no longer
 shows the throttle: tasks wait for the permit, for views and for rows while the JVMs compile and all blocks are rebuilt.
+
+## Ingested runs, prefix filters, domains and MERGE
+
+By a model that wrote none of this code, except the fix below. The clusters shared six cores, at load averages of 45 to 85 on 32, so no time
+here is a measurement. The clients are Python programs outside the repository. Each knows the exact content of its rows, and a marker row decides each
+unknown outcome. After the faults, each group's leader moves to every site in turn, so that every copy is compared.
+
+| Path | Check | Evidence of use |
+|---|---|---|
+| Ingested runs | `COPY` of 600 to 3,000 rows of 1 to 4 KiB around single rows, among deletions, `TRUNCATE`, `DROP`, splits, moves and merges. A kill waits for an undo record. | RocksDB's logs list the runs. |
+| Prefix filters, sibling scans | Prepared reads of one parent's rows in four orders, with long integer and text keys | `muro_direct_queries_total`, and the loaded classes |
+| Slices of a table with column groups | Writes of each column during online and transactional changes of the slices | The loaded classes |
+| `MERGE`, domains | Transfers with a trigger, savepoints and handlers. A row without a unique key is inserted once. No row violates a domain's new check. | |
+| Batches, advisory locks | Each batch adds 1 to each row. A counter that is read and written in two transactions has no duplicate. | |
+
+| Commit | Run | Result |
+|---|---|---|
+| 3b3d3668, before the fix in f9049172 | Wide rows, three kills of all nodes | **One row lost on one copy**, so the check finds that bug. |
+| 3b5b58b2 | All paths, 6 faults, 59,526 comparisons, 186 runs; then a restore with two kills of all nodes | Passed. No kill before the restore met an undo record. |
+| 3b5b58b2 | The stores of 6f7f409a after SIGKILL, then two more kills | Passed |
+| 3b5b58b2 | 350,000 reads with 229,000 mirror hits, then transfers in 11 forms, on 3 × 2 nodes under faults | Passed |
+| 3b5b58b2 | 145 random schemas with `MERGE`, against PostgreSQL 15 | Equal rows. In 10 statements that fail in both, the SQLSTATE differs, as 23514 for 23505. |
+| b0bb9f74 | All paths, 6 faults, 5 undo records at the kills; then the restore | Passed |
+| b0bb9f74 | A recorded history of 21,561 calls on 4 sites, with old and wiped disks | **One call without an answer**; finding 19 |
+| b0bb9f74 | A majority away for over a minute, which outlasts the expiry of outcomes | Passed |
+| ef7718fa | All paths, 12 faults, 198,484 comparisons, 258 runs, 11 undo records at the kills; then the restore | Passed. Two recoveries of a lost disk took 47 and 62 s. |
+| ef7718fa | The recorded history on 4 sites | **No recovery** after `old-majority`, so the history was not checked; finding 20 |
+| ef7718fa | The same without `old-majority`: 6 faults | Passed |
+| ef7718fa | Transfers in 11 forms; three runs of short reads under faults, of which one had mirror hits (46,700) | Passed |
+| ef7718fa | 35 schemas with `MERGE` and 3 of random migrations, against PostgreSQL 15 | Equal rows; two other SQLSTATEs |
+
+19. **A client that connected while a node restarted itself never got an answer.** The node marked its descriptors close-on-exec, and then
+    prepared `execv` while other threads still accepted connections. The new process inherited such a socket and never read it. `close_range`
+    now also unshares the descriptor table. `ProcessRestarterTest` inherited 158 descriptors without that.
+20. **Open: [a copied data directory can block the cluster](bugs/copied-directory-waits.md).**
+
+Three runs of short reads at ef7718fa made under 6,000 reads, against 350,000 at 3b5b58b2. In a fourth, just after the load and its `ANALYZE`, a join by key had a
+distributed plan for an estimated 1.4 million rows, and took 14 ms. A run that began 15 s after the third made 162,000 reads in 15 s. Why the estimate was outdated, and whether that is new, is not known.
+
+Wrong guess: four statements timed out after 45 s in the first run, which looked like a lost lock. The checker had left a transaction
+open after an error under a savepoint, which keeps its locks. They did not recur once it rolled back.
+
+Not checked: real-time priority, which needs pinned nodes; power loss; at ef7718fa, the stores of 6f7f409a.

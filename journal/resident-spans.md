@@ -61,7 +61,7 @@ So the resident set is measured, and resident spans absorb the difference. The b
 ## Cold rows on the node loop
 
 Handing every miss to a pool would cost more than a read of the page cache. So `RowPrefetcher` acts only while `DiskWaitMeter` reports waits, and the loop can still wait
-for about 6 ms in every 2 s. Its effect is checked in the simulator only.
+for about 25 ms in every 2 s. Its effect is checked in the simulator only. [Its first rule](full-bank-on-41-sites.md#the-store-stayed-cold) overloaded a busy leader.
 
 ## On a cluster
 

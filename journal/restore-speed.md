@@ -1,9 +1,23 @@
 # Restoring many small tables
 
 The target is 20 s for 300 small tables. A dump of 300 tables, each with a sequence, two keys, an index and a foreign key, has 3,000 schema changes.
-On one node it had not ended after 100 s, and now takes 47 s (one run, load average 28 to 41). The target is missed.
+On one node it had not ended after 100 s. With `psql` on an idle 32-core machine it now takes 21.4, 19.6 and 23.4 s, so the target is narrowly missed.
 
 A small, idle table in a large catalog now changes in one transaction instead of an online rewrite, and a node no longer decodes the catalog
 that it has just written: 48 s together. Removing two quadratic lookups by name after that gave no measurable gain on the loaded machine.
 
-Each change still encodes, logs and caches the whole catalog, and each fence sorts up to 1,024 earlier ones. Storing changes instead of catalogs is the remedy.
+## Less work per change
+
+`pg_restore` into one new node on three cores, which other processes used at times. Each figure is one run, and each row includes the earlier ones.
+
+| Build | Seconds |
+|---|---|
+| ed0f813c | 35, 37, 34, 41, 41 |
+| Cached encodings of tables and sequences; fences are not sorted again | 32 |
+| Early exits for an unchanged catalog; schema statements bypass the statement cache; only matching tables list their spans | 27 |
+| Unchanged tables keep their instances; the catalog cache writes at 1 MB/s | 36, 42, 26, 32 |
+
+The target is still missed. The noise exceeds each step's gain, and the last step has none that was measured. Caching the encodings of fences did not help in the profile, and was removed.
+
+In two profiles the JIT compilers took about 60% of the CPU. The rest is flat: over a dozen passes over all tables or objects, and a rewrite of up to 1,024 fences.
+Each change still logs the whole catalog, here 127 KB. Storing changes instead of catalogs, in a structure with indexes by name, is the remedy.

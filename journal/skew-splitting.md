@@ -70,3 +70,6 @@ finish. In both earlier runs the planner chose partial states or gathered the ag
 
 With equal columns, 3 million rows and three nodes on three busy cores, the skewed upper join took 1,289 ms (1,257 to 1,292) and the uniform one 2,530 ms (1,619 to 2,672), in three runs each.
 The uniform one's `EXPLAIN ANALYZE` showed a restart for a stall, so that ratio flatters the splitting. The aggregation was gathered again, so the benchmark's settings now force its repartition.
+
+On three pinned cores with 6 million rows, the skewed upper join took 0.84 times the uniform one, and the skewed aggregation 0.53 times: its combiner removed 3.7 million rows before the exchange.
+Without the combiner it took 1.60 times. The uniform upper join varied from 2,049 to 2,741 ms; by its best run the ratio is 1.10.

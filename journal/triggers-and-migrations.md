@@ -22,3 +22,11 @@ The alternatives below were rejected by reasoning. None was built or timed.
 - A script that agreed hid `pg_trigger_depth() = 0` in `TRUNCATE` triggers, because the test client compared only the SQLSTATE of notices. It now compares their text too.
 - The first GIN seek described itself as `terms = term`. The estimator evaluates conditions on sampled rows, so that failed once a table had statistics.
 - Deferred triggers first ran after the session had given up its transaction.
+
+## Review
+
+About 200 further statements were compared with PostgreSQL 15. No row was lost. Three differences were bugs, which `ledger-schemas.sql` now covers:
+
+- Only queries and DML required `USAGE` on a schema. A role with a leftover table privilege could still `TRUNCATE` the table, or read it through a view of its own.
+- An update tested only the checks of its own columns. That is right for a validated check, but not for a `NOT VALID` one.
+- `SET CONSTRAINTS` ignored the schema of a name.

@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.muro</groupId>
     <artifactId>muro-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.5.0-dev</version>
   </parent>
   <artifactId>muro-cli</artifactId>
 
@@ -50,6 +50,13 @@
 
   <build>
     <finalName>muro-cli</finalName>
+    <resources>
+      <resource>
+        <!-- Inserts the version into version.txt. -->
+        <directory>src/main/resources</directory>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <!-- bin/muro runs target/muro-cli.jar with target/lib. -->

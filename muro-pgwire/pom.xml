@@ -6,7 +6,7 @@
   <parent>
     <groupId>dev.muro</groupId>
     <artifactId>muro-parent</artifactId>
-    <version>0.1.0</version>
+    <version>0.5.0-dev</version>
   </parent>
   <artifactId>muro-pgwire</artifactId>
 

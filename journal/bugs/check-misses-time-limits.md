@@ -43,5 +43,11 @@ All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in
 | Before c152625c, load average about 90 | 901 on 3 × 1: slow nodes, joins and `outage-restart` | 1 `SLOW_RECOVERY` |
 | c152625c, about 140 | 903 on 3 × 1: four kinds of faults | 2 `SLOW_RECOVERY`, 4 `LATE_REFUSAL` |
 | The same | 902 on 5 × 1: one round of all 15 faults | 21 `CONNECTION_LOST`, 4 `LATE_REFUSAL`, 4 `UNJUSTIFIED_REFUSAL` |
+| Before the [fix for rewrites](slow-index-after-restart.md), on three or four shared cores | 31001, 31002, 41011 | All failed: rewrites of up to 113 s, an audit over 20 s, an `UNJUSTIFIED_REFUSAL` |
+| With it, on four cores and with the quick compiler | 61001 on 5 × 1, 12 faults | 24 `CONNECTION_LOST` of batch audits, 1 `NO_RECOVERY` by those and a rewrite of 59 s, 1 [`LATE_REFUSAL`](refusal-after-long-lock-wait.md) |
+
+**The batch audits of seed 61001** had a median of 0.3 to 4 s in most intervals, and timed out in bursts. On idle cores, five concurrent audits of tables of that size take 1.3 to 2.4 s without blocks.
+A further run had `EXPLAIN ANALYZE` beside it and extra rows, so its verdict does not count. Its only slow audits, of 7 to 13 s, followed `kill-all`: five JVMs started on four cores, and all gateways sent
+their scans to one node. The payloads compress twentyfold, and chunks are cut by stored bytes, so each table was one chunk. Cutting by rows was not tried. The bursts without a restart are not explained.
 
 One warm-up of payday on `region`, on a busy machine, also retried 1,790 errors 57P03 without a fault. Their cause is not known.

@@ -13,5 +13,8 @@
   and the backfill 12 and 18 s. In the second, 26 batches ran one at a time, each followed by a pause of a quarter of its duration. Equal batches took
   0.1 to 1.8 s, probably because they wait for the transfers' locks. A batch ends at 4 MiB of whole rows, though it writes 10 kB.
   Larger batches were not tried; they would lock more rows against writers.
+- **A later regression** made rewrites take up to 113 s. Each batch was charged its whole duration, lock waits and round trips included, against the 0.05 cores of jobs.
+  Under a backlog, every batch of the copy and of both checksums thus paused for up to 2 s. A batch is now charged at most 50 ms, and a client's rewrite gets 0.35 cores.
+  In one run of `muro check` on four cores, the slowest rewrite then took 59 s, across a restart. Such a rewrite of 225,000 rows costs 24 core-seconds over three copies with the quick compiler, and takes 17 s on idle cores.
 - **Cost:** The postponed job copies its rows again, once.
 - **Test:** `QueuedIndexBuildTest`.

@@ -59,6 +59,11 @@ final class GlobalAllocator {
   /** Ticks between rounds of the search. It adds to the time in which a leader follows a shift. */
   private static final int ROUND_TICKS = 2;
 
+  /** Without traffic, rounds are one tick further apart per this many groups, up to a limit. */
+  private static final int GROUPS_PER_IDLE_TICK = 16;
+
+  private static final int MAX_IDLE_ROUND_TICKS = 30;
+
   /** The search's memory is stored after each decision, and otherwise this often. */
   private static final int MEMORY_SAVE_ROUNDS = 15;
 
@@ -119,7 +124,10 @@ final class GlobalAllocator {
   /** While true, a background thread owns {@link #search}. */
   private boolean searching;
 
-  private int ticksUntilRound = ROUND_TICKS;
+  private int ticksSinceRound;
+
+  /** Whether the last round met no move and no suspect node, and decided nothing. */
+  private boolean wasRoundIdle;
 
   /** A node that becomes suspect starts a round at once. Initially, none has reported. */
   private Set<NodeId> lastSuspectNodes;
@@ -192,15 +200,15 @@ final class GlobalAllocator {
       loadSearch();
       return;
     }
-    ticksUntilRound--;
+    ticksSinceRound++;
     Set<NodeId> suspectNodes = findSuspectNodes();
     if (!lastSuspectNodes.equals(suspectNodes)) {
       lastFailoverTick = tickCount + FAILOVER_TICKS;
     }
-    boolean due = ticksUntilRound <= 0 || tickCount <= lastFailoverTick;
+    boolean due = ticksSinceRound >= computeRoundTicks() || tickCount <= lastFailoverTick;
     if (due && !searching && executor.isReady()) {
       lastSuspectNodes = suspectNodes;
-      ticksUntilRound = ROUND_TICKS;
+      ticksSinceRound = 0;
       AllocationSearch loadedSearch = search;
       ClusterState cluster = describeCluster().orElse(null);
       if (cluster != null) {
@@ -212,6 +220,14 @@ final class GlobalAllocator {
         }
       }
     }
+  }
+
+  /** A round's cost grows with the groups, even if it finds nothing to do. */
+  private int computeRoundTicks() {
+    return wasRoundIdle && window.isEmpty()
+        ? Math.clamp(
+            reportedGroups.size() / GROUPS_PER_IDLE_TICK, ROUND_TICKS, MAX_IDLE_ROUND_TICKS)
+        : ROUND_TICKS;
   }
 
   private void loadSearch() {
@@ -254,6 +270,11 @@ final class GlobalAllocator {
             .whenComplete(
                 (result, failure) -> {
                   searching = false;
+                  wasRoundIdle =
+                      failure == null
+                          && result.decisions().isEmpty()
+                          && cluster.pendingMoves().isEmpty()
+                          && cluster.suspectNodes().isEmpty();
                   if (failure != null) {
                     LOG.error("the allocation search failed; the layout is unchanged", failure);
                   } else if (!stopped) {

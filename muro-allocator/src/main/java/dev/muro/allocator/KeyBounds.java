@@ -12,10 +12,13 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Turns a bound of storage keys into an SQL condition on the key's columns. */
 final class KeyBounds {
+  private static final int MAX_FIXED_VALUE_BYTES = 16;
+
   private KeyBounds() {}
 
   /**
@@ -23,7 +26,12 @@ final class KeyBounds {
    * below it. Empty if {@code suffix} has no value.
    */
   static Optional<String> formatBound(List<KeyColumn> columns, Bytes suffix, boolean isStart) {
-    List<@Nullable Object> values = KeyCodec.decode(suffix);
+    boolean isPrefixEnd = !hasWholeValues(suffix);
+    Optional<Bytes> key = isPrefixEnd ? findPrecedingPrefix(suffix) : Optional.of(suffix);
+    if (key.isEmpty()) {
+      return Optional.of("true /* and a bound inside a value */");
+    }
+    List<@Nullable Object> values = KeyCodec.decode(key.get());
     List<Comparison> comparisons =
         IntStream.range(0, Math.min(values.size(), columns.size()))
             .mapToObj(
@@ -34,10 +42,32 @@ final class KeyBounds {
                         isStart != columns.get(index).descending()))
             .toList();
     // An ancestor's row sorts before a cut among its descendants.
-    boolean inclusive = isStart != (comparisons.size() < values.size());
+    boolean inclusive = isStart != (isPrefixEnd || comparisons.size() < values.size());
     return comparisons.isEmpty()
         ? Optional.empty()
         : Optional.of(formatLexicographic(comparisons, inclusive));
+  }
+
+  private static boolean hasWholeValues(Bytes suffix) {
+    int offset = 0;
+    while (offset >= 0 && offset < suffix.length()) {
+      offset = KeyCodec.skipValue(suffix, offset);
+    }
+    return offset >= 0;
+  }
+
+  /** Returns the whole values whose keys end at {@code end}, as in {@code Span.ofPrefix}. */
+  private static Optional<Bytes> findPrecedingPrefix(Bytes end) {
+    int lastIndex = end.length() - 1;
+    if (end.get(lastIndex) == 0) {
+      return Optional.empty();
+    }
+    return Stream.iterate(
+            end.slice(0, lastIndex).concat(Bytes.of((end.get(lastIndex) & 0xff) - 1)),
+            prefix -> prefix.concat(Bytes.of(0xff)))
+        .limit(MAX_FIXED_VALUE_BYTES + 1)
+        .filter(KeyBounds::hasWholeValues)
+        .findFirst();
   }
 
   private static String formatLexicographic(List<Comparison> comparisons, boolean inclusive) {

@@ -116,13 +116,24 @@ final class BackupRun {
         throw e;
       }
       Timers.sleepFor(node.environment(), RETRY_INTERVAL);
-      job.saveError(e);
+      trySaveError(e);
     }
     if (node.getNowNanos() - progressNanos > MAX_STALL.toNanos()) {
       throw new MuroException(
           SqlState.IO_ERROR,
           "the backup to %s has made no progress for %d minutes"
               .formatted(location, MAX_STALL.toMinutes()));
+    }
+  }
+
+  /** An outage of the system group must not end the attempt, which would unpin its versions. */
+  private void trySaveError(MuroException error) {
+    try {
+      job.saveError(error);
+    } catch (MuroException e) {
+      if (!JobError.isTransient(e) || e.getSqlState() == SqlState.QUERY_CANCELED) {
+        throw e;
+      }
     }
   }
 

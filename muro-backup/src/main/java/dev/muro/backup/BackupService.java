@@ -13,10 +13,19 @@ import dev.muro.schema.lease.CatalogLease;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
 
-/** Starts backups and restores, and waits for them. Thread-safe; every method blocks. */
+/**
+ * Starts backups and restores, and waits for them. No job starts unless all of the caller's {@code
+ * fenceKeys} exist. Thread-safe; every method blocks.
+ */
 public final class BackupService {
+  /** Tasks compute and wait for files, which would occupy the few carriers of virtual threads. */
+  public static final Executor TASK_THREADS =
+      task -> Thread.ofPlatform().name("backup").daemon().start(task);
+
   static final String SNAPSHOT_KIND = "backup";
   static final String ARCHIVE_KIND = "archive";
   private static final String RESTORE_KIND = "restore";
@@ -26,10 +35,10 @@ public final class BackupService {
   private final JobService jobs;
 
   /** Lets this node own the jobs and work for them. {@code tracker} must observe its store. */
-  public BackupService(BackupContext node, ChangeTracker tracker) {
+  public BackupService(BackupContext node, ChangeTracker tracker, Executor taskExecutor) {
     this.node = node;
     jobs = node.jobs();
-    TaskService tasks = new TaskService(node, tracker);
+    TaskService tasks = new TaskService(node, tracker, taskExecutor);
     jobs.registerType(SNAPSHOT_KIND, new BackupJob(node, tasks, false));
     jobs.registerType(ARCHIVE_KIND, new BackupJob(node, tasks, true));
     jobs.registerType(RESTORE_KIND, new RestoreJob(node, tasks));
@@ -39,15 +48,16 @@ public final class BackupService {
    * Returns once {@code location} has a snapshot with every commit that was acknowledged before
    * this call.
    */
-  public void takeSnapshot(BackupLocation location) {
+  public void takeSnapshot(BackupLocation location, Set<Bytes> fenceKeys) {
     findUnfinishedJob(SNAPSHOT_KIND, location.path())
         .ifPresent(earlier -> jobs.awaitJob(earlier.id()));
     jobs.awaitJob(
-        jobs.startJob(SNAPSHOT_KIND, location.path(), BackupJob.PAYLOAD_CODEC.encode(location)));
+        jobs.startJob(
+            SNAPSHOT_KIND, location.path(), BackupJob.PAYLOAD_CODEC.encode(location), fenceKeys));
   }
 
   /** As {@link #takeSnapshot}, and leaves the cluster's one archiving job running. */
-  public void startArchive(BackupLocation location) {
+  public void startArchive(BackupLocation location, Set<Bytes> fenceKeys) {
     Optional<JobRecord> running = findUnfinishedJob(ARCHIVE_KIND, ARCHIVE_KIND);
     if (running.isPresent()) {
       if (!BackupJob.PAYLOAD_CODEC.decode(running.get().payload()).equals(location)) {
@@ -57,13 +67,13 @@ public final class BackupService {
                 + running.get().id()
                 + " archives with another location or other secrets; cancel it first");
       }
-      takeSnapshot(location);
+      takeSnapshot(location, fenceKeys);
       return;
     }
     if (findUnfinishedJob(RESTORE_KIND, RESTORE_KIND).isPresent()) {
       throw new MuroException(SqlState.OBJECT_IN_USE, "archiving cannot start during a restore");
     }
-    long jobId = startOwnJob(ARCHIVE_KIND, BackupJob.PAYLOAD_CODEC.encode(location));
+    long jobId = startOwnJob(ARCHIVE_KIND, BackupJob.PAYLOAD_CODEC.encode(location), fenceKeys);
     while (!hasSnapshot(jobs.findJob(jobId).orElseThrow())) {
       Timers.sleepFor(node.environment(), POLL_INTERVAL);
     }
@@ -81,7 +91,8 @@ public final class BackupService {
    * Restores the state at {@code time}, or the newest one if that is null. Returns the restored
    * time.
    */
-  public Instant restoreBackup(BackupLocation location, @Nullable Instant time) {
+  public Instant restoreBackup(
+      BackupLocation location, @Nullable Instant time, Set<Bytes> fenceKeys) {
     long timestamp;
     try (BackupRepository repository = new BackupRepository(location)) {
       timestamp = RestoreChain.resolveTimestamp(repository.listChains(), time);
@@ -89,7 +100,8 @@ public final class BackupService {
     jobs.awaitJob(
         startOwnJob(
             RESTORE_KIND,
-            RestoreJob.Request.CODEC.encode(new RestoreJob.Request(location, timestamp))));
+            RestoreJob.Request.CODEC.encode(new RestoreJob.Request(location, timestamp)),
+            fenceKeys));
     // A node may still hold a lease on the empty catalog.
     Timers.sleepFor(node.environment(), CatalogLease.EXPIRY_DELAY);
     return Instant.EPOCH.plusNanos(timestamp);
@@ -99,8 +111,8 @@ public final class BackupService {
    * Starts or joins the cluster's only job of {@code kind}. Fails with 55006 if that has another
    * payload.
    */
-  private long startOwnJob(String kind, Bytes payload) {
-    long jobId = jobs.startJob(kind, kind, payload);
+  private long startOwnJob(String kind, Bytes payload, Set<Bytes> fenceKeys) {
+    long jobId = jobs.startJob(kind, kind, payload, fenceKeys);
     if (jobs.findJob(jobId)
         .filter(job -> !job.state().isFinished() && !job.payload().equals(payload))
         .isPresent()) {

@@ -20,19 +20,21 @@ import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobType;
+import dev.muro.replica.Layout;
 import dev.muro.schema.rewrite.RewriteSteps;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -43,6 +45,8 @@ import java.util.concurrent.CompletableFuture;
 record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /** The changes that are merged in memory, unless a single round has more. */
   private static final long WINDOW_BYTES = 32 << 20;
+
+  private static final int FILES_PER_NODE_AND_CHECKPOINT = 32;
 
   record Request(BackupLocation location, long timestamp) {
     static final Codec<Request> CODEC = Codec.ofStored(Request.class);
@@ -176,27 +180,41 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     List<DataFile> files =
         unsortedFiles.stream().sorted(Comparator.comparing(DataFile::name)).toList();
     long version = fenceEarlierWrites();
-    int batchSize = 8 * node.catalogs().getNodeCount();
+    int batchSize = FILES_PER_NODE_AND_CHECKPOINT * node.catalogs().getNodeCount();
     for (int firstIndex = start.fileCount(); firstIndex < files.size(); firstIndex += batchSize) {
       int endIndex = Math.min(files.size(), firstIndex + batchSize);
-      List<DataFile> pendingFiles = new ArrayList<>(files.subList(firstIndex, endIndex));
-      while (!pendingFiles.isEmpty()) {
-        Map<NodeId, CompletableFuture<BackupTask.Result>> calls = new LinkedHashMap<>();
-        for (Iterator<DataFile> pending = pendingFiles.iterator(); pending.hasNext(); ) {
-          DataFile file = pending.next();
-          NodeId leader = node.directory().getLayout().locateKey(file.span().start()).leader();
-          if (!calls.containsKey(leader)) {
-            calls.put(
-                leader, tasks.sendTask(leader, new BackupTask.Import(location, file, version)));
-            pending.remove();
-          }
-        }
-        calls.forEach(tasks::awaitResult);
-      }
+      importBatch(location, files.subList(firstIndex, endIndex), version);
       job.saveCheckpoint(
           Checkpoint.CODEC.encode(new Checkpoint(start.snapshot(), endIndex, start.timestamp())),
           endIndex / (files.size() + 1.0));
     }
+  }
+
+  /** Overlaps the imports at each leader, so that it decodes one file while another commits. */
+  private void importBatch(BackupLocation location, List<DataFile> files, long schemaVersion) {
+    Layout layout = node.directory().getLayout();
+    Map<NodeId, Queue<DataFile>> pendingFiles = new LinkedHashMap<>();
+    for (DataFile file : files) {
+      pendingFiles
+          .computeIfAbsent(layout.locateKey(file.span().start()).leader(), _ -> new ArrayDeque<>())
+          .add(file);
+    }
+    Map<NodeId, Queue<CompletableFuture<BackupTask.Result>>> calls = new LinkedHashMap<>();
+    while (!pendingFiles.isEmpty()) {
+      pendingFiles.forEach(
+          (leader, leaderFiles) -> {
+            var leaderCalls = calls.computeIfAbsent(leader, _ -> new ArrayDeque<>());
+            if (leaderCalls.size() == TaskService.MAX_UNTRACKED_TASKS) {
+              tasks.awaitResult(leader, leaderCalls.remove());
+            }
+            leaderCalls.add(
+                tasks.sendTask(
+                    leader, new BackupTask.Import(location, leaderFiles.remove(), schemaVersion)));
+          });
+      pendingFiles.values().removeIf(Queue::isEmpty);
+    }
+    calls.forEach(
+        (leader, leaderCalls) -> leaderCalls.forEach(call -> tasks.awaitResult(leader, call)));
   }
 
   private void installCatalog(JobContext job) {

@@ -18,20 +18,19 @@ import java.util.concurrent.Semaphore;
 
 /** Sends {@link BackupTask}s, and runs those that this node receives. Thread-safe. */
 final class TaskService {
+  /** A node runs this many tasks at a time, beside one that tracks changes. It refuses more. */
+  static final int MAX_UNTRACKED_TASKS = 2;
+
   private static final Duration TIMEOUT = Duration.ofSeconds(60);
   private static final Duration REACHABILITY_INTERVAL = Duration.ofMillis(500);
-
-  /** Tasks compute and wait for files, which would occupy the few carriers of virtual threads. */
-  private static final Executor THREADS =
-      task -> Thread.ofPlatform().name("backup").daemon().start(task);
 
   private final BackupContext context;
   private final ChangeTracker tracker;
   private final Rpc<BackupTask, BackupTask.Result> rpc;
   private final Semaphore trackerPermit = new Semaphore(1);
-  private final Semaphore otherPermits = new Semaphore(2);
+  private final Semaphore otherPermits = new Semaphore(MAX_UNTRACKED_TASKS);
 
-  TaskService(BackupContext context, ChangeTracker tracker) {
+  TaskService(BackupContext context, ChangeTracker tracker, Executor executor) {
     this.context = context;
     this.tracker = tracker;
     rpc =
@@ -41,7 +40,7 @@ final class TaskService {
             Service.BACKUP,
             Codec.of(BackupTask.class),
             Codec.of(BackupTask.Result.class));
-    rpc.serve((_, task) -> CompletableFuture.supplyAsync(() -> runTask(task), THREADS));
+    rpc.serve((_, task) -> CompletableFuture.supplyAsync(() -> runTask(task), executor));
   }
 
   CompletableFuture<BackupTask.Result> sendTask(NodeId node, BackupTask task) {

@@ -19,7 +19,9 @@ import org.jspecify.annotations.Nullable;
  * Commits restored versions of distinct keys, several transactions at a time. Its methods block.
  */
 final class VersionWriter {
-  private static final int TRANSACTION_BYTES = 1 << 20;
+  /** The store ingests the wide rows of such a commit as one file. */
+  private static final int TRANSACTION_BYTES = 4 << 20;
+
   private static final int TRANSACTION_KEYS = 4096;
   private static final int MAX_RUNNING_COMMITS = 6;
 

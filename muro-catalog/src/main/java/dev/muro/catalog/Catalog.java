@@ -2,9 +2,12 @@ package dev.muro.catalog;
 
 import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -12,6 +15,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -103,7 +107,13 @@ public record Catalog(
 
   /** Returns the objects of {@code type}, in order of their last change. */
   public <T extends SchemaObject> List<T> listObjects(Class<T> type) {
-    return objects.stream().filter(type::isInstance).map(type::cast).toList();
+    List<T> matches = new ArrayList<>();
+    for (SchemaObject object : objects) {
+      if (type.isInstance(object)) {
+        matches.add(type.cast(object));
+      }
+    }
+    return Collections.unmodifiableList(matches);
   }
 
   public Optional<SequenceDescriptor> findSequence(String name) {
@@ -172,6 +182,20 @@ public record Catalog(
     return new Catalog(version, nextKeySpaceId, tables, views, newObjects);
   }
 
+  /** Returns those of {@code spans} that are key spaces of a table or of its shadow. */
+  public Set<Span> selectUsedSpans(Collection<Span> spans) {
+    Set<Integer> keySpaceIds = new HashSet<>();
+    spans.forEach(span -> keySpaceIds.add(StorageKeys.getKeySpaceId(span.start())));
+    Set<Span> used = new LinkedHashSet<>();
+    for (TableDescriptor table : tables.values()) {
+      if (table.usesAnyKeySpace(keySpaceIds)) {
+        used.addAll(table.listSpans());
+      }
+    }
+    used.retainAll(Set.copyOf(spans));
+    return used;
+  }
+
   /** Returns all families. */
   public List<Family> listFamilies() {
     Map<Integer, List<TableDescriptor>> childrenByParentId =
@@ -202,7 +226,7 @@ public record Catalog(
    */
   public Catalog createTable(
       TableDefinition definition, ToDoubleFunction<TableDescriptor> tableSize) {
-    checkNameIsFree(definition.name());
+    checkRowTypeNameIsFree(definition.name());
     return putTable(new TableFactory(this).createTable(definition, tableSize));
   }
 
@@ -337,14 +361,12 @@ public record Catalog(
 
   /** Returns the index called {@code name}, which may belong to a shadow. */
   public Optional<IndexDescriptor> findIndex(String name) {
-    return streamIndexes()
-        .filter(index -> GeneratedNames.matchesIdentifier(index.name(), name))
-        .findFirst();
+    return findIndex(index -> GeneratedNames.matchesIdentifier(index.name(), name));
   }
 
   /** Returns the index that is stored in {@code keySpaceId}. */
   public Optional<IndexDescriptor> findIndex(int keySpaceId) {
-    return streamIndexes().filter(index -> index.keySpaceId() == keySpaceId).findFirst();
+    return findIndex(index -> index.keySpaceId() == keySpaceId);
   }
 
   /** Returns the table of {@code index}, or fails with 42704 if the index was dropped. */
@@ -369,8 +391,15 @@ public record Catalog(
                 table -> table.shadow() != null && table.shadow().table().name().equals(name));
   }
 
-  private Stream<IndexDescriptor> streamIndexes() {
-    return tables.values().stream().flatMap(table -> table.listStoredIndexes().stream());
+  private Optional<IndexDescriptor> findIndex(Predicate<IndexDescriptor> condition) {
+    for (TableDescriptor table : tables.values()) {
+      for (IndexDescriptor index : table.listStoredIndexes()) {
+        if (condition.test(index)) {
+          return Optional.of(index);
+        }
+      }
+    }
+    return Optional.empty();
   }
 
   public List<ForeignKey> listForeignKeysTo(TableDescriptor target) {
@@ -402,6 +431,14 @@ public record Catalog(
     }
   }
 
+  /** As {@link #checkNameIsFree}, for a table or a view, whose name is also that of a type. */
+  void checkRowTypeNameIsFree(String name) {
+    checkNameIsFree(name);
+    if (UserType.findType(this, name).isPresent()) {
+      throw new MuroException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
+    }
+  }
+
   static MuroException createDuplicateNameError(String name) {
     return new MuroException(SqlState.DUPLICATE_TABLE, "relation \"" + name + "\" already exists");
   }
@@ -416,11 +453,14 @@ public record Catalog(
   Catalog replaceTable(int oldId, TableDescriptor table) {
     Map<Integer, TableDescriptor> oldTables = new LinkedHashMap<>(tables);
     oldTables.put(oldId, table);
-    Map<Integer, TableDescriptor> newTables = new LinkedHashMap<>();
-    oldTables
-        .values()
-        .forEach(
-            each -> newTables.put(each.id(), each.redirectForeignKeys(Map.of(oldId, table.id()))));
+    Map<Integer, TableDescriptor> newTables =
+        oldId == table.id() ? oldTables : new LinkedHashMap<>();
+    if (oldId != table.id()) {
+      Map<Integer, Integer> newIds = Map.of(oldId, table.id());
+      oldTables
+          .values()
+          .forEach(each -> newTables.put(each.id(), each.redirectForeignKeys(newIds)));
+    }
     int lastKeySpaceId =
         table.listKeySpaces().stream()
             .filter(id -> id < FIRST_RESERVED_KEY_SPACE)

@@ -3,7 +3,6 @@ package dev.muro.catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EnumType;
-import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -51,25 +50,7 @@ public final class EnumTypes {
 
   /** Gives the labels of {@code type} to all its uses. */
   public static Catalog replaceLabels(Catalog catalog, EnumType type) {
-    UnaryOperator<SqlType> refreshType = old -> old.refreshLabels(type);
-    UnaryOperator<Expression> refreshExpression =
-        expression -> Expressions.mapTypes(expression, refreshType);
-    Catalog result = Views.mapColumnTypes(catalog, refreshType);
-    for (TableDescriptor user : listTablesUsing(catalog, type)) {
-      TableDescriptor table = catalog.getIdleTable(user.name());
-      result = result.putTable(table.mapDefinitions(refreshType, refreshExpression));
-    }
-    return SchemaObjects.mapObjects(
-        result,
-        object ->
-            switch (object) {
-              case EnumDescriptor old when old.oid() == type.oid() -> EnumDescriptor.of(type);
-              case RoutineDescriptor routine -> routine.mapTypes(refreshType);
-              case CompositeDescriptor(RowType rowType) ->
-                  new CompositeDescriptor(rowType.mapTypes(refreshType));
-              case TriggerDescriptor trigger -> trigger.mapCondition(refreshExpression);
-              default -> object;
-            });
+    return UserTypes.mapTypes(catalog, old -> old.refreshLabels(type));
   }
 
   /**
@@ -89,7 +70,8 @@ public final class EnumTypes {
                             routine.resultColumns().stream().map(RoutineDescriptor.Column::type))));
     if (!listTablesUsing(catalog, type).isEmpty()
         || otherTypes.anyMatch(type::isUsedBy)
-        || catalog.listObjects(CompositeDescriptor.class).stream()
+        || UserType.listTypes(catalog).stream()
+            .filter(other -> !(other instanceof EnumDescriptor))
             .map(UserType::toSqlType)
             .anyMatch(type::isUsedBy)
         || catalog.listObjects(RoutineDescriptor.class).stream()

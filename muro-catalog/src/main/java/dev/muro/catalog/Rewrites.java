@@ -44,7 +44,10 @@ public final class Rewrites {
       for (ColumnDescriptor added :
           newForm.columns().subList(columns.size(), newForm.columns().size())) {
         Expression value = rewrite.fillValues().get(columns.size());
-        if (value != null && Expressions.getVolatility(value) != Volatility.VOLATILE) {
+        // A value that its domain rejects is an error only if the table has a row.
+        if (value != null
+            && !(value instanceof Expression.DomainCheck)
+            && Expressions.getVolatility(value) != Volatility.VOLATILE) {
           value = Expression.Constant.of(Expressions.evaluate(value, evaluation), value.type());
         } else if (value != null) {
           value = Expressions.foldConstants(value, evaluation);

@@ -104,23 +104,35 @@ public final class RowTypes {
   }
 
   /**
-   * Returns the routines that have the row type {@code typeName} in a parameter or in their result.
+   * Returns the routines that have the row type or domain {@code typeName} in a parameter or in
+   * their result.
    */
   public static List<RoutineDescriptor> listRoutinesUsing(Catalog catalog, String typeName) {
     return catalog.listObjects(RoutineDescriptor.class).stream()
         .filter(
             routine ->
-                containsRowType(routine.getResultType(), typeName)
+                containsType(routine.getResultType(), typeName)
                     || hasParameterOf(routine, typeName))
         .toList();
   }
 
   public static boolean hasParameterOf(RoutineDescriptor routine, String typeName) {
     return routine.parameters().stream()
-        .anyMatch(parameter -> containsRowType(parameter.type(), typeName));
+        .anyMatch(parameter -> containsType(parameter.type(), typeName));
   }
 
-  static boolean containsRowType(SqlType type, String typeName) {
+  /** Returns whether {@code type} depends on the row type or domain {@code typeName}. */
+  static boolean containsType(SqlType type, String typeName) {
+    return containsRowType(type, typeName)
+        || type.streamDomains()
+            .anyMatch(
+                domain ->
+                    domain.name().equals(typeName)
+                        || domain.listUsedTypes().stream()
+                            .anyMatch(used -> containsType(used, typeName)));
+  }
+
+  private static boolean containsRowType(SqlType type, String typeName) {
     return type.streamNestedTypes()
         .anyMatch(nested -> nested.rowType() != null && nested.rowType().name().equals(typeName));
   }

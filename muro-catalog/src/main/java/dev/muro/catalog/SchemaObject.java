@@ -17,7 +17,8 @@ public sealed interface SchemaObject
         TriggerDescriptor,
         SchemaObject.Schema,
         SchemaObject.DroppedAtCommit,
-        CompositeDescriptor {
+        CompositeDescriptor,
+        DomainDescriptor {
   /** A user's schema other than {@code public}. A temporary one needs no such object. */
   record Schema(String name) implements SchemaObject {}
 

@@ -147,6 +147,9 @@ public final class SchemaObjects {
    * after}.
    */
   public static Set<TableDescriptor> listAffectedTables(Catalog before, Catalog after) {
+    if (after.objects().equals(before.objects())) {
+      return Set.of();
+    }
     Set<SchemaObject> retained = Set.copyOf(after.objects());
     Set<TableDescriptor> tables = new LinkedHashSet<>();
     for (SchemaObject object : before.objects()) {
@@ -165,7 +168,7 @@ public final class SchemaObjects {
                   TriggerDescriptor _,
                   TablePlacement _ ->
                   List.of();
-              case CompositeDescriptor _ -> before.tables().values();
+              case CompositeDescriptor _, DomainDescriptor _ -> before.tables().values();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }

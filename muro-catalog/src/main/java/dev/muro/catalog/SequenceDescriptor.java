@@ -3,6 +3,7 @@ package dev.muro.catalog;
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.CachedEncoding;
 import dev.muro.common.Span;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlType;
@@ -18,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  * @param originalCounterId the first {@code counterId}, or 0 until a restart replaces that
  * @param cacheSize the value of CACHE. Stored formats 1 to 3 lack it, which stands for 1
  */
+@CachedEncoding
 public record SequenceDescriptor(
     String name,
     long counterId,

@@ -23,7 +23,7 @@ final class TableAlterer {
     TableDefinition result = alteration.result();
     TableDescriptor original = catalog.getIdleTable(alteration.tableName());
     if (!result.name().equals(original.name())) {
-      catalog.checkNameIsFree(result.name());
+      catalog.checkRowTypeNameIsFree(result.name());
     }
     TableDescriptor table =
         dropConstraints(

@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.CachedEncoding;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -29,6 +30,7 @@ import org.jspecify.annotations.Nullable;
  * @param indexes the first is the clustered one
  * @param shadow its other form during an online rewrite, which readers ignore
  */
+@CachedEncoding
 public record TableDescriptor(
     int id,
     String name,
@@ -145,6 +147,21 @@ public record TableDescriptor(
             indexes.stream().map(IndexDescriptor::keySpaceId), layout.listKeySpaces().stream())
         .distinct()
         .toList();
+  }
+
+  /** Returns whether the table or its shadow has one of {@code keySpaceIds}. */
+  boolean usesAnyKeySpace(Set<Integer> keySpaceIds) {
+    for (IndexDescriptor index : indexes) {
+      if (keySpaceIds.contains(index.keySpaceId())) {
+        return true;
+      }
+    }
+    for (TableLayout.Slice slice : layout.slices()) {
+      if (!Collections.disjoint(keySpaceIds, slice.keySpaceIds())) {
+        return true;
+      }
+    }
+    return shadow != null && shadow.table().usesAnyKeySpace(keySpaceIds);
   }
 
   /** Returns all keys of the table and of its shadow. */
@@ -364,14 +381,22 @@ public record TableDescriptor(
    * Replaces each referenced table identifier that is a key of {@code newIds}, in the shadow too.
    */
   TableDescriptor redirectForeignKeys(Map<Integer, Integer> newIds) {
-    if (shadow == null
-        && (parentKey == null || !newIds.containsKey(parentKey.referencedTableId()))
-        && foreignKeys.stream().noneMatch(key -> newIds.containsKey(key.referencedTableId()))) {
+    boolean mayChange = shadow != null || (parentKey != null && isRedirected(parentKey, newIds));
+    for (ForeignKey key : foreignKeys) {
+      mayChange |= isRedirected(key, newIds);
+    }
+    if (!mayChange) {
+      // The same instance compares at once, and its encoding is cached.
       return this;
     }
     return mapForeignKeys(
         key ->
             key.withTarget(newIds.getOrDefault(key.referencedTableId(), key.referencedTableId())));
+  }
+
+  private static boolean isRedirected(ForeignKey key, Map<Integer, Integer> newIds) {
+    Integer newId = newIds.get(key.referencedTableId());
+    return newId != null && newId != key.referencedTableId();
   }
 
   /** Maps the foreign keys and the parent key, in the shadow too. */

@@ -3,7 +3,10 @@ package dev.muro.catalog;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /** Finds the triggers of a catalog, and removes those whose function is dropped. */
 public final class Triggers {
@@ -24,18 +27,35 @@ public final class Triggers {
         .findFirst();
   }
 
-  /** Returns the deferral of each constraint that is called {@code constraintName}. */
-  public static List<Deferral> listDeferrals(Catalog catalog, String constraintName) {
-    List<Deferral> deferrals = new ArrayList<>();
+  /**
+   * Returns the deferrals of the constraints in {@code schema} that are called {@code name}, by
+   * {@link #formatModeKey}.
+   */
+  public static Map<String, List<Deferral>> collectDeferrals(
+      Catalog catalog, String schema, String name) {
+    Map<String, List<Deferral>> deferrals = new TreeMap<>();
     for (TableDescriptor table : catalog.tables().values()) {
-      findTrigger(catalog, table.name(), constraintName)
-          .map(TriggerDescriptor::deferral)
-          .ifPresent(deferrals::add);
-      if (table.listConstraintNames().contains(constraintName)) {
-        deferrals.add(Deferral.NOT_DEFERRABLE);
+      if (Schemas.getSchema(catalog, table.name()).equals(schema)) {
+        Consumer<Deferral> adder =
+            deferral ->
+                deferrals
+                    .computeIfAbsent(formatModeKey(table.name(), name), _ -> new ArrayList<>())
+                    .add(deferral);
+        findTrigger(catalog, table.name(), name).map(TriggerDescriptor::deferral).ifPresent(adder);
+        if (table.listConstraintNames().contains(Schemas.toConstraintName(catalog, table, name))) {
+          adder.accept(Deferral.NOT_DEFERRABLE);
+        }
       }
     }
     return deferrals;
+  }
+
+  /**
+   * Returns the name under which SET CONSTRAINTS keeps a constraint's mode. It outlasts a rename of
+   * the table.
+   */
+  public static String formatModeKey(String tableName, String constraintName) {
+    return tableName.substring(0, tableName.indexOf('.') + 1) + constraintName;
   }
 
   /** Removes the triggers whose function is absent, or without {@code cascade} fails with 2BP01. */

@@ -4,7 +4,7 @@ import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
 
-/** A type that CREATE TYPE has defined. */
+/** A type that CREATE TYPE or CREATE DOMAIN has defined. */
 public interface UserType {
   String name();
 

@@ -27,7 +27,7 @@ public final class Views {
   public static Catalog createView(Catalog catalog, ViewDescriptor view, boolean replace) {
     ViewDescriptor previous = catalog.views().get(view.name());
     if (!replace) {
-      catalog.checkNameIsFree(view.name());
+      catalog.checkRowTypeNameIsFree(view.name());
     } else if (previous == null && catalog.containsSettledName(view.name())) {
       throw new MuroException(SqlState.WRONG_OBJECT_TYPE, "\"" + view.name() + "\" is not a view");
     } else if (previous != null) {

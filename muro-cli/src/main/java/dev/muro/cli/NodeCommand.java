@@ -4,6 +4,7 @@ import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.JsonFiles;
 import dev.muro.cli.cluster.JvmOptions;
 import dev.muro.cli.warmup.CodeWarmUp;
+import dev.muro.common.CompilerDeferral;
 import dev.muro.common.MemoryPages;
 import dev.muro.common.PriorityGovernor;
 import dev.muro.server.AsyncLogStream;
@@ -49,6 +50,8 @@ final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
 
+    CompilerDeferral deferral =
+        CompilerDeferral.begin(!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY));
     NodeConfig config = NodeConfig.read(configFile);
     if (token != null) {
       NodeConfig joined = ClusterJoin.joinCluster(config, token);
@@ -70,6 +73,7 @@ final class NodeCommand implements Callable<Integer> {
     }
     node.setWarmingUp(warmUpLimit.isPositive());
     node.start();
+    deferral.close();
     if (!Boolean.getBoolean(JvmOptions.SHARED_CORES_PROPERTY) && !PriorityGovernor.start()) {
       LoggerFactory.getLogger(NodeCommand.class)
           .info(

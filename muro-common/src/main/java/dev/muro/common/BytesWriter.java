@@ -2,16 +2,32 @@ package dev.muro.common;
 
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Builds a byte string. Fixed-width numbers are big-endian. */
 public final class BytesWriter {
   private static final VarHandle INT =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
+  /** From this length, immutable content is referenced instead of growing the buffer for it. */
+  private static final int MIN_REFERENCED_BYTES = 1024;
+
+  /** Content that belongs before the byte at {@code position} of the buffer. */
+  private record Reference(int position, Bytes source, int offset, int length) {}
+
   private byte[] buffer;
+
+  /** The used part of {@link #buffer}. */
   private int size;
+
+  private @Nullable List<Reference> references;
+  private int referencedBytes;
 
   public BytesWriter() {
     this(64);
@@ -77,7 +93,21 @@ public final class BytesWriter {
 
   /** Writes the content without its length. */
   public BytesWriter writeRaw(Bytes bytes) {
-    return writeRaw(bytes.unwrap(), 0, bytes.length());
+    return writeImmutable(bytes.unwrap(), 0, bytes.length());
+  }
+
+  /** Like {@link #writeRaw}, for a {@code source} that never changes, and may be copied later. */
+  public BytesWriter writeImmutable(byte[] source, int offset, int length) {
+    if (length < MIN_REFERENCED_BYTES || length <= buffer.length - size) {
+      return writeRaw(source, offset, length);
+    }
+    Objects.checkFromIndexSize(offset, length, source.length);
+    if (references == null) {
+      references = new ArrayList<>();
+    }
+    references.add(new Reference(size, Bytes.wrap(source), offset, length));
+    referencedBytes = Math.addExact(referencedBytes, length);
+    return this;
   }
 
   public BytesWriter writeRaw(byte[] source, int offset, int length) {
@@ -88,20 +118,49 @@ public final class BytesWriter {
   }
 
   public int size() {
-    return size;
+    return size + referencedBytes;
   }
 
   /** Returns the array whose first {@link #size} bytes were written, until the next write. */
   public byte[] getBuffer() {
+    if (references != null) {
+      byte[] joined = joinContent(Math.max(size(), 2 * buffer.length));
+      int joinedSize = size();
+      clear();
+      buffer = joined;
+      size = joinedSize;
+    }
     return buffer;
   }
 
   public void clear() {
     size = 0;
+    references = null;
+    referencedBytes = 0;
   }
 
   public Bytes toBytes() {
-    return Bytes.wrap(Arrays.copyOf(buffer, size));
+    return Bytes.wrap(references == null ? Arrays.copyOf(buffer, size) : joinContent(size()));
+  }
+
+  /** Returns the content in order, as views that are valid until the next write. */
+  public List<ByteBuffer> listParts() {
+    List<ByteBuffer> parts = new ArrayList<>(1);
+    int position = 0;
+    for (Reference reference : references == null ? List.<Reference>of() : references) {
+      parts.add(ByteBuffer.wrap(buffer, position, reference.position() - position));
+      parts.add(
+          ByteBuffer.wrap(reference.source().unwrap(), reference.offset(), reference.length()));
+      position = reference.position();
+    }
+    parts.add(ByteBuffer.wrap(buffer, position, size - position));
+    return parts;
+  }
+
+  private byte[] joinContent(int capacity) {
+    ByteBuffer joined = ByteBuffer.allocate(capacity);
+    listParts().forEach(joined::put);
+    return joined.array();
   }
 
   private void reserveCapacity(int byteCount) {

@@ -29,7 +29,9 @@ final class DerivedCodecs {
       new ClassValue<>() {
         @Override
         protected Codec<Object> computeValue(Class<?> type) {
-          return deriveCodec(type);
+          return type.isAnnotationPresent(CachedEncoding.class)
+              ? new CachingCodec(deriveCodec(type))
+              : deriveCodec(type);
         }
       };
 

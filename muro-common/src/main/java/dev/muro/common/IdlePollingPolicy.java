@@ -5,6 +5,12 @@ final class IdlePollingPolicy {
   /** Above this share of the CPUs' time, steal reaches the 99th percentile of requests. */
   private static final double MIN_STEAL_SHARE = 0.01;
 
+  /**
+   * The steal must last for this many consecutive seconds. The first touch of a node's memory also
+   * counts as steal, and polling takes CPU time from queries and compaction.
+   */
+  static final int MIN_STEAL_SECONDS = 8;
+
   /** An idle node uses less, and has no requests to delay. */
   private static final double MIN_WORK_CORES = 0.2;
 
@@ -20,6 +26,7 @@ final class IdlePollingPolicy {
   private int remainingSeconds;
   private int suspendedSeconds;
   private int uselessSeconds;
+  private int stealSeconds;
 
   /**
    * Returns whether to poll in the next second.
@@ -38,9 +45,13 @@ final class IdlePollingPolicy {
       }
     } else if (suspendedSeconds > 0) {
       suspendedSeconds--;
-    } else if (hasWork && stealShare > MIN_STEAL_SHARE) {
-      remainingSeconds = POLLING_SECONDS;
-      uselessSeconds = 0;
+    } else {
+      stealSeconds = hasWork && stealShare > MIN_STEAL_SHARE ? stealSeconds + 1 : 0;
+      if (stealSeconds == MIN_STEAL_SECONDS) {
+        remainingSeconds = POLLING_SECONDS;
+        uselessSeconds = 0;
+        stealSeconds = 0;
+      }
     }
     return remainingSeconds > 0;
   }

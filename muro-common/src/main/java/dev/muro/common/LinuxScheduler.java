@@ -22,8 +22,14 @@ final class LinuxScheduler {
 
   static final int IDLE_POLICY = 5;
 
-  /** Real-time: a thread preempts those of the other policies, and those of a lower priority. */
+  /** Real-time: a thread preempts those of the other policies. */
   private static final int ROUND_ROBIN_POLICY = 2;
+
+  /**
+   * The same for all threads. The JVM has spin locks, so a higher one could spin for ever on the
+   * CPU to which the holder is pinned.
+   */
+  private static final int REAL_TIME_PRIORITY = 1;
 
   /** glibc does not wrap sched_setattr before 2.41. */
   private record CallNumbers(
@@ -70,9 +76,9 @@ final class LinuxScheduler {
     return setAttributes(threadId, policy, addedNiceness, 0, sliceNanos);
   }
 
-  /** Returns false without CAP_SYS_NICE or an RLIMIT_RTPRIO of {@code realTimePriority}. */
-  static boolean setRealTimePolicy(long threadId, int realTimePriority) {
-    return setAttributes(threadId, ROUND_ROBIN_POLICY, 0, realTimePriority, 0);
+  /** Returns false without CAP_SYS_NICE or an RLIMIT_RTPRIO of 1. */
+  static boolean setRealTimePolicy(long threadId) {
+    return setAttributes(threadId, ROUND_ROBIN_POLICY, 0, REAL_TIME_PRIORITY, 0);
   }
 
   private static boolean setAttributes(

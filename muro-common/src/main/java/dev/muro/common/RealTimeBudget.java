@@ -1,6 +1,7 @@
 package dev.muro.common;
 
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Decides whether the threads that serve transactions may run at real-time priority. They lose it
@@ -8,30 +9,33 @@ import java.util.Map;
  */
 final class RealTimeBudget {
   /** Above this share of a core, one thread would starve the kernel's threads on that core. */
-  private static final double MAX_THREAD_SHARE = 0.95;
+  private static final double MAX_THREAD_SHARE = 0.93;
 
   /** The rest of the CPUs' time is for the collector, the compilers and the store. */
   private static final double MAX_TOTAL_SHARE = 0.88;
 
   /** The loops need their cores most while they drain a backlog, so only a lasting one counts. */
-  static final int TOLERATED_INTERVAL_COUNT = 10;
+  static final long TOLERATED_NANOS = TimeUnit.SECONDS.toNanos(1);
 
-  /** The priority returns after this many intervals within both limits. */
-  static final int HOLD_INTERVAL_COUNT = 3;
+  /** The priority returns after this long within both limits. */
+  static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(600);
 
-  private final long intervalNanos;
   private final int cpuCount;
   private Map<Long, Long> previousCpuNanos = Map.of();
-  private int exceededCount;
-  private int remainingHoldCount;
+  private long previousNanos;
+  private long exceededNanos;
+  private long remainingHoldNanos;
 
-  RealTimeBudget(long intervalNanos, int cpuCount) {
-    this.intervalNanos = intervalNanos;
+  RealTimeBudget(int cpuCount, long nowNanos) {
     this.cpuCount = cpuCount;
+    previousNanos = nowNanos;
   }
 
-  /** Returns whether the threads, with these total CPU times, keep the priority for an interval. */
-  boolean recordInterval(Map<Long, Long> cpuNanosByThreadId) {
+  /**
+   * Returns whether the threads, with these total CPU times, keep the priority until the next call.
+   * The intervals vary, since those threads also starve the caller.
+   */
+  boolean recordInterval(long nowNanos, Map<Long, Long> cpuNanosByThreadId) {
     long totalNanos = 0;
     long maxNanos = 0;
     for (Map.Entry<Long, Long> entry : cpuNanosByThreadId.entrySet()) {
@@ -40,15 +44,17 @@ final class RealTimeBudget {
       totalNanos += usedNanos;
       maxNanos = Math.max(maxNanos, usedNanos);
     }
+    long intervalNanos = nowNanos - previousNanos;
     previousCpuNanos = cpuNanosByThreadId;
+    previousNanos = nowNanos;
     boolean isExceeded =
         maxNanos >= MAX_THREAD_SHARE * intervalNanos
             || totalNanos >= MAX_TOTAL_SHARE * cpuCount * intervalNanos;
-    exceededCount = isExceeded ? Math.min(exceededCount, TOLERATED_INTERVAL_COUNT) + 1 : 0;
-    remainingHoldCount =
-        exceededCount > TOLERATED_INTERVAL_COUNT
-            ? HOLD_INTERVAL_COUNT
-            : Math.max(0, remainingHoldCount - 1);
-    return remainingHoldCount == 0;
+    exceededNanos = isExceeded ? exceededNanos + intervalNanos : 0;
+    remainingHoldNanos =
+        exceededNanos >= TOLERATED_NANOS
+            ? HOLD_NANOS
+            : Math.max(0, remainingHoldNanos - intervalNanos);
+    return remainingHoldNanos == 0;
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.common;
 
 import static dev.muro.common.IdlePollingPolicy.MAX_USELESS_SECONDS;
+import static dev.muro.common.IdlePollingPolicy.MIN_STEAL_SECONDS;
 import static dev.muro.common.IdlePollingPolicy.POLLING_SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,16 +18,24 @@ class IdlePollingPolicyTest {
   }
 
   @Test
+  void ignoresShortBurstsOfSteal() {
+    for (int burst = 0; burst < 3; burst++) {
+      assertThat(countPollingSeconds(MIN_STEAL_SECONDS - 1, 0.2, 2)).isZero();
+      assertThat(countPollingSeconds(1, 0, 2)).isZero();
+    }
+  }
+
+  @Test
   void outlastsTheStealThatItHides() {
-    assertThat(policy.recordSecond(0.05, 1)).isTrue();
+    assertThat(countPollingSeconds(MIN_STEAL_SECONDS, 0.05, 1)).isOne();
     assertThat(countPollingSeconds(3 * POLLING_SECONDS, 0, 1)).isEqualTo(POLLING_SECONDS - 1);
   }
 
   @Test
   void endsAndResumesWithTheWork() {
-    assertThat(policy.recordSecond(0.05, 1)).isTrue();
+    assertThat(countPollingSeconds(MIN_STEAL_SECONDS, 0.05, 1)).isOne();
     assertThat(countPollingSeconds(100, 0, 0.1)).isLessThan(MAX_USELESS_SECONDS);
-    assertThat(policy.recordSecond(0.05, 1)).isTrue();
+    assertThat(countPollingSeconds(MIN_STEAL_SECONDS, 0.05, 1)).isOne();
   }
 
   @Test

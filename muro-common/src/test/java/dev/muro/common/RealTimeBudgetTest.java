@@ -1,5 +1,7 @@
 package dev.muro.common;
 
+import static dev.muro.common.RealTimeBudget.HOLD_NANOS;
+import static dev.muro.common.RealTimeBudget.TOLERATED_NANOS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.Map;
@@ -8,26 +10,38 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 final class RealTimeBudgetTest {
-  private final RealTimeBudget budget = new RealTimeBudget(100, 2);
+  private final RealTimeBudget budget = new RealTimeBudget(2, 0);
+  private long nowNanos;
+  private long firstCpuNanos = 50 * TOLERATED_NANOS;
+  private long secondCpuNanos;
 
   @Test
   void newThreadsEarlierCpuTimeIsIgnored() {
-    assertThat(budget.recordInterval(Map.of(1L, 5_000L))).isTrue();
-    assertThat(budget.recordInterval(Map.of(1L, 5_080L, 2L, 9_000L))).isTrue();
+    assertThat(recordInterval(TOLERATED_NANOS, 1, 1)).isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"95, 0", "88, 88"})
-  void onlyALastingExcessSuspendsThePriority(long firstNanos, long secondNanos) {
-    long index = 0;
-    for (; index <= RealTimeBudget.TOLERATED_INTERVAL_COUNT; index++) {
-      assertThat(budget.recordInterval(Map.of(1L, index * firstNanos, 2L, index * secondNanos)))
-          .isTrue();
-    }
-    Map<Long, Long> finalNanos = Map.of(1L, index * firstNanos, 2L, index * secondNanos);
-    for (int count = 0; count < RealTimeBudget.HOLD_INTERVAL_COUNT; count++) {
-      assertThat(budget.recordInterval(finalNanos)).isFalse();
-    }
-    assertThat(budget.recordInterval(finalNanos)).isTrue();
+  @CsvSource({"0.95, 0", "0.9, 0.9"})
+  void onlyALastingExcessSuspendsThePriority(double firstShare, double secondShare) {
+    recordInterval(1, 0, 0);
+    assertThat(recordInterval(TOLERATED_NANOS / 2, firstShare, secondShare)).isTrue();
+    assertThat(recordInterval(TOLERATED_NANOS / 2, 0.85, 0.85)).isTrue();
+    assertThat(recordInterval(TOLERATED_NANOS / 2, firstShare, secondShare)).isTrue();
+    assertThat(recordInterval(TOLERATED_NANOS / 2, firstShare, secondShare)).isFalse();
+    assertThat(recordInterval(HOLD_NANOS / 2, 0, 0)).isFalse();
+    assertThat(recordInterval(HOLD_NANOS / 2, 0, 0)).isTrue();
+  }
+
+  @Test
+  void oneLateIntervalSuspendsThePriority() {
+    recordInterval(1, 0, 0);
+    assertThat(recordInterval(TOLERATED_NANOS, 0.95, 0.95)).isFalse();
+  }
+
+  private boolean recordInterval(long intervalNanos, double firstShare, double secondShare) {
+    nowNanos += intervalNanos;
+    firstCpuNanos += (long) (firstShare * intervalNanos);
+    secondCpuNanos += (long) (secondShare * intervalNanos);
+    return budget.recordInterval(nowNanos, Map.of(1L, firstCpuNanos, 2L, secondCpuNanos));
   }
 }

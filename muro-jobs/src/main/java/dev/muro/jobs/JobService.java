@@ -22,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.UnaryOperator;
@@ -93,11 +94,17 @@ public final class JobService {
    * kind} and {@code name}, returns that one's instead, so a call can be repeated after 40003.
    */
   public long startJob(String kind, String name, Bytes payload) {
+    return startJob(kind, name, payload, Set.of());
+  }
+
+  /** As the other overload, but fails with 40001 unless all {@code fenceKeys} exist. */
+  public long startJob(String kind, String name, Bytes payload, Set<Bytes> fenceKeys) {
     var _ = runner.getType(kind);
     record Submission(JobRecord job, boolean isNew) {}
     Submission submission =
         store.runTransaction(
             transaction -> {
+              fenceKeys.forEach(transaction::requirePresent);
               long id = JobStore.allocateId(transaction);
               return JobStore.listJobs(transaction).stream()
                   .filter(

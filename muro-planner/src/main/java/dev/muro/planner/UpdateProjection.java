@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.CheckConstraint;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
@@ -27,6 +28,10 @@ record UpdateProjection(LogicalPlan source, @Nullable BitSet loadedColumns) {
       referenced.or(Expressions.getReferencedColumns(assignment.value()));
     }
     update.returning().forEach(value -> referenced.or(Expressions.getReferencedColumns(value)));
+    // The stored row may violate these checks, whichever columns change.
+    update.table().checks().stream()
+        .filter(CheckConstraint::isNotValid)
+        .forEach(check -> check.listColumns().forEach(referenced::set));
     int columnCount = update.table().columns().size();
     BitSet loaded = update.table().computeUpdateColumns(assigned, referenced);
     if (loaded.cardinality() == columnCount) {

@@ -12,6 +12,7 @@ import dev.muro.cost.Cost;
 import dev.muro.cost.CostModel;
 import dev.muro.cost.NetworkModel;
 import dev.muro.cost.Objective;
+import dev.muro.cost.Processors;
 import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.Routing;
 import dev.muro.planner.physical.PhysicalPlan;
@@ -232,6 +233,60 @@ class PlanChoiceTest {
             operator ->
                 operator.node() instanceof PlanNode.Exchange exchange
                     && exchange.routing() instanceof Routing.Broadcast);
+  }
+
+  /** The scheduler may leave chunks at a busy copy, which would read the other table as rows. */
+  @Test
+  void largeTableIsScannedInEachTaskOnlyIfEveryCopyOfTheProbeHasIt() {
+    String sql =
+        "SELECT pa.product_id, sum(abs(t.amount - pa.balance)) FROM transactions t"
+            + " JOIN accounts pa ON pa.account_id = t.counterparty_id GROUP BY 1";
+    WhatIfPlanner planner =
+        WhatIfPlanner.bind(
+                new RecordedStatement(sql, List.of(), cluster.evaluation.encode()),
+                cluster.getCatalog())
+            .orElseThrow();
+
+    assertThat(planner.plan(createEnvironmentWithBusySite(1)).operators())
+        .anyMatch(operator -> operator.node() instanceof PlanNode.ReplicaScan);
+    assertThat(planner.plan(createEnvironmentWithBusySite(2)).operators())
+        .noneMatch(operator -> operator.node() instanceof PlanNode.ReplicaScan);
+  }
+
+  /** Two idle nodes have both groups, which {@code busyNodeCount} nodes of a third site divide. */
+  private PlanningEnvironment createEnvironmentWithBusySite(int busyNodeCount) {
+    ClusterTopology topology = ClusterTopology.createUniform(3, 2);
+    List<NodeId> nodes = topology.getNodeIds();
+    List<Span> halves =
+        List.of(
+            new Span(Bytes.EMPTY, KeyCodec.encode(1L)),
+            new Span(KeyCodec.encode(1L), Bytes.of(0xff)));
+    List<GroupRoute> routes = new ArrayList<>();
+    for (int index = 0; index < halves.size(); index++) {
+      Span suffixes = halves.get(index);
+      List<Span> spans =
+          cluster.getCatalog().tables().keySet().stream()
+              .map(id -> StorageKeys.createSpan(id, suffixes))
+              .toList();
+      List<NodeId> voters =
+          List.of(nodes.get(0), nodes.get(2), nodes.get(4 + index % busyNodeCount));
+      routes.add(
+          new GroupRoute(
+              new GroupDescriptor(new GroupId(index + 1), 1, spans, voters, List.of()),
+              voters.get(index),
+              1));
+    }
+    return new PlanningEnvironment(
+        cluster.getCatalog(),
+        table -> cluster.statistics.get(table.name()),
+        new Layout(1, routes),
+        topology,
+        nodes.getFirst(),
+        CostModel.of(
+            NetworkModel.builder(topology.getSites())
+                .setProcessors(topology.getSiteOf(nodes.get(4)), new Processors(2, 0.7))
+                .build()),
+        1 << 30);
   }
 
   @Test

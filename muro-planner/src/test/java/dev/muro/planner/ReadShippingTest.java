@@ -30,8 +30,12 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(120)
 class ReadShippingTest {
   private static final String BALANCE = "SELECT balance FROM accounts WHERE account_id = $1";
+
+  /** Its bound makes it read the index first, however few rows the account has. */
   private static final String HISTORY =
-      "SELECT transfer_id + 0 * counterparty_id FROM transactions WHERE account_id = $1 ORDER BY posted_at DESC LIMIT 10";
+      "SELECT transfer_id + 0 * counterparty_id FROM transactions WHERE account_id = $1"
+          + " AND posted_at > '2000-01-01' ORDER BY posted_at DESC LIMIT 10";
+
   private static final String OVERVIEW =
       "SELECT c.name, a.account_id, p.name FROM customers c"
           + " JOIN accounts a ON a.customer_id = c.customer_id"
@@ -67,6 +71,7 @@ class ReadShippingTest {
     checkCounts(BALANCE, HOME_ID, 1, 0);
     checkCounts("SELECT amount FROM transactions WHERE account_id = $1", HOME_ID, 1, 0);
     checkCounts(HISTORY, HOME_ID, 2, 0);
+    checkCounts(HISTORY.replace("AND posted_at > '2000-01-01'", ""), HOME_ID, 1, 0);
     checkCounts(OVERVIEW, HOME_ID, 3, 0);
     assertThat(cluster.shippedReads).isEmpty();
   }

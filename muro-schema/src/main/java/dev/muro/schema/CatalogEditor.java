@@ -1,6 +1,7 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
@@ -116,6 +117,8 @@ record CatalogEditor(
         yield result;
       }
       case BoundStatement.Maintenance _ -> catalog;
+      case BoundStatement.AlterDomain alter ->
+          new DomainDescriptor(alter.domain()).replaceIn(catalog);
       case BoundStatement.EditAndRewrite rewrite -> rewrite.edit().applyTo(catalog, notices);
       case BoundStatement.AlterTypes alter ->
           applyEdits(alter.change().applyTo(catalog), alter.sequenceEdits());

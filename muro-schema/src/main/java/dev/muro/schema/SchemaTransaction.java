@@ -40,6 +40,7 @@ import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableCursor;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
+import dev.muro.table.rewrite.DomainValidation;
 import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.RowConversion;
 import dev.muro.table.rewrite.TableBackfill;
@@ -128,6 +129,9 @@ public final class SchemaTransaction {
   public void applyChange(BoundStatement.SchemaChange change, StatementContext context) {
     Catalog before = current.catalog();
     editSchema(change, context);
+    if (current.catalog().equals(before)) {
+      return;
+    }
     setCatalog(
         Ownership.assignNewObjects(
             before,
@@ -189,7 +193,7 @@ public final class SchemaTransaction {
             : null);
     if (change instanceof BoundStatement.TableRewrite) {
       rewriteTables(target, context);
-    } else {
+    } else if (!target.catalog().equals(current.catalog())) {
       Rewrites.checkNoConflict(current.catalog(), target.catalog());
       sequences.applyAlterations(original.catalog(), current.catalog(), target.catalog());
       setCatalog(
@@ -199,11 +203,17 @@ public final class SchemaTransaction {
     }
     if (change instanceof BoundStatement.AlterTypes(TypeChange types, var _)
         && !types.conversions().isEmpty()) {
-      EvaluationContext evaluation =
-          PostgresCatalog.attachCatalog(context.getEvaluationContext(), current.catalog())
-              .withCancellation(context.getCancellation()::throwIfCancelled);
-      new RowConversion(types, before, current.catalog(), transaction, evaluation).convertRows();
+      new RowConversion(types, before, current.catalog(), transaction, createEvaluation(context))
+          .convertRows();
+    } else if (change instanceof BoundStatement.AlterDomain alter) {
+      DomainValidation.validateRows(
+          alter.validated(), current.catalog(), transaction, createEvaluation(context));
     }
+  }
+
+  private EvaluationContext createEvaluation(StatementContext context) {
+    return PostgresCatalog.attachCatalog(context.getEvaluationContext(), current.catalog())
+        .withCancellation(context.getCancellation()::throwIfCancelled);
   }
 
   /**
@@ -313,9 +323,7 @@ public final class SchemaTransaction {
             RowRewrite.recordCommit(
                 after.withVersion(version), () -> store.refreshCache() + COMMIT_MARGIN_NANOS));
     List<Span> fencedSpans = listFencedSpans(before, after);
-    if (!usedSpans.isEmpty()) {
-      after.tables().values().forEach(table -> table.listSpans().forEach(usedSpans::remove));
-    }
+    usedSpans.removeAll(after.selectUsedSpans(usedSpans));
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
     try {
 

@@ -57,6 +57,7 @@ public record DataServices(
       CatalogCache catalog,
       Supplier<NodeResources> resources,
       Executor executor,
+      Executor backupExecutor,
       int backfillBatchRows,
       StagingLimits stagingLimits) {
     ChangeTracker changes = new ChangeTracker();
@@ -130,6 +131,7 @@ public record DataServices(
                 replicas.getDirectory(),
                 replicas.getAdmin(),
                 jobs),
-            changes));
+            changes,
+            backupExecutor));
   }
 }

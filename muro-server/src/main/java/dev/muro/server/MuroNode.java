@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import dev.muro.allocator.PlannerAccess;
+import dev.muro.backup.BackupService;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
@@ -70,6 +71,7 @@ import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -317,7 +319,11 @@ public final class MuroNode implements AutoCloseable {
             Executors.newSingleThreadExecutor(
                 Thread.ofPlatform().name("catalog-writer").daemon().factory()));
     CatalogCache catalog =
-        new CatalogCache(new FileDisk(directory.getCatalogDirectory()), catalogWriter);
+        new CatalogCache(
+            new FileDisk(directory.getCatalogDirectory()),
+            catalogWriter,
+            // At 1 MB/s, the syncs of a long migration do not compete with those of the log.
+            byteCount -> LockSupport.parkNanos(1000L * Math.min(byteCount, 1_000_000)));
     NettyTransport sockets =
         register(
             new NettyTransport(
@@ -346,6 +352,7 @@ public final class MuroNode implements AutoCloseable {
                         catalog,
                         new ResourceMeter(directory.getStoreDirectory())::measureResources,
                         this::executeUnlessClosed,
+                        BackupService.TASK_THREADS,
                         RewriteService.DEFAULT_BATCH_ROWS,
                         StagingLimits.DEFAULT),
                 loop));
@@ -373,6 +380,7 @@ public final class MuroNode implements AutoCloseable {
                 data.status(),
                 store.createVerifier())
             .registerWith(data.jobs()));
+    scheduleRefresh("soft heap limit", SoftHeapLimit.PROCESS::updateLimit);
     scheduleRefresh("memory account", () -> memory.balanceCache(store.getRowCache()));
     long hostId = new HostFingerprint(config).computeHostId();
     LocalWitness witness = SharedMemoryWitness.open(hostId, environment.clock().getBootId());

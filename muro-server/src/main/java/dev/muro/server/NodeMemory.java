@@ -10,6 +10,7 @@ import java.io.UncheckedIOException;
  * heap, direct buffers, RocksDB and the JVM leave of it.
  */
 record NodeMemory(long heapBytes) {
+  /** A node of 4 GiB then stays below 3.25 GiB, and the page cache gets the rest. */
   private static final double TOTAL_RATIO = 1.96;
 
   /** The JVM and the memtables take about 400 MiB, however small the heap is. */
@@ -18,7 +19,7 @@ record NodeMemory(long heapBytes) {
   /** The page cache backs it, and resident spans take the frequent reads. */
   private static final double BLOCK_CACHE_RATIO = 0.1;
 
-  private static final double ROW_CACHE_RATIO = 0.6;
+  private static final double ROW_CACHE_RATIO = 0.8;
   private static final double HINT_RATIO = 0.5;
 
   /** Resident spans grow only below the total by this, so that noise evicts none repeatedly. */

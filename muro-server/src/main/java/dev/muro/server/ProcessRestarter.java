@@ -19,6 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class ProcessRestarter {
   private static final Logger LOG = LoggerFactory.getLogger(ProcessRestarter.class);
   private static final int FIRST_NONSTANDARD_DESCRIPTOR = 3;
+  private static final int CLOSE_RANGE_UNSHARE = 2;
   private static final int CLOSE_RANGE_CLOEXEC = 4;
 
   private ProcessRestarter() {}
@@ -46,24 +47,22 @@ public final class ProcessRestarter {
   /** Never returns. Without Linux 5.11 and glibc 2.34 it halts, and a supervisor must restart. */
   private static void restartProcess() {
     try (Arena arena = Arena.ofConfined()) {
-      // An inherited socket or lock would keep the new process from its ports and files.
+      MemorySegment executable =
+          arena.allocateFrom(Files.readSymbolicLink(Path.of("/proc/self/exe")).toString());
+      MemorySegment arguments =
+          createArgumentVector(arena, Files.readAllBytes(Path.of("/proc/self/cmdline")));
+      // An inherited socket or lock would keep the new process from its ports and files, and leave
+      // a client without an answer. Other threads still open descriptors, so this thread takes a
+      // private copy of the table, which is the one that execv keeps.
       int status =
           (int)
               CLibrary.callFunction(
                   "close_range",
                   FIRST_NONSTANDARD_DESCRIPTOR,
                   Integer.MAX_VALUE,
-                  CLOSE_RANGE_CLOEXEC);
+                  CLOSE_RANGE_UNSHARE | CLOSE_RANGE_CLOEXEC);
       if (status == 0) {
-        MemorySegment executable =
-            arena.allocateFrom(Files.readSymbolicLink(Path.of("/proc/self/exe")).toString());
-        byte[] commandLine = Files.readAllBytes(Path.of("/proc/self/cmdline"));
-        status =
-            (int)
-                CLibrary.callFunction(
-                    "execv",
-                    executable.address(),
-                    createArgumentVector(arena, commandLine).address());
+        status = (int) CLibrary.callFunction("execv", executable.address(), arguments.address());
       }
       LOG.error("cannot restart the process: a system call returned {}", status);
     } catch (Throwable e) {

@@ -53,7 +53,9 @@ class LedgerSchemaTest extends ClusterTestBase {
 
   static Stream<String> streamScriptNames() {
     return Stream.of(
-        System.getProperty("muro.scripts", "actions,triggers,rows,migrations,indexes,types")
+        System.getProperty(
+                "muro.scripts",
+                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas")
             .split(","));
   }
 

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.server.membership.ClusterCreation;
+import dev.muro.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -92,6 +93,29 @@ class OnlyCopyTest {
       cluster.openNode(1, restart::countDown);
 
       assertThat(restart.await(4, SECONDS)).as("quarantine of the only copy").isFalse();
+    }
+  }
+
+  /** Node 0 has every commit, but node 2 gets no replica until the new group has a leader. */
+  @Test
+  @ExpectedFailure(bug = "copied-directory-waits", message = "quarantine of a redundant copy")
+  void copiedDirectoryIsReplacedBesideAVoterThatMissedASplit() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 3)) {
+      cluster.executeWhenAvailable(0, "CREATE TABLE IF NOT EXISTS accounts (id int PRIMARY KEY)");
+      cluster.stopNode(2);
+      cluster.executeWhenAvailable(
+          0,
+          "CALL muro.split_rows('accounts', '50', NULL)",
+          "INSERT INTO accounts VALUES (50) ON CONFLICT DO NOTHING");
+      cluster.close();
+      Files.delete(cluster.getDataDirectory(1).getAnchorFile());
+      cluster.restartNode(0);
+      cluster.restartNode(2);
+      CountDownLatch restart = new CountDownLatch(1);
+
+      cluster.openNode(1, restart::countDown);
+
+      assertThat(restart.await(7, SECONDS)).as("quarantine of a redundant copy").isTrue();
     }
   }
 }

@@ -55,3 +55,31 @@ CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN N
 CREATE TABLE notes (id uuid DEFAULT uuid_generate_v4(), item int REFERENCES accounts ON DELETE CASCADE);
 CREATE TRIGGER keep BEFORE UPDATE OF item ON notes FOR EACH ROW WHEN (NEW.item > 0) EXECUTE FUNCTION keep_row();
 RESET search_path;
+CREATE TYPE side AS ENUM ('debit', 'credit');
+CREATE DOMAIN sum_of_money AS numeric(12,2) DEFAULT 0 NOT NULL CHECK (VALUE >= 0);
+CREATE DOMAIN fee AS sum_of_money CONSTRAINT small CHECK (VALUE < 100);
+CREATE DOMAIN "Back Office".code AS varchar(3) DEFAULT 'EUR' CHECK (VALUE ~ '^[A-Z]+$');
+CREATE DOMAIN debit AS side DEFAULT 'debit';
+CREATE TYPE posting AS (side side, amount sum_of_money, currency "Back Office".code);
+CREATE TYPE entry AS (label varchar(10), postings posting[]);
+COMMENT ON DOMAIN fee IS 'Charge';
+ALTER DOMAIN fee OWNER TO auditor;
+ALTER TYPE entry OWNER TO auditor;
+CREATE FUNCTION create_label(VARIADIC words text[]) RETURNS text LANGUAGE sql AS 'SELECT words[1]';
+CREATE TABLE entries (id int PRIMARY KEY, body entry, main posting, fee fee DEFAULT 1, codes "Back Office".code[], side debit, label text DEFAULT create_label('a', 'b'),
+  origin inet, expires date DEFAULT 'infinity', parent int REFERENCES entries ON UPDATE CASCADE ON DELETE SET NULL, details jsonb);
+CREATE FUNCTION get_fee(e entries, p posting, minimum fee DEFAULT 2) RETURNS fee LANGUAGE sql AS 'SELECT greatest(e.fee, minimum)';
+CREATE FUNCTION list_postings(e entry) RETURNS SETOF posting LANGUAGE sql AS 'SELECT * FROM unnest(e.postings)';
+CREATE INDEX ON entries USING gin (details);
+CREATE INDEX ON entries (label text_pattern_ops DESC NULLS LAST) INCLUDE (fee);
+INSERT INTO entries (id, body, main, fee, codes, origin, parent) VALUES (1, ROW('a "b"', ARRAY[('debit', 1.5, NULL)::posting]), '(credit,2,USD)', 50, '{A,B}', '10.0.0.1/8', 2),
+  (2, NULL, NULL, DEFAULT, NULL, NULL, NULL);
+ALTER DOMAIN fee ADD CONSTRAINT tiny CHECK (VALUE < 5) NOT VALID;
+ALTER TABLE entries ADD CONSTRAINT late CHECK (id > 1) NOT VALID;
+CREATE FUNCTION reject_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE 'fired %', TG_NAME; END $$;
+CREATE TRIGGER reject_insert BEFORE INSERT OR DELETE ON entries FOR EACH ROW EXECUTE FUNCTION reject_row('it''s', '2');
+CREATE TRIGGER reject_change AFTER UPDATE OF fee, label ON entries FOR EACH ROW WHEN (OLD.* IS DISTINCT FROM NEW.*) EXECUTE FUNCTION reject_row();
+CREATE TRIGGER reject_truncate BEFORE TRUNCATE ON entries EXECUTE FUNCTION "Back Office".keep_row();
+CREATE CONSTRAINT TRIGGER reject_late AFTER INSERT ON entries DEFERRABLE INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION reject_row();
+ALTER TABLE entries DISABLE TRIGGER reject_change;
+COMMENT ON TRIGGER reject_insert ON entries IS 'Closed';

@@ -11,6 +11,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -48,6 +49,38 @@ class AdmissionIntervalTest {
 
     assertThat(cluster.awaitSqlState(transaction.confirmReads()))
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {FAR_ACCOUNT, HOME_ACCOUNT})
+  void admissionBesideAnUnreplicatedDeltaNeedsNoConfirmation(int hotAccount) {
+    reserveDeltaBesideCommit(FAR_ACCOUNT, -1, hotAccount == FAR_ACCOUNT ? -1 : 0);
+    reserveDeltaBesideCommit(HOME_ACCOUNT, 1, hotAccount == HOME_ACCOUNT ? -1 : 0);
+
+    assertThat(transaction.confirmReads()).isCompleted();
+    cluster.await(transaction.commit());
+  }
+
+  @Test
+  void admissionThatNeedsAnUnreplicatedCreditIsConfirmed() {
+    reserveDelta(FAR_ACCOUNT, 1);
+    reserveDeltaBesideCommit(HOME_ACCOUNT, -1500, 500);
+
+    CompletableFuture<Void> confirmation = transaction.confirmReads();
+    assertThat(confirmation).isNotCompleted();
+    cluster.await(confirmation);
+  }
+
+  /** The commit of {@code otherAmount}, unless that is 0, arrives 2 ms before the reservation. */
+  private void reserveDeltaBesideCommit(int account, long amount, long otherAmount) {
+    if (otherAmount != 0) {
+      KvTransaction other = cluster.getClient(HOME_NEIGHBOR).begin(1, null);
+      other.addDeltaAtCommit(
+          BankKeys.encodeAccountKey(account), BankKeys.encodeAmount(otherAmount));
+      var _ = other.commit();
+      cluster.getSimulation().runFor(Duration.ofMillis(2));
+    }
+    reserveDelta(account, amount);
   }
 
   private void reserveDelta(int account, long amount) {

@@ -55,6 +55,20 @@ class FailoverTimeTest {
   }
 
   @Test
+  void cleanStopNeedsNoElectionTimeout() {
+    BankFixture fixture = new BankFixture(1);
+    KvCluster cluster = fixture.cluster;
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
+    cluster.stopNodeCleanly(HOME_LEADER);
+
+    var transfer =
+        fixture.bank.runTransferWithRetries(NEAR_LEADER, NEAR_ACCOUNT, HOME_ACCOUNT, false);
+
+    assertThat(cluster.measureDuration(transfer)).isLessThan(Duration.ofMillis(400));
+    cluster.await(transfer);
+  }
+
+  @Test
   void blockedReadsShareTheirRetriesDuringAFailover() {
     BankFixture fixture = new BankFixture(1);
     KvCluster cluster = fixture.cluster;

@@ -117,6 +117,23 @@ class RefusalCauseTest {
     assertThat(duration).as("time until the refusal").isLessThan(Duration.ofSeconds(5));
   }
 
+  @Test
+  @ExpectedFailure(bug = "refusal-after-long-lock-wait", message = "time until the refusal")
+  void lockWaiterAtItsCutOffLeaderIsRefusedWithTimeToDeliverTheError() {
+    cluster.setDetectionDelay(Duration.ofSeconds(2));
+    beginLockHolder();
+    KvClient leaderClient = cluster.getClient(HOME_LEADER);
+    leaderClient.startStatement(() -> false);
+    var waiter = lockAccount(leaderClient.begin(1, null), HOME_ACCOUNT);
+    cluster.schedule(
+        Duration.ofMillis(2900).toNanos(), () -> cluster.getNetwork().partition(listSiteNodes(0)));
+
+    Duration duration = cluster.measureDuration(waiter);
+
+    assertThat(cluster.awaitSqlState(waiter)).isEqualTo(SqlState.CANNOT_CONNECT_NOW);
+    assertThat(duration).as("time until the refusal").isLessThan(Duration.ofMillis(4700));
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {2700, 2800, 2900, 2990})
   void readThatStallsWithinThreeSecondsIsRefusedWithTimeToDeliverTheError(int stallMillis) {

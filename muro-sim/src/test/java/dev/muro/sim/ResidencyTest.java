@@ -12,6 +12,7 @@ import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
 /** Two key spaces, of which the row cache of a simulated node holds only one. */
@@ -23,8 +24,8 @@ class ResidencyTest {
   private final NodeId node =
       cluster.getLayout(BankFixture.HOME_LEADER).locateKey(FIRST).descriptor().voters().getFirst();
 
-  @Test
-  void onlyAMuchBusierSpanDisplacesAResidentOne() {
+  @BeforeEach
+  void insertRows() {
     KvTransaction insertion = cluster.getClient(node).begin(1, null);
     for (int index = 0; index < 80; index++) {
       insertion.put(FIRST.concat(Bytes.of(index)), Bytes.wrap(new byte[1000]));
@@ -32,6 +33,10 @@ class ResidencyTest {
     }
     cluster.await(insertion.commit());
     cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void onlyAMuchBusierSpanDisplacesAResidentOne() {
     assertThat(listResidentKeySpaces()).isEmpty();
 
     readKeySpace(FIRST, 100);
@@ -42,15 +47,63 @@ class ResidencyTest {
     assertThat(listResidentKeySpaces()).containsExactly(SECOND);
   }
 
-  private void readKeySpace(Bytes keySpace, int readCount) {
-    for (int count = 0; count < readCount; count++) {
-      Mvcc.get(cluster.getStore(node), keySpace.concat(Bytes.of(7)), Mvcc.MAX_TIMESTAMP);
+  @Test
+  void surgeDisplacesAResidentSpanWithinSeconds() {
+    runSeconds(120, () -> readRow(node, FIRST, 100));
+    assertThat(listResidentKeySpaces()).containsExactly(FIRST);
+
+    runSeconds(4, () -> readRow(node, SECOND, 600));
+
+    assertThat(listResidentKeySpaces()).containsExactly(SECOND);
+  }
+
+  @Test
+  void standbyPrefersItsLeadersSpanOnlyAtAPeak() {
+    NodeId standby = KvCluster.getNode(1, 0);
+    runSeconds(10, () -> readRow(standby, FIRST, 300));
+    runSeconds(
+        20,
+        () -> {
+          readRow(standby, FIRST, 300);
+          readRow(node, SECOND, 900);
+        });
+    assertThat(listResidentKeySpaces(standby)).containsExactly(FIRST);
+
+    runSeconds(
+        6,
+        () -> {
+          readRow(standby, FIRST, 1000);
+          readRow(node, SECOND, 4000);
+        });
+
+    assertThat(listResidentKeySpaces(standby)).containsExactly(SECOND);
+  }
+
+  /** Runs {@code reads} every 300 ms. */
+  private void runSeconds(int seconds, Runnable reads) {
+    for (int millis = 0; millis < 1000 * seconds; millis += 300) {
+      reads.run();
+      cluster.runFor(Duration.ofMillis(300));
     }
+  }
+
+  private void readKeySpace(Bytes keySpace, int readCount) {
+    readRow(node, keySpace, readCount);
     cluster.runFor(Duration.ofSeconds(2));
   }
 
+  private void readRow(NodeId reader, Bytes keySpace, int readCount) {
+    for (int count = 0; count < readCount; count++) {
+      Mvcc.get(cluster.getStore(reader), keySpace.concat(Bytes.of(7)), Mvcc.MAX_TIMESTAMP);
+    }
+  }
+
   private List<Bytes> listResidentKeySpaces() {
-    RowCache cache = cluster.getStore(node).getRowCache();
+    return listResidentKeySpaces(node);
+  }
+
+  private List<Bytes> listResidentKeySpaces(NodeId holder) {
+    RowCache cache = cluster.getStore(holder).getRowCache();
     return Stream.of(FIRST, SECOND)
         .filter(
             keySpace ->

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.sim.bank.BankKeys;
+import dev.muro.storage.Store;
+import dev.muro.storage.WriteBatch;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
@@ -40,6 +42,23 @@ class VersionCollectionTest {
 
     assertThat(readStoredValue(expiredTimestamp)).isNull();
     assertThat(readStoredValue(newTimestamp - 1)).isEqualTo(Bytes.of(2));
+  }
+
+  @Test
+  void collectedGroupIsReadAgainOnlyAfterAWrite() {
+    long oldTimestamp = commitValue(Bytes.of(1));
+    cluster.runFor(Duration.ofSeconds(200));
+    // This garbage bypasses the group, so only a needless pass would find it.
+    Store store = cluster.getStore(HOME_LEADER);
+    WriteBatch batch = store.createBatch();
+    Mvcc.put(batch, KEY, oldTimestamp + 1, Bytes.of(2));
+    store.write(batch);
+
+    cluster.runFor(Duration.ofSeconds(130));
+    assertThat(readStoredValue(oldTimestamp)).isEqualTo(Bytes.of(1));
+    long newTimestamp = commitValue(Bytes.of(3));
+    cluster.runFor(Duration.ofSeconds(200));
+    assertThat(readStoredValue(newTimestamp - 1)).isNull();
   }
 
   private long commitValue(Bytes value) {

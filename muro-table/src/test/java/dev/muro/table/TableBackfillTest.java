@@ -105,6 +105,55 @@ class TableBackfillTest {
   }
 
   @Test
+  void slicingReadsOnlyTheDocumentsOfTheRowsThatItMoves() {
+    List<ColumnDescriptor> columns = new ArrayList<>(COLUMNS);
+    columns.add(new ColumnDescriptor("document", SqlType.TEXT, true, null, false));
+    Catalog created =
+        original.createTable(
+            new TableDefinition(
+                "notes",
+                columns,
+                new TableDefinition.KeyDefinition("notes_pkey", List.of(0)),
+                List.of(),
+                List.of(),
+                List.of()),
+            _ -> 0);
+    LayoutChange.Fragment grouping =
+        LayoutChange.Fragment.of(created.getTable("notes")).withColumnGroups(List.of(List.of(2)));
+    Catalog before = created.applyLayoutChange(grouping);
+    new TableWriter(before, store, KeyHints.NONE, EvaluationContext.EMPTY, DeferredChecks.NONE)
+        .insertRows(
+            before.getTable("notes"),
+            LongStream.range(0, ROW_COUNT)
+                .mapToObj(id -> new Object[] {id, id % 10, "text " + id, null})
+                .toList());
+    Catalog catalog =
+        beginBackfill(
+            before,
+            RewriteTarget.of(
+                before.applyLayoutChange(grouping.withSlices(1, List.of(KeyCodec.encode(9L))))));
+    TableDescriptor table = catalog.getTable("notes");
+
+    store.readKeys.clear();
+    new TableBackfill(catalog, table, TableBackfill.Pass.COPY)
+        .processBatch(store, EvaluationContext.EMPTY, StorageKeys.ALL_SUFFIXES, ROW_COUNT + 1);
+    RowChecksums.verifyShadow(catalog, table, store, () -> {});
+
+    assertThat(store.readKeys)
+        .filteredOn(key -> StorageKeys.getKeySpaceId(key) == table.layout().getKeySpaceId(0, 1))
+        .map(key -> (Long) KeyCodec.decode(StorageKeys.getSuffix(key)).getFirst() % 10)
+        .containsOnly(9L);
+    List<KeyValue> movedDocuments =
+        store.listEntries(
+            StorageKeys.createSpan(table.shadow().table().layout().getKeySpaceId(1, 1)));
+    assertThat(movedDocuments).hasSize(ROW_COUNT / 10);
+
+    store.delete(movedDocuments.getFirst().key());
+    assertThatThrownBy(() -> RowChecksums.verifyShadow(catalog, table, store, () -> {}))
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.DATA_CORRUPTED);
+  }
+
+  @Test
   void newPathDoesNotReadTheValuesOfParentRows() {
     Catalog copied =
         copyFirstBatch(

@@ -116,6 +116,8 @@ public record EnumType(int oid, String name, List<NamedOid> labels) {
     if (type.rowType() != null) {
       return type.getFields().stream().anyMatch(field -> isUsedBy(field.type()));
     }
-    return type.enumType() != null && type.enumType().oid == oid;
+    return (type.enumType() != null && type.enumType().oid == oid)
+        || (type.domain() != null
+            && type.domain().listUsedTypes().stream().anyMatch(this::isUsedBy));
   }
 }

@@ -10,7 +10,7 @@ import java.util.function.UnaryOperator;
  * @param name empty for an anonymous record
  */
 public record RowType(String name, List<Field> fields) {
-  /** The object identifiers of named row types lie between this and those of enums. */
+  /** The object identifiers of named row types and domains lie between this and those of enums. */
   private static final int FIRST_OID = EnumType.FIRST_OID / 2;
 
   /** An attribute. */
@@ -25,7 +25,7 @@ public record RowType(String name, List<Field> fields) {
   }
 
   public SqlType toSqlType() {
-    return new SqlType(TypeKind.COMPOSITE, SqlType.UNCONSTRAINED, 0, null, this);
+    return new SqlType(TypeKind.COMPOSITE, SqlType.UNCONSTRAINED, 0, null, this, null);
   }
 
   public RowType mapTypes(UnaryOperator<SqlType> mapper) {
@@ -35,7 +35,7 @@ public record RowType(String name, List<Field> fields) {
   }
 
   /** Returns an even number. The array type has the next one. */
-  int computeOid() {
-    return FIRST_OID + 2 * Math.floorMod(name.hashCode(), FIRST_OID / 2);
+  static int computeOid(String typeName) {
+    return FIRST_OID + 2 * Math.floorMod(typeName.hashCode(), FIRST_OID / 2);
   }
 }

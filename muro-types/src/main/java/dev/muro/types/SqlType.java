@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -18,13 +19,15 @@ import org.jspecify.annotations.Nullable;
  * @param scale fractional digits of a numeric that has a precision, otherwise 0
  * @param enumType that of an enum or of its array
  * @param rowType that of a composite type or of its array
+ * @param domain that of a domain or of its array. The other components describe the base type
  */
 public record SqlType(
     TypeKind kind,
     int precision,
     int scale,
     @AddedField @Nullable EnumType enumType,
-    @AddedField @Nullable RowType rowType) {
+    @AddedField @Nullable RowType rowType,
+    @AddedField @Nullable DomainType domain) {
   public static final int UNCONSTRAINED = -1;
 
   public static final SqlType BOOLEAN = new SqlType(TypeKind.BOOLEAN, UNCONSTRAINED, 0);
@@ -55,11 +58,11 @@ public record SqlType(
 
   /** Creates a built-in type. */
   public SqlType(TypeKind kind, int precision, int scale) {
-    this(kind, precision, scale, null, null);
+    this(kind, precision, scale, null, null, null);
   }
 
   public static SqlType ofEnum(EnumType enumType) {
-    return new SqlType(TypeKind.ENUM, UNCONSTRAINED, 0, enumType, null);
+    return new SqlType(TypeKind.ENUM, UNCONSTRAINED, 0, enumType, null, null);
   }
 
   /** Returns the type of {@code kind} without modifiers. */
@@ -156,9 +159,15 @@ public record SqlType(
     return TypeNames.isUnsupported(name) || isBuiltInName(name);
   }
 
+  /** Returns the identifier in the system catalog. Only for a domain is it not {@link #getOid}. */
+  public int getCatalogOid() {
+    return domain == null ? getOid() : RowType.computeOid(domain.name()) + (isDomain() ? 0 : 1);
+  }
+
+  /** Returns the identifier in the protocol, where a domain has that of its base type. */
   public int getOid() {
     if (rowType != null && !rowType.isAnonymous()) {
-      return rowType.computeOid() + (kind.isArray() ? 1 : 0);
+      return RowType.computeOid(rowType.name()) + (kind.isArray() ? 1 : 0);
     }
     return enumType == null ? kind.getOid() : enumType.oid() + (kind.isArray() ? 1 : 0);
   }
@@ -168,12 +177,58 @@ public record SqlType(
     if (rowType != null) {
       return withRowType(rowType.mapTypes(type -> type.refreshLabels(current)));
     }
-    return current.isUsedBy(this) ? new SqlType(kind, precision, scale, current, null) : this;
+    SqlType result =
+        current.isUsedBy(toBaseType())
+            ? new SqlType(kind, precision, scale, current, null, domain)
+            : this;
+    return domain == null
+        ? result
+        : result.withDomain(domain.mapTypes(type -> type.refreshLabels(current)));
+  }
+
+  /**
+   * Applies {@code mapper} to the domains in this type and in their definitions, innermost first.
+   */
+  public SqlType mapDomains(UnaryOperator<DomainType> mapper) {
+    if (rowType != null) {
+      return withRowType(rowType.mapTypes(type -> type.mapDomains(mapper)));
+    }
+    return domain == null
+        ? this
+        : withDomain(mapper.apply(domain.mapTypes(type -> type.mapDomains(mapper))));
+  }
+
+  SqlType withDomain(@Nullable DomainType newDomain) {
+    return new SqlType(kind, precision, scale, enumType, rowType, newDomain);
+  }
+
+  /** Returns this type without its domain. The fields of a composite type keep theirs. */
+  public SqlType toBaseType() {
+    return domain == null ? this : withDomain(null);
+  }
+
+  /** Returns whether this is a domain, and not an array of one. */
+  public boolean isDomain() {
+    return domain != null && domain.baseType().kind == kind;
+  }
+
+  /** Returns whether this type, its elements or one of its fields has a domain. */
+  public boolean containsDomain() {
+    return domain != null
+        || (rowType != null
+            && getFields().stream().anyMatch(field -> field.type().containsDomain()));
+  }
+
+  /** Returns the domains that apply to a value of this type or to a part of it. */
+  public Stream<DomainType> streamDomains() {
+    return streamNestedTypes()
+        .flatMap(type -> Stream.ofNullable(type.domain))
+        .flatMap(found -> Stream.concat(Stream.of(found), found.baseType().streamDomains()));
   }
 
   /** Returns this composite type or array of one with {@code newRowType}. */
   public SqlType withRowType(RowType newRowType) {
-    return new SqlType(kind, precision, scale, null, newRowType);
+    return new SqlType(kind, precision, scale, null, newRowType, null);
   }
 
   /** Returns the fields of this composite type. */
@@ -192,12 +247,14 @@ public record SqlType(
 
   /** Returns whether both types have enum types, and different ones. No cast exists then. */
   public boolean hasOtherEnumThan(SqlType other) {
-    return enumType != null && other.enumType != null && !enumType.isUsedBy(other);
+    return enumType != null && other.enumType != null && enumType.oid() != other.enumType.oid();
   }
 
   /** Returns the type of the elements of this array type. The modifiers belong to the elements. */
   public SqlType getElementType() {
-    return new SqlType(kind.getElementKind(), precision, scale, enumType, rowType);
+    return domain != null && isDomain()
+        ? domain.baseType().getElementType()
+        : new SqlType(kind.getElementKind(), precision, scale, enumType, rowType, domain);
   }
 
   /** Returns the type of the arrays of this type, or fails with 0A000. */
@@ -209,7 +266,7 @@ public record SqlType(
                     new MuroException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "an array of " + this + " is not supported"));
-    return new SqlType(arrayKind, precision, scale, enumType, rowType);
+    return new SqlType(arrayKind, precision, scale, enumType, rowType, domain);
   }
 
   public boolean hasModifiers() {
@@ -224,8 +281,16 @@ public record SqlType(
         || (hasModifiers() && (kind == TypeKind.NUMERIC || kind == TypeKind.CHAR));
   }
 
+  /** Returns the base type without its modifiers. */
   public SqlType withoutModifiers() {
-    return hasModifiers() ? of(kind) : this;
+    return hasModifiers() ? of(kind) : toBaseType();
+  }
+
+  /**
+   * As {@link #withoutModifiers}, but keeps a domain, whose modifiers are part of its definition.
+   */
+  public SqlType withoutWrittenModifiers() {
+    return domain == null ? withoutModifiers() : this;
   }
 
   /** Returns the modifiers encoded as {@code pg_attribute.atttypmod}. */
@@ -259,14 +324,19 @@ public record SqlType(
     };
   }
 
+  /** Returns the stored name of this type or of its elements; empty for a built-in type. */
+  public String getUserTypeName() {
+    if (domain != null) {
+      return domain.name();
+    }
+    return enumType != null ? enumType.name() : rowType != null ? rowType.name() : "";
+  }
+
   /** Returns the type as it is written in SQL, such as {@code numeric(18,2)}. */
   @Override
   public String toString() {
-    if (rowType != null && !rowType.isAnonymous()) {
-      return StoredNames.quoteName(rowType.name()) + (kind.isArray() ? "[]" : "");
-    }
-    if (enumType != null) {
-      return StoredNames.quoteName(enumType.name()) + (kind.isArray() ? "[]" : "");
+    if (!getUserTypeName().isEmpty()) {
+      return StoredNames.quoteName(getUserTypeName()) + (kind.isArray() && !isDomain() ? "[]" : "");
     }
     if (!hasModifiers()) {
       return kind.getSqlName();

@@ -95,11 +95,6 @@ final class AnalyticWorkload {
     return queries.stream().filter(filter).toList();
   }
 
-  /** Returns the score per second of {@code selected} with their present plans. */
-  double computePresentScore(List<Query> selected) {
-    return selected.stream().mapToDouble(query -> computeScore(query, query.plan())).sum();
-  }
-
   /** Returns the score per second of {@code selected} with their best plans for another design. */
   double computeScore(List<Query> selected, Catalog catalog, Layout layout) {
     return selected.stream()
@@ -111,22 +106,26 @@ final class AnalyticWorkload {
         .sum();
   }
 
-  /** Returns the key spaces that {@code selected} read, by table. */
-  List<Set<Integer>> listReadKeySpaces(List<Query> selected) {
+  /**
+   * Returns the key spaces of {@code catalog} that {@code selected} read, by the present identifier
+   * of their table.
+   */
+  Map<Integer, Set<Integer>> listReadKeySpaces(List<Query> selected, Catalog catalog) {
     Map<Integer, Set<Integer>> keySpacesByTable = new TreeMap<>();
     for (Query query : selected) {
       for (TableAccess access : query.plan().accesses()) {
-        TableDescriptor table = environment.catalog().getTable(access.tableId());
+        TableDescriptor table =
+            catalog.getTable(environment.catalog().getTable(access.tableId()).name());
         SliceRange slices =
             SliceRange.pruneSlices(table.layout(), access.filter(), query.decodeEvaluation());
         Set<Integer> keySpaceIds =
-            keySpacesByTable.computeIfAbsent(table.id(), _ -> new TreeSet<>());
-        keySpaceIds.add(access.keySpaceId());
+            keySpacesByTable.computeIfAbsent(access.tableId(), _ -> new TreeSet<>());
+        keySpaceIds.add(access.keySpaceId() == access.tableId() ? table.id() : access.keySpaceId());
         keySpaceIds.addAll(
             table.layout().listKeySpaces(TableUse.toBitSet(access.columns()), slices));
       }
     }
-    return List.copyOf(keySpacesByTable.values());
+    return keySpacesByTable;
   }
 
   private double computeScore(Query query, PhysicalPlan plan) {

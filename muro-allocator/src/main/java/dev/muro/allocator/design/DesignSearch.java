@@ -5,17 +5,11 @@ import dev.muro.allocator.search.ClusterState;
 import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
 import dev.muro.allocator.search.NodeResources;
-import dev.muro.allocator.workload.KeyAccess;
-import dev.muro.allocator.workload.OperationSample;
 import dev.muro.allocator.workload.Workload;
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
-import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.SiteId;
-import dev.muro.cost.Demand;
 import dev.muro.cost.Objective;
-import dev.muro.cost.PlacementCosts;
 import dev.muro.planner.physical.PlanningEnvironment;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -25,7 +19,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -52,17 +45,6 @@ public final class DesignSearch {
 
   /** The weight of the newest round in the copy gains. The others damp the planner's jumps. */
   private static final double COPY_GAIN_SMOOTHING = 0.3;
-
-  private static final int MAX_QUERY_SITE_COUNT = 3;
-
-  /** Each costs two plans of every query that reads it. */
-  private static final int MAX_DIMENSION_COUNT = 4;
-
-  /** Every node that joins with a dimension holds it in memory. */
-  private static final long MAX_DIMENSION_BYTES = 256L << 20;
-
-  /** A tenth of a two-core node's CPU cap. More would delay the site's own clients. */
-  private static final double MAX_FOLLOWER_CORES_PER_NODE = 0.02;
 
   /**
    * The input of one round.
@@ -118,12 +100,14 @@ public final class DesignSearch {
             input.statements(),
             input.cluster().policy().alpha(),
             input.workload().computeOperationsPerSecond(_ -> true));
+    List<TableUse> uses = TableUse.listUses(input.environment(), input.statements());
+    QueryCopies queryCopies = new QueryCopies(input, analytics, uses);
     copyGains =
         isJoint(input)
-            ? copyGains.blendWith(findCopyGains(input, analytics), COPY_GAIN_SMOOTHING)
+            ? copyGains.blendWith(queryCopies.findCopyGains(), COPY_GAIN_SMOOTHING)
             : CopyGains.NONE;
     List<SampledRow.Request> rowsToRead = new ArrayList<>();
-    List<RewriteOption> options = listRewrites(input, analytics, rowsToRead);
+    List<RewriteOption> options = listRewrites(input, analytics, uses, queryCopies, rowsToRead);
     HotRows hotRows = HotRows.of(input.workload());
     Optional<Decision> rewrite =
         chooseRewrite(
@@ -152,97 +136,14 @@ public final class DesignSearch {
     return input.cluster().policy().mode().isJoint();
   }
 
-  private static CopyGains findCopyGains(Input input, AnalyticWorkload analytics) {
-    PlanningEnvironment environment = input.environment();
-    Map<SiteId, Map<Integer, Double>> gains = new TreeMap<>();
-    for (SiteId site :
-        analytics.listQueries(_ -> true).stream()
-            .map(query -> query.rate().origin())
-            .distinct()
-            .limit(MAX_QUERY_SITE_COUNT)
-            .toList()) {
-      List<AnalyticWorkload.Query> queries =
-          analytics.listQueries(query -> query.rate().origin().equals(site));
-      Map<Integer, Double> siteGains =
-          CopyGainSearch.findGains(
-              input.cluster(),
-              environment.layout(),
-              site,
-              analytics.listReadKeySpaces(queries),
-              layout -> analytics.computeScore(queries, environment.catalog(), layout));
-      if (canApplyWrites(input, site, siteGains.keySet())) {
-        gains.put(site, new TreeMap<>(siteGains));
-      }
-    }
-    for (Set<Integer> dimension : listDimensions(input, analytics)) {
-      List<AnalyticWorkload.Query> queries =
-          analytics.listQueries(query -> dimension.stream().anyMatch(query::readsTable));
-      double gain =
-          CopyGainSearch.findReplicationGain(
-              input.cluster(),
-              environment.layout(),
-              dimension,
-              layout -> analytics.computeScore(queries, environment.catalog(), layout));
-      for (SiteId site : gain > 0 ? input.cluster().topology().getSites() : List.<SiteId>of()) {
-        dimension.forEach(
-            id -> gains.computeIfAbsent(site, _ -> new TreeMap<>()).merge(id, gain, Math::max));
-      }
-    }
-    return new CopyGains(gains);
-  }
-
-  /**
-   * Returns the key spaces of the small tables that queries read, that are a family by themselves
-   * and that no sample writes.
-   */
-  private static List<Set<Integer>> listDimensions(Input input, AnalyticWorkload analytics) {
-    Catalog catalog = input.environment().catalog();
-    return catalog.tables().values().stream()
-        .filter(table -> table.parentKey() == null && catalog.listChildren(table).isEmpty())
-        .filter(
-            table ->
-                !analytics
-                    .listQueries(
-                        query -> query.readsTable(table.id()) && query.plan().accesses().size() > 1)
-                    .isEmpty())
-        .filter(
-            table ->
-                input.environment().statistics().getStatistics(table).storedBytes()
-                    <= MAX_DIMENSION_BYTES)
-        .map(table -> Set.copyOf(table.layout().listKeySpaces()))
-        .filter(ids -> computeCommitRate(input, ids) == 0)
-        .limit(MAX_DIMENSION_COUNT)
-        .toList();
-  }
-
-  private static double computeCommitRate(Input input, Set<Integer> keySpaceIds) {
-    Predicate<KeyAccess> isCopiedWrite =
-        access ->
-            access.kind() == KeyAccess.Kind.WRITE
-                && keySpaceIds.contains(StorageKeys.getKeySpaceId(access.key()));
-    return input.workload().batches().stream()
-            .flatMap(batch -> batch.samples().stream())
-            .filter(sample -> sample.accesses().stream().anyMatch(isCopiedWrite))
-            .mapToDouble(OperationSample::weight)
-            .sum()
-        / input.workload().durationSeconds();
-  }
-
-  /** Returns whether {@code site} has the CPU to follow all writes of {@code keySpaceIds}. */
-  private static boolean canApplyWrites(Input input, SiteId site, Set<Integer> keySpaceIds) {
-    double commitsPerSecond = computeCommitRate(input, keySpaceIds);
-    double cores =
-        new PlacementCosts(input.cluster().costModel())
-            .estimateFollowerCores(List.of(new Demand(site, 0, 0, commitsPerSecond, 0, 0)));
-    return cores
-        <= MAX_FOLLOWER_CORES_PER_NODE * input.cluster().topology().getNodesOf(site).size();
-  }
-
   private List<RewriteOption> listRewrites(
-      Input input, AnalyticWorkload analytics, List<SampledRow.Request> rowsToRead) {
+      Input input,
+      AnalyticWorkload analytics,
+      List<TableUse> allUses,
+      QueryCopies queryCopies,
+      List<SampledRow.Request> rowsToRead) {
     PlanningEnvironment environment = input.environment();
     Objective objective = Objective.TRANSACTIONAL.withAlpha(input.cluster().policy().alpha());
-    List<TableUse> allUses = TableUse.listUses(environment, input.statements());
     List<RewriteOption> options = new ArrayList<>();
     // A rewrite slows its table's writes. Only a new path relieves a node by more than that.
     boolean isAtPeak = isAtPeak(input);
@@ -272,7 +173,8 @@ public final class DesignSearch {
                 objective,
                 table,
                 uses,
-                new PartPlacements(input, table, uses, clustering.getSharedFraction()))
+                new PartPlacements(input, table, uses, clustering.getSharedFraction()),
+                queryCopies)
             .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0)
             .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))
             .ifPresent(options::add);

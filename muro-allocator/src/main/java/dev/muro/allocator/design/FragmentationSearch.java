@@ -33,7 +33,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Chooses one table's column groups and slices together, for its short and its analytic statements,
- * each choice with the best placements of its parts and the best plans.
+ * each choice with the best placements of its parts, the best copies for queries and the best
+ * plans.
  */
 final class FragmentationSearch {
   /** A narrower column costs less to carry along than the key of another part. */
@@ -73,7 +74,6 @@ final class FragmentationSearch {
   private record Slicing(int column, List<Bytes> bounds) {}
 
   private final PlanningEnvironment environment;
-  private final AnalyticWorkload analytics;
   private final TableDescriptor table;
   private final List<TableUse> uses;
   private final List<AnalyticWorkload.Query> queries;
@@ -82,6 +82,7 @@ final class FragmentationSearch {
   private final Objective objective;
   private final RowCosts costs;
   private final PartPlacements placements;
+  private final QueryCopies queryCopies;
 
   FragmentationSearch(
       PlanningEnvironment environment,
@@ -89,10 +90,11 @@ final class FragmentationSearch {
       Objective objective,
       TableDescriptor table,
       List<TableUse> uses,
-      PartPlacements placements) {
+      PartPlacements placements,
+      QueryCopies queryCopies) {
+    this.queryCopies = queryCopies;
     this.placements = placements;
     this.environment = environment;
-    this.analytics = analytics;
     this.objective = objective;
     this.table = table;
     this.uses = uses;
@@ -123,7 +125,8 @@ final class FragmentationSearch {
     LayoutChange.Fragment unchanged = LayoutChange.Fragment.of(table);
     List<Slicing> slicings = required.map(List::of).orElseGet(this::listSlicings);
     double presentScore =
-        computeShortScore(table.layout()) + analytics.computePresentScore(queries);
+        computeShortScore(table.layout())
+            + queryCopies.computeBestScore(queries, environment.catalog(), environment.layout());
     List<RewriteOption> options = new ArrayList<>();
     for (List<List<Integer>> groups : listColumnGroupings()) {
       for (Slicing slicing : slicings) {
@@ -155,7 +158,7 @@ final class FragmentationSearch {
     double gain =
         presentScore
             - computeShortScore(changed.layout())
-            - analytics.computeScore(queries, catalog, layout)
+            - queryCopies.computeBestScore(queries, catalog, layout)
             + placements.computeGain(changed.layout());
     // A first cut leaves the last group of the oldest slice in its key space.
     List<List<Integer>> groups = changed.layout().columnGroups();
@@ -185,7 +188,11 @@ final class FragmentationSearch {
     if (table.layout().columnGroups().size() > 1) {
       groupings.add(List.of());
     }
-    placements.findUpdatedColumns().ifPresent(columns -> groupings.add(List.of(columns)));
+    List<Integer> updated = TableUse.listUpdatedColumns(uses, columnBytes.length);
+    if (!updated.isEmpty()
+        && (placements.isShared() || queryCopies.mayCopyWithout(table.id(), updated))) {
+      groupings.add(List.of(updated));
+    }
     List<Integer> coldestFirst =
         IntStream.range(0, columnBytes.length)
             .filter(
@@ -229,10 +236,13 @@ final class FragmentationSearch {
                         && (use.kind() == TableUse.Kind.READ
                             || use.columns().cardinality() < columnBytes.length))
             == 0
-        && queries.stream()
-            .flatMap(query -> query.plan().accesses().stream())
-            .noneMatch(
-                access -> access.tableId() == table.id() && access.columns().contains(column));
+        && !isQueried(column);
+  }
+
+  private boolean isQueried(int column) {
+    return queries.stream()
+        .flatMap(query -> query.plan().accesses().stream())
+        .anyMatch(access -> access.tableId() == table.id() && access.columns().contains(column));
   }
 
   /**

@@ -12,7 +12,6 @@ import dev.muro.cost.RowCosts;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Predicate;
 
 /**
@@ -45,21 +44,14 @@ final class PartPlacements {
     this.uses = isShared ? uses : List.of();
   }
 
-  /** Returns the columns that updates assign, if a group of them could be placed apart. */
-  Optional<List<Integer>> findUpdatedColumns() {
-    BitSet columns = new BitSet();
-    uses.stream()
-        .filter(
-            use ->
-                use.kind() == TableUse.Kind.UPDATE
-                    && use.columns().cardinality() < table.columns().size())
-        .forEach(use -> columns.or(use.columns()));
-    return Optional.of(columns.stream().boxed().toList()).filter(list -> !list.isEmpty());
+  /** Returns whether several sites use the same rows, so that read leases may pay. */
+  boolean isShared() {
+    return !uses.isEmpty();
   }
 
   /** Returns by how much the best placements for {@code layout} lower the score per second. */
   double computeGain(TableLayout layout) {
-    return findUpdatedColumns().isEmpty()
+    return TableUse.listUpdatedColumns(uses, table.columns().size()).isEmpty()
         ? 0
         : computeBestScore(table.layout()) - computeBestScore(layout);
   }

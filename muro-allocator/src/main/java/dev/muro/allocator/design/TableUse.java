@@ -81,6 +81,15 @@ record TableUse(
     return new TableUse(tableId, kind, columns, rowsPerSecond, insertedTimes, shares);
   }
 
+  /** Returns the columns that updates assign, in a table of {@code columnCount} columns. */
+  static List<Integer> listUpdatedColumns(List<TableUse> uses, int columnCount) {
+    BitSet columns = new BitSet();
+    uses.stream()
+        .filter(use -> use.kind() == Kind.UPDATE && use.columns().cardinality() < columnCount)
+        .forEach(use -> columns.or(use.columns()));
+    return columns.stream().boxed().toList();
+  }
+
   static BitSet toBitSet(Collection<Integer> columns) {
     BitSet set = new BitSet();
     columns.forEach(set::set);
@@ -114,6 +123,8 @@ record TableUse(
           Stream.of(
               useAllColumns(
                   insert.table(), Kind.INSERT, rate, evaluateTimes(insert.source(), rate)));
+      case BoundStatement.Merge merge ->
+          Stream.of(useAllColumns(merge.table(), Kind.UPDATE, rate, Map.of()));
       case BoundStatement.Delete delete ->
           Stream.of(useAllColumns(delete.table(), Kind.UPDATE, rate, Map.of()));
       case BoundStatement.Update update ->

@@ -44,6 +44,9 @@ final class BulkLoadPlanner {
   /** One node keeps up with a load whose recent samples have fewer bytes. */
   private static final long MIN_SCATTERED_BYTES = 4L << 20;
 
+  /** A site's leader follows another site's range only if its siblings follow this many more. */
+  private static final int LEADER_FOLLOWING_OFFSET = 2;
+
   private final RoundContext round;
   private final List<Span> loadedFamilySpans;
   private final Map<GroupId, Set<Integer>> loadedKeySpaceIdsByGroup = new HashMap<>();
@@ -54,6 +57,9 @@ final class BulkLoadPlanner {
   private final Set<NodeId> systemLeaders = new HashSet<>();
 
   private final Map<NodeId, Integer> copyCounts = new HashMap<>();
+
+  /** The planned nodes of the groups that have been placed at the site that loads them. */
+  private final Map<GroupId, Assignment> loadedAssignments = new HashMap<>();
 
   BulkLoadPlanner(RoundContext round, Workload workload) {
     this.round = round;
@@ -66,6 +72,10 @@ final class BulkLoadPlanner {
           .forEach(node -> copyCounts.merge(node, 1, Integer::sum));
       if (group.id().equals(GroupDescriptor.SYSTEM_GROUP)) {
         systemLeaders.add(leader);
+      }
+      MoveHistory history = round.histories.getHistory(group);
+      if (history.getLoaderSite() != null && history.hasSpread()) {
+        loadedAssignments.put(group.id(), round.cluster.getPlannedAssignment(group));
       }
     }
     GroupIndex index = new GroupIndex(round.cluster.groups());
@@ -238,18 +248,34 @@ final class BulkLoadPlanner {
               + " ranges that all sites load, and the rows that are loaded from "
               + parts.keySet().stream().map(round.topology::getSiteName).toList(),
           0);
-    } else if (round.topology.getSiteOf(group.assignment().leader()).equals(loader)) {
-      if (!round.cluster.isOneLeaderEnough(group.assignment().leader())) {
-        spreadOverSite(group, history);
-      } else if (isMovableLoad(group)) {
-        moveToLoader(group, group.assignment());
-      }
-    } else if (loader != null && isMovableLoad(group)) {
+    } else if (loader != null) {
+      placeAtLoader(group, history, loader);
+    }
+  }
+
+  /** The copies are chosen once, since noise in the round trips can change that choice. */
+  private void placeAtLoader(GroupState group, MoveHistory history, SiteId loader) {
+    Assignment current = group.assignment();
+    NodeId loaderNode =
+        current.voters().stream()
+            .filter(node -> round.topology.getSiteOf(node).equals(loader))
+            .findFirst()
+            .orElse(null);
+    if (isMovableLoad(group)
+        && (loaderNode == null || !(history.hasSpread() || history.isSplitForLoad()))) {
       round
           .getSearch(group)
           .findNearestPlacement(loader)
           .flatMap(target -> round.nodeChooser.assignNodes(group, target))
-          .ifPresent(nodes -> moveToLoader(group, nodes));
+          .filter(nodes -> moveToLoader(group, nodes))
+          .ifPresent(_ -> history.recordSpreading());
+    } else if (round.topology.getSiteOf(current.leader()).equals(loader)) {
+      if (!round.cluster.isOneLeaderEnough(current.leader())) {
+        spreadOverSite(group, history);
+      }
+    } else if (loaderNode != null && isMovableLoad(group)) {
+      // An election has moved the leader.
+      reassignToLoader(group, new Assignment(loaderNode, current.voters(), List.of()));
     }
   }
 
@@ -258,17 +284,17 @@ final class BulkLoadPlanner {
   }
 
   /**
-   * Moves {@code group} to the sites of {@code nodes}. Where one leader is enough, the last node
-   * leads and the others follow.
+   * Moves {@code group} to the sites of {@code nodes}, and returns whether it is there or on its
+   * way. Where one leader is enough, the last node leads and the others follow.
    */
-  private void moveToLoader(GroupState group, Assignment nodes) {
+  private boolean moveToLoader(GroupState group, Assignment nodes) {
     Assignment target = nodes;
     for (NodeId voter : nodes.voters()) {
       SiteId site = round.topology.getSiteOf(voter);
       List<NodeId> siteNodes = round.topology.getNodesOf(site);
       List<NodeId> excluded =
           new ArrayList<>(
-              voter.equals(nodes.leader())
+              voter.equals(nodes.leader()) || shouldLeaderFollow(group, siteNodes)
                   ? siteNodes.subList(0, siteNodes.size() - 1)
                   : List.of(siteNodes.getLast()));
       if (round.cluster.isOneLeaderEnough(voter) && excluded.contains(voter)) {
@@ -278,13 +304,40 @@ final class BulkLoadPlanner {
                 voter, round.nodeChooser.findLeastLoaded(site, group, excluded).orElse(voter));
       }
     }
-    if (!target.equals(group.assignment())) {
-      String reason =
-          "lead on %s, whose site loads the rows"
-              .formatted(round.topology.getNode(target.leader()).name());
-      round.reassignGroup(
-          group, target, Decision.Kind.ofReassignment(group.assignment(), target), reason, 0);
+    return reassignToLoader(group, target);
+  }
+
+  private boolean reassignToLoader(GroupState group, Assignment target) {
+    Assignment current = group.assignment();
+    if (target.leader().equals(current.leader()) && target.hasSameVoters(current)) {
+      loadedAssignments.put(group.id(), target);
+      return true;
     }
+    String reason =
+        "lead on %s, whose site loads the rows"
+            .formatted(round.topology.getNode(target.leader()).name());
+    boolean isMoving =
+        round.reassignGroup(
+            group, target, Decision.Kind.ofReassignment(current, target), reason, 0);
+    if (isMoving) {
+      loadedAssignments.put(group.id(), target);
+    }
+    return isMoving;
+  }
+
+  /** Returns whether the other {@code siteNodes} follow too many ranges to take {@code group}. */
+  private boolean shouldLeaderFollow(GroupState group, List<NodeId> siteNodes) {
+    long minCount = countFollowedRanges(siteNodes.getLast(), group) + LEADER_FOLLOWING_OFFSET;
+    return siteNodes.subList(0, siteNodes.size() - 1).stream()
+        .allMatch(node -> countFollowedRanges(node, group) >= minCount);
+  }
+
+  private long countFollowedRanges(NodeId node, GroupState ignoredGroup) {
+    return loadedAssignments.entrySet().stream()
+        .filter(entry -> !entry.getKey().equals(ignoredGroup.id()))
+        .map(Map.Entry::getValue)
+        .filter(nodes -> nodes.voters().contains(node) && !nodes.leader().equals(node))
+        .count();
   }
 
   /**

@@ -18,6 +18,9 @@ final class CopyLimits {
   /** Such a copy takes a few round trips, and so does not wait behind large ones. */
   private static final long MAX_UNCOUNTED_BYTES = 4L << 20;
 
+  /** On a link, a smaller copy counts proportionally less: it ends before the next round. */
+  private static final double FULL_LINK_COPY_BYTES = 64 << 20;
+
   private sealed interface Resource {}
 
   private record Sender(NodeId node) implements Resource {}
@@ -27,7 +30,7 @@ final class CopyLimits {
   private record SiteLink(SiteId source, SiteId destination) implements Resource {}
 
   private final ClusterTopology topology;
-  private final Map<Resource, Integer> copyCounts = new HashMap<>();
+  private final Map<Resource, Double> copyCounts = new HashMap<>();
   private final boolean isCopyingToNewLeader;
 
   /** Creates limits that count the pending moves of {@code cluster}. */
@@ -35,7 +38,8 @@ final class CopyLimits {
     this.topology = cluster.topology();
     cluster
         .groups()
-        .forEach(group -> addCopies(listResources(group, cluster.getPlannedAssignment(group))));
+        .forEach(
+            group -> addCopies(group, listResources(group, cluster.getPlannedAssignment(group))));
     this.isCopyingToNewLeader =
         cluster.groups().stream()
             .anyMatch(
@@ -61,15 +65,18 @@ final class CopyLimits {
   boolean tryReserve(GroupState group, Assignment target) {
     List<Resource> resources = listResources(group, target);
     if (resources.stream()
-        .anyMatch(resource -> copyCounts.getOrDefault(resource, 0) >= MAX_COPY_COUNT)) {
+        .anyMatch(resource -> copyCounts.getOrDefault(resource, 0.0) >= MAX_COPY_COUNT)) {
       return false;
     }
-    addCopies(resources);
+    addCopies(group, resources);
     return true;
   }
 
-  private void addCopies(List<Resource> resources) {
-    resources.forEach(resource -> copyCounts.merge(resource, 1, Integer::sum));
+  private void addCopies(GroupState group, List<Resource> resources) {
+    double linkCount = Math.min(1, group.sizeBytes() / FULL_LINK_COPY_BYTES);
+    resources.forEach(
+        resource ->
+            copyCounts.merge(resource, resource instanceof SiteLink ? linkCount : 1, Double::sum));
   }
 
   /** The least busy voter sends to the new leader, and that to the other new voters. */
@@ -81,7 +88,8 @@ final class CopyLimits {
             voter.equals(target.leader())
                 ? Collections.min(
                     group.assignment().voters(),
-                    Comparator.comparingInt(node -> copyCounts.getOrDefault(new Sender(node), 0)))
+                    Comparator.comparingDouble(
+                        node -> copyCounts.getOrDefault(new Sender(node), 0.0)))
                 : target.leader();
         resources.add(new Sender(sender));
         resources.add(new Receiver(voter));

@@ -156,6 +156,9 @@ final class GroupMerger {
 
   private void rejoinAnchor(GroupWorkload group, GroupState anchor) {
     GroupState state = group.state();
+    // The group's writes would revoke the anchor's leases, or reach its copies for queries.
+    boolean needsUnwrittenAnchor =
+        !anchor.assignment().readLeaseHolders().isEmpty() || hasOwnQueryCopy(anchor, state);
     boolean hasOwnClients =
         group.traffic().isSignificant()
             && !(getLeaderSite(state).equals(getLeaderSite(anchor))
@@ -163,13 +166,11 @@ final class GroupMerger {
                     .assignment()
                     .readLeaseHolders()
                     .containsAll(state.assignment().readLeaseHolders())
-                // Its writes would revoke the anchor's leases.
-                && (anchor.assignment().readLeaseHolders().isEmpty()
-                    || group.traffic().getCommitsPerSecond() == 0));
+                && (!needsUnwrittenAnchor || group.traffic().getCommitsPerSecond() == 0));
     // A pause of the writes is no evidence that they have ended.
     boolean mayBeWritten =
         !group.traffic().isSignificant()
-            && !anchor.assignment().readLeaseHolders().isEmpty()
+            && needsUnwrittenAnchor
             && round.histories.getHistory(state).hasProvenLeader();
     if (isQuiet(anchor, REJOIN_QUIET_SECONDS)
         && !hasOwnClients
@@ -178,6 +179,14 @@ final class GroupMerger {
         && round.getConstraint(state).equals(round.getConstraint(anchor))) {
       joinGroup(anchor, state, "join the group of the parent rows");
     }
+  }
+
+  /** Returns whether {@code anchor} has a copy for queries at a site that {@code group} lacks. */
+  private boolean hasOwnQueryCopy(GroupState anchor, GroupState group) {
+    List<SiteId> anchorSites = anchor.assignment().toPlacement(round.topology).copies();
+    List<SiteId> groupSites = group.assignment().toPlacement(round.topology).copies();
+    return round.cluster.copyGains().computeGains(anchor.bytesByKeySpace()).keySet().stream()
+        .anyMatch(site -> anchorSites.contains(site) && !groupSites.contains(site));
   }
 
   private void removeEmptyGroup(GroupState group) {

@@ -2,6 +2,7 @@ package dev.muro.allocator.search;
 
 import dev.muro.allocator.workload.KeyAccess;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.cost.Cost;
@@ -16,6 +17,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Finds the {@link MoveOption}s of one group. Those that divide it by key space separate hot
@@ -87,7 +89,28 @@ final class GroupOptions {
             .anyMatch(node -> cluster.isAvailable(cluster.topology().getSiteOf(node)));
     return hasFailedNode
         ? findBestWithoutCopying()
-        : evaluateTarget(search.findBest(current, demand));
+        : evaluateTarget(search.findBest(current, selectWholeDemand()));
+  }
+
+  /**
+   * Returns the demand without the gains of new copies, if most commits write nothing that queries
+   * read. The query site has not been checked for those, so only a part may be copied there.
+   */
+  private GroupDemand selectWholeDemand() {
+    if (current.copies().containsAll(demand.copyGains().keySet()) || !isDivisible()) {
+      return demand;
+    }
+    Traffic queried =
+        Traffic.of(
+            group.observations().stream()
+                .filter(observation -> cluster.copyGains().isRead(observation.getKeySpaceId()))
+                .toList());
+    if (2 * queried.getCommitsPerSecond() >= demand.traffic().getCommitsPerSecond()) {
+      return demand;
+    }
+    Map<SiteId, Double> gains = new TreeMap<>(demand.copyGains());
+    gains.keySet().retainAll(current.copies());
+    return new GroupDemand(demand.traffic(), demand.sizeBytes(), gains);
   }
 
   MoveOption findBestWithoutCopying() {
@@ -103,7 +126,7 @@ final class GroupOptions {
     List<MoveOption> parts = new ArrayList<>();
     if (isDivisible() && !current.copies().containsAll(demand.copyGains().keySet())) {
       Set<Integer> unread =
-          listLargeKeySpaces().stream()
+          Stream.concat(listLargeKeySpaces().stream(), listWrittenKeySpaces().stream())
               .filter(id -> !cluster.copyGains().isRead(id))
               .collect(Collectors.toSet());
       if (!unread.isEmpty() && whole.target().leader().equals(current.leader())) {
@@ -180,17 +203,21 @@ final class GroupOptions {
     if (!isDivisible() || demand.traffic().isDominatedBy(current.leader())) {
       return List.of();
     }
-    Set<Integer> keySpaceIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
-    Set<Integer> written =
-        group.observations().stream()
-            .filter(observation -> observation.access().kind() == KeyAccess.Kind.WRITE)
-            .map(Observation::getKeySpaceId)
-            .filter(
-                id ->
-                    keySpaceIds.contains(id)
-                        && !id.equals(cluster.families().getFamily(id).keySpaceIds().getFirst()))
-            .collect(Collectors.toSet());
+    Set<Integer> written = listWrittenKeySpaces();
     return written.isEmpty() ? List.of() : List.of(written);
+  }
+
+  /** Returns the key spaces with sampled writes, except that of a family's root. */
+  private Set<Integer> listWrittenKeySpaces() {
+    Set<Integer> keySpaceIds = cluster.families().cutByKeySpace(group.state().spans()).keySet();
+    return group.observations().stream()
+        .filter(observation -> observation.access().kind() == KeyAccess.Kind.WRITE)
+        .map(Observation::getKeySpaceId)
+        .filter(
+            id ->
+                keySpaceIds.contains(id)
+                    && !id.equals(cluster.families().getFamily(id).keySpaceIds().getFirst()))
+        .collect(Collectors.toSet());
   }
 
   private boolean isDivisible() {
@@ -252,10 +279,16 @@ final class GroupOptions {
             + search.computeScore(remainder, remaining)
             + search.computeAmortizedPrice(current, remainder, remaining.sizeBytes())
             - search.computeScore(overlap);
+    // The commits that stay behind must not hide what a copy of the other part gains for queries.
+    boolean addsQueryCopy =
+        moved.copyGains().keySet().stream()
+            .anyMatch(site -> target.copies().contains(site) && !current.copies().contains(site));
     double gain =
         target.equals(remainder)
             ? 0
-            : search.keepSignificantGain(currentScore - score, currentScore);
+            : search.keepSignificantGain(
+                currentScore - score,
+                addsQueryCopy ? search.computeScore(current, moved) : currentScore);
     return new MoveOption(
         target, listSpans(remainingKeySpaces), sumBytes(movedBytes.keySet()), gain);
   }

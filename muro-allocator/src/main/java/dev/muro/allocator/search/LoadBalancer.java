@@ -137,7 +137,7 @@ final class LoadBalancer {
             && !movesLeader
             && site.equals(round.topology.getSiteOf(leader))
             && shareCount > MIN_HALVED_SHARES
-            && round.loads.countLeaderShares(leader) > MAX_NODE_SHARES
+            && round.loads.countLeaderShares(leader) > round.loads.getMaxLeaderShares(leader)
             && round.cluster.listResponsiveNodes(site).stream()
                 .anyMatch(node -> !round.cluster.getResources(node).isSaturated());
     return fitsNowhere ? 2 : 1;

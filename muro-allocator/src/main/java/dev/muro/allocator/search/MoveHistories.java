@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
 
 /** The {@link MoveHistory} of every group. */
 final class MoveHistories {
@@ -34,7 +33,7 @@ final class MoveHistories {
 
   private double lastSplitSeconds;
   private double nowSeconds;
-  private @Nullable Set<NodeId> suspectNodes;
+  private Set<NodeId> suspectNodes = Set.of();
   private double lastFailoverSeconds = Double.NEGATIVE_INFINITY;
 
   MoveHistories(SearchMemory memory, double nowSeconds) {
@@ -49,7 +48,7 @@ final class MoveHistories {
 
   void beginRound(ClusterState cluster, RoundContext.Times times) {
     nowSeconds = times.nowSeconds();
-    if (suspectNodes != null && !suspectNodes.equals(cluster.suspectNodes())) {
+    if (!suspectNodes.equals(cluster.suspectNodes())) {
       lastFailoverSeconds = nowSeconds;
     }
     suspectNodes = cluster.suspectNodes();

@@ -125,7 +125,7 @@ final class NodeChooser {
       return findRelief(
           group,
           busyNode,
-          new Limit(loads::countLeaderShares, LoadBalancer.MAX_NODE_SHARES, MIN_RELIEF));
+          new Limit(loads::countLeaderShares, loads.getMaxLeaderShares(leader), MIN_RELIEF));
     }
     SiteId leaderSite = topology.getSiteOf(leader);
     // A follower's copy crosses the wide area, so later it moves only if clients are delayed.

@@ -51,6 +51,9 @@ final class NodeLoads {
   /** The further shares of a node that is saturated for a reason that the model lacks. */
   private static final double UNEXPLAINED_SHARES = 2;
 
+  /** A large site's load profile has less noise than the sample window, so its limit is lower. */
+  private static final double MAX_PROFILED_NODE_SHARES = 1.2;
+
   /** Fewer requests do not saturate a node, so the cause is a load or a query. */
   private static final double MIN_PEAK_REQUESTS_PER_SECOND = 1_000;
 
@@ -314,6 +317,13 @@ final class NodeLoads {
                         - computeMeanOtherShares(site))
                 + (pressure.isOutlier(node) ? UNEXPLAINED_SHARES : 0)
             : 0);
+  }
+
+  /** Returns the {@link #countLeaderShares(NodeId)} above which {@code node} gives up a group. */
+  double getMaxLeaderShares(NodeId node) {
+    return isSpreadWidely(cluster.topology().getSiteOf(node))
+        ? MAX_PROFILED_NODE_SHARES
+        : LoadBalancer.MAX_NODE_SHARES;
   }
 
   private double computeMeanOtherShares(SiteId site) {

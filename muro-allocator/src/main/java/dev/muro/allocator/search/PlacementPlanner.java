@@ -357,7 +357,7 @@ final class PlacementPlanner {
         && !round.histories.hasRecentFailover()
         && isHomeSite(current.leader())
         && round.loads.countLeaderShares(state.assignment().leader())
-            <= LoadBalancer.MAX_NODE_SHARES
+            <= round.loads.getMaxLeaderShares(state.assignment().leader())
         && history.skipSearch(current.leader(), nowSeconds, round.groups.size());
   }
 
@@ -433,7 +433,15 @@ final class PlacementPlanner {
                     || !isHealthy()
                     || current.copies().containsAll(chosen.target().copies()))
         .filter(chosen -> !isPostponedBySaturation(chosen.target()))
+        .filter(chosen -> !isPostponedByRestart(chosen.target()))
         .ifPresent(chosen -> takeOption(source, chosen));
+  }
+
+  /** A node that has just failed may be restarting, and its clients would return to no copy. */
+  private boolean isPostponedByRestart(Placement target) {
+    return round.histories.hasRecentFailover()
+        && !current.copies().contains(target.leader())
+        && !target.copies().containsAll(current.copies());
   }
 
   /** Better followers can wait for idle cores. A new leader, a read lease and a repair cannot. */

@@ -1,7 +1,9 @@
 package dev.muro.allocator.search;
 
+import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Placement;
+import dev.muro.cost.RowCosts;
 import java.util.List;
 import java.util.Map;
 
@@ -28,5 +30,25 @@ public final class PlacementScorer {
     Placement best = search.findBest(current, demand);
     return search.computeScore(best, demand)
         + search.computeAmortizedPrice(current, best, sizeBytes);
+  }
+
+  /**
+   * Returns the score per second of a further copy of {@code sizeBytes} at {@code site}: making it,
+   * storing it and applying {@code commitsPerSecond}.
+   */
+  public double computeCopyScore(
+      Placement current, SiteId site, double commitsPerSecond, long sizeBytes) {
+    // Any other site stands for the leaders, since the price of a byte is the same on every link.
+    SiteId leader =
+        current.copies().stream().filter(copy -> !copy.equals(site)).findFirst().orElse(site);
+    Demand commits =
+        new Demand(leader, 0, 0, commitsPerSecond, 0, commitsPerSecond * RowCosts.ENTRY_BYTES);
+    GroupDemand demand =
+        new GroupDemand(new Traffic(List.of(commits), List.of(), 0), sizeBytes, Map.of());
+    Placement without = new Placement(leader, List.of(leader), List.of());
+    Placement with = new Placement(leader, List.of(leader, site), List.of());
+    return search.computePrice(search.estimateWorkload(with, demand))
+        - search.computePrice(search.estimateWorkload(without, demand))
+        + search.computeAmortizedPrice(without, with, sizeBytes);
   }
 }

@@ -65,6 +65,10 @@ public final class SampleWindow {
     profiles.compute(origin, (_, _) -> profile.points().isEmpty() ? null : profile);
   }
 
+  public boolean isEmpty() {
+    return batches.isEmpty() && bulkBatches.isEmpty();
+  }
+
   /** Returns an immutable view of the window. */
   public Workload getWorkload(double nowSeconds) {
     evictBatches(nowSeconds);

@@ -80,6 +80,7 @@ class DesignSearchTest {
   private double deviceCount = 100_000;
   private double eventCount = 100_000;
   private boolean usesDepots;
+  private boolean hasDistinctManuals;
   private boolean hasInfiniteEvents;
   private long sampledDevicesPerSite = 20_000;
 
@@ -188,6 +189,49 @@ class DesignSearchTest {
         .containsExactly(
             new LayoutChange.Fragment(
                 "devices", List.of(List.of(2)), TableLayout.UNSLICED, List.of()));
+  }
+
+  @Test
+  void counterIsCutOffOnlyForTheCopyThatItAllowsAtTheQuerySite() {
+    documentBytes = 200;
+    deviceCount = 1_000_000;
+    hasDistinctManuals = true;
+    addStatement(new SiteId(0), UPDATE, false, 500);
+    addStatement(new SiteId(0), "SELECT sum(reading) FROM devices", true, 0.001);
+    addStatement("SELECT id, manual FROM devices", true, 1);
+
+    policy = policy.withMode(AllocatorPolicy.Mode.SEQUENTIAL);
+    assertThat(runRounds(60)).isEmpty();
+
+    policy = AllocatorPolicy.DEFAULT;
+    List<LayoutChange> changes = runRounds(60);
+    assertThat(changes)
+        .containsExactly(
+            new LayoutChange.Fragment(
+                "devices", List.of(List.of(2)), TableLayout.UNSLICED, List.of()));
+
+    // With the cut, the copy pays by itself, and no later round undoes the cut.
+    catalog = catalog.applyLayoutChange(changes.getFirst());
+    assertThat(runRounds(250)).isEmpty();
+    assertThat(copyGains.scoresPerByte().get(new SiteId(4)))
+        .containsOnlyKeys(catalog.getTable("devices").id());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    // The query reads the counter; its site has a copy; the updates are few enough to follow.
+    "'id, reading, manual', 4, 500",
+    "'id, manual', 1, 500",
+    "'id, manual', 4, 5"
+  })
+  void counterStaysIfItsCutAllowsNoFurtherCopy(String columns, int querySite, int updateRate) {
+    documentBytes = 200;
+    deviceCount = 1_000_000;
+    hasDistinctManuals = true;
+    addStatement(new SiteId(0), UPDATE, false, updateRate);
+    addStatement(new SiteId(querySite), "SELECT " + columns + " FROM devices", true, 1);
+
+    assertThat(runRounds(60)).isEmpty();
   }
 
   @Test
@@ -371,7 +415,9 @@ class DesignSearchTest {
   private Object[] createDevice(long id) {
     return Stream.concat(
             Stream.of(id, id % SITE_COUNT, id * 7_919 % 1_000),
-            documents.isEmpty() ? Stream.of("m".repeat(documentBytes)) : documents.stream())
+            documents.isEmpty()
+                ? Stream.of("m".repeat(documentBytes) + (hasDistinctManuals ? id : ""))
+                : documents.stream())
         .toArray();
   }
 
@@ -392,7 +438,7 @@ class DesignSearchTest {
     return sketch.summarize(rowCount, rowCount * (documentBytes + 50), List.of());
   }
 
-  private static Catalog createCatalog(String... definitions) {
+  static Catalog createCatalog(String... definitions) {
     Catalog result = Catalog.EMPTY;
     for (String sql : definitions) {
       BoundStatement bound =

@@ -321,6 +321,22 @@ class AllocationSearchTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void restartingSiteKeepsItsSmallCopy() {
+    cluster = new SyntheticCluster(SITE_COUNT, 2, 4_000_000);
+    convergeUnderEvenLoad();
+    assertThat(getRegionPlacement(3).copies()).doesNotContain(new SiteId(4));
+
+    cluster.loseSite(new SiteId(3));
+    cluster.restartAllocator(/* keepsMemory= */ true);
+    cluster.run(10, createShiftedLoad(3, 4));
+    cluster.restoreSites();
+    assertThat(getRegionPlacement(3).copies()).contains(new SiteId(3));
+
+    cluster.run(10, createEvenLoad(OPERATIONS_PER_SECOND));
+    assertThat(getRegionPlacement(3).leader()).isEqualTo(new SiteId(3));
+  }
+
+  @Test
   void substituteSiteWithoutACopyGetsTheLostOne() {
     convergeUnderEvenLoad();
     List<SiteId> expectedCopies = new ArrayList<>(getRegionPlacement(3).copies());

@@ -3,7 +3,9 @@ package dev.muro.allocator.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.StorageKeys;
+import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.cost.Placement;
 import dev.muro.types.KeyCodec;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -62,6 +64,50 @@ class BulkLoadPlacementTest extends SyntheticClusterTestBase {
             node ->
                 node.equals(
                     cluster.topology.getNodesOf(cluster.topology.getSiteOf(node)).getLast()));
+  }
+
+  @Test
+  void centralSitesDoNotFollowEveryRegion() {
+    createBank(5, 5_000_000);
+    cluster.run(30, IntStream.range(0, 5).mapToObj(site -> createLoader(site, site)).toList());
+    List<Placement> loaded = LongStream.range(0, 5).mapToObj(this::getRegionPlacement).toList();
+
+    // Site 0 is the standby of three regions. With the nearest sites, 0 and 1 would hold all five.
+    for (SiteId site : cluster.topology.getSites()) {
+      assertThat(loaded)
+          .filteredOn(placement -> placement.copies().contains(site))
+          .hasSizeLessThanOrEqualTo(site.value() == 0 ? 4 : 3);
+    }
+    for (NodeId node : cluster.topology.getNodeIds()) {
+      assertThat(LongStream.range(0, 5))
+          .filteredOn(
+              region ->
+                  cluster
+                      .getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, region, 0L))
+                      .assignment()
+                      .voters()
+                      .contains(node))
+          .hasSizeLessThanOrEqualTo(2);
+    }
+    cluster.run(120, createEvenLoad(34_000));
+    cluster.run(100, createPaydayLoad(34_000, 1));
+    assertRegionalLayout();
+    assertThat(LongStream.range(0, 5).mapToObj(this::getRegionPlacement)).isEqualTo(loaded);
+  }
+
+  @Test
+  void electionsDuringALoadAreUndoneWithoutCopies() {
+    createBank(5, 5_000_000);
+    List<SyntheticCluster.Source> loaders =
+        IntStream.range(0, 5).mapToObj(site -> createLoader(site, site)).toList();
+    cluster.run(20, loaders);
+
+    for (int site = 0; site < 5; site++) {
+      cluster.loseSite(new SiteId(site));
+      cluster.restoreSites();
+      assertThat(cluster.run(10, loaders)).isNotEmpty().allMatch(move -> move.copiedBytes() == 0);
+      assertThat(getRegionPlacement(site).leader()).isEqualTo(new SiteId(site));
+    }
   }
 
   @Test

@@ -149,6 +149,29 @@ class CompoundMoveTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void writtenPartStaysApartFromThePartThatIsCopiedForQueries() {
+    cluster = new SyntheticCluster(5, 1, 10_000_000);
+    Bytes counterKey = createKey(SyntheticBank.ARCHIVE, 1L);
+    Bytes rowKey = createKey(SyntheticBank.HISTORY, 1L);
+    List<Source> updates =
+        List.of(
+            new Source(
+                0,
+                500,
+                () ->
+                    new OperationSample(
+                        1, List.of(new KeyAccess(counterKey, KeyAccess.Kind.WRITE, -1, 100)))));
+    // The copy gains less than 2% of the score of the updates.
+    cluster.copyGains = new CopyGains(Map.of(new SiteId(4), Map.of(SyntheticBank.HISTORY, 5e-7)));
+
+    cluster.run(300, updates);
+
+    assertThat(cluster.getPlacement(rowKey).copies()).contains(new SiteId(4));
+    assertThat(cluster.getPlacement(counterKey).copies()).hasSize(3).doesNotContain(new SiteId(4));
+    assertThat(cluster.run(300, updates)).isEmpty();
+  }
+
+  @Test
   void tenantsWhoseKeysPredictNoSiteMoveToTheirSitesOnce() {
     cluster = new SyntheticCluster(5, 1, 1_000);
     Random random = new Random(1);

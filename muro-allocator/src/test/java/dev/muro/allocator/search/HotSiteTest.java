@@ -47,9 +47,12 @@ class HotSiteTest extends SyntheticClusterTestBase {
       assertThat(moves)
           .noneMatch(
               move -> move.decision().groupId().equals(group.id()) && move.copiedBytes() > 0);
-      assertThat(regions)
-          .filteredOn(other -> other.assignment().voters().contains(group.assignment().leader()))
-          .containsExactly(group);
+      // The leader follows no other region, unless its sibling follows two more than it did.
+      List<NodeId> nodes = cluster.topology.getNodesOf(new SiteId(region));
+      assertThat(group.assignment().leader()).isEqualTo(nodes.getLast());
+      long siblingCount = countCopies(regions, nodes.getFirst());
+      long followedCount = countCopies(regions, nodes.getLast()) - 1;
+      assertThat(followedCount).isEqualTo(Math.max(0, siblingCount + followedCount - 1) / 2);
     }
   }
 
@@ -134,6 +137,10 @@ class HotSiteTest extends SyntheticClusterTestBase {
         .isEqualTo(cluster.getOwner(SyntheticBank.createKey(SyntheticBank.ACCOUNTS, 3L, 19_000L)));
     assertThat(cluster.run(60, createPaydayLoad(PEAK_RATE, 3)))
         .noneMatch(move -> move.decision().kind() == Decision.Kind.SPLIT);
+  }
+
+  private static long countCopies(List<GroupState> groups, NodeId node) {
+    return groups.stream().filter(group -> group.assignment().voters().contains(node)).count();
   }
 
   private void loadThroughTheSites() {

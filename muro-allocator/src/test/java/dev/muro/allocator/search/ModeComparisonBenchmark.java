@@ -2,6 +2,7 @@ package dev.muro.allocator.search;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.allocator.design.SyntheticAudits;
 import dev.muro.allocator.policy.AllocatorPolicy;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.allocator.search.SyntheticCluster.Source;
@@ -17,13 +18,17 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Scores the joint search, the sequential one and a fixed layout by the cost model, with wide rows.
+ * Scores the joint search, the sequential one and a fixed layout by the cost model, with wide rows
+ * and audits.
  */
 class ModeComparisonBenchmark extends SyntheticClusterTestBase {
   private static final int DURATION_SECONDS = 300;
   private static final int STEP_SECONDS = 4;
   private static final int SAMPLES_PER_SOURCE = 300;
   private static final int REGION = 3;
+
+  /** The rate of each audit, if one of them is always running. */
+  private static final double AUDITS_PER_SECOND = 0.2;
 
   enum Scenario {
     STEADY,
@@ -33,8 +38,18 @@ class ModeComparisonBenchmark extends SyntheticClusterTestBase {
     SHIFT,
     SPIKES,
     REFERENCE,
+    MONTH_END,
     HOT_KEYS
   }
+
+  private final SyntheticAudits audits =
+      new SyntheticAudits(
+          SITE_COUNT,
+          Map.of(
+              "regions", SyntheticBank.CUSTOMERS,
+              "customers", SyntheticBank.CUSTOMERS,
+              "accounts", SyntheticBank.ACCOUNTS,
+              "transactions", SyntheticBank.HISTORY));
 
   @ParameterizedTest
   @EnumSource
@@ -59,12 +74,30 @@ class ModeComparisonBenchmark extends SyntheticClusterTestBase {
       cluster.loseSite(new SiteId(REGION));
     }
     double score = 0;
+    double auditScore = 0;
+    int firstMoveIndex = cluster.moves.size();
     for (int second = 0; second < DURATION_SECONDS; second += STEP_SECONDS) {
       if (second >= DURATION_SECONDS / 3) {
         cluster.restoreSites();
       }
       score += runStep(listSources(scenario, second));
+      SyntheticAudits.Result result =
+          audits.evaluateAudits(
+              cluster.describeCluster(),
+              cluster.getWorkload(),
+              (scenario == Scenario.MONTH_END ? 4 : 1) * AUDITS_PER_SECOND);
+      cluster.copyGains = result.copyGains();
+      score += STEP_SECONDS * result.score();
+      auditScore += STEP_SECONDS * result.score();
     }
+    List<SyntheticCluster.Move> moves = cluster.moves.subList(firstMoveIndex, cluster.moves.size());
+    System.out.printf(
+        "%s, %s: %d moves, %d MB copied, audits %.1f%% of the score%n",
+        scenario,
+        policy.paused() ? "STATIC" : policy.mode(),
+        moves.size(),
+        moves.stream().mapToLong(SyntheticCluster.Move::copiedBytes).sum() / 1_000_000,
+        100 * auditScore / score);
     return score;
   }
 
@@ -115,7 +148,7 @@ class ModeComparisonBenchmark extends SyntheticClusterTestBase {
   private List<Source> listSources(Scenario scenario, int second) {
     List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
     return switch (scenario) {
-      case STEADY -> sources;
+      case STEADY, MONTH_END -> sources;
       case PAYDAY -> createPaydayLoad(OPERATIONS_PER_SECOND, REGION);
       case BURST -> createPaydayLoad((second / 60 == 2 ? 3 : 1) * OPERATIONS_PER_SECOND, REGION);
       case OUTAGE ->

@@ -49,6 +49,13 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   }
 
   @Test
+  void threeCopiesScoreNearTheBestScheduleAtTwiceTheHomeRate() {
+    assertThat(computeScoreRatios(Mode.JOINT, 2, 2, 0).actual())
+        .isLessThanOrEqualTo(MAX_SCORE_RATIO);
+    assertThat(getRegionPlacement(REGION).copies()).hasSize(3);
+  }
+
+  @Test
   void firstMoveBetweenTwoSpikesKeepsTheHomeCopy() {
     double scoreRatio = computeScoreRatios(Mode.FOLLOW_SPIKES, 5, 6, 0).actual();
     assertThat(getRegionPlacement(REGION).copies()).contains(new SiteId(REGION));

@@ -6,6 +6,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IntSummaryStatistics;
@@ -20,6 +21,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ public final class LayoutMonitor implements AutoCloseable {
   /**
    * The layout at one time.
    *
-   * @param bytesCopied by moves, since the first sample
+   * @param bytesCopied all that the moves that had started by then copied during the sampling. A
+   *     running move reports its bytes only later, so this is known only at the end
    * @param storedBytes the size of one copy of all fragments
    * @param copiesByTable the mean number of sites with a copy, over the table's fragments
    * @param commitSitesByTable the same for the sites with a copy or a read lease
@@ -40,7 +43,11 @@ public final class LayoutMonitor implements AutoCloseable {
       long bytesCopied,
       long storedBytes,
       Map<String, Double> copiesByTable,
-      Map<String, Double> commitSitesByTable) {}
+      Map<String, Double> commitSitesByTable) {
+    Sample withBytesCopied(long bytes) {
+      return new Sample(seconds, bytes, storedBytes, copiesByTable, commitSitesByTable);
+    }
+  }
 
   /**
    * {@code returningCopyCount} counts the copies of groups that came back to a site they had left.
@@ -61,6 +68,7 @@ public final class LayoutMonitor implements AutoCloseable {
   private final Map<String, Move> moves = new HashMap<>();
 
   private final Map<String, Move> earlierMoves = new HashMap<>();
+  private final Map<String, Integer> firstSampleIndexesByMove = new HashMap<>();
   private final Map<String, Set<String>> sitesByGroup = new HashMap<>();
   private final Set<List<String>> droppedCopies = new HashSet<>();
   private final List<Sample> samples = new ArrayList<>();
@@ -85,6 +93,7 @@ public final class LayoutMonitor implements AutoCloseable {
           sitesByGroup.clear();
           droppedCopies.clear();
           samples.clear();
+          firstSampleIndexesByMove.clear();
         });
     sampling =
         executor.scheduleWithFixedDelay(
@@ -102,7 +111,21 @@ public final class LayoutMonitor implements AutoCloseable {
             counts.merge(move.kind(), 1L, Long::sum);
           }
         });
-    return samples.isEmpty() ? null : new Report(counts, returningCopyCount, List.copyOf(samples));
+    return samples.isEmpty() ? null : new Report(counts, returningCopyCount, listFinalSamples());
+  }
+
+  private List<Sample> listFinalSamples() {
+    long[] startedBytes = new long[samples.size()];
+    moves.forEach(
+        (id, move) ->
+            startedBytes[
+                    Math.min(firstSampleIndexesByMove.getOrDefault(id, 0), samples.size() - 1)] +=
+                move.bytesCopied()
+                    - earlierMoves.getOrDefault(id, new Move(move.kind(), 0)).bytesCopied());
+    Arrays.parallelPrefix(startedBytes, Long::sum);
+    return IntStream.range(0, samples.size())
+        .mapToObj(index -> samples.get(index).withBytesCopied(startedBytes[index]))
+        .toList();
   }
 
   @Override
@@ -118,6 +141,7 @@ public final class LayoutMonitor implements AutoCloseable {
           connection.prepare("SELECT move_id, kind, bytes_copied FROM muro.moves").executeQuery()) {
         while (rows.next()) {
           moves.put(rows.getString(1), new Move(rows.getString(2), rows.getLong(3)));
+          firstSampleIndexesByMove.putIfAbsent(rows.getString(1), samples.size());
         }
       }
       if (samples.isEmpty()) {
@@ -156,7 +180,7 @@ public final class LayoutMonitor implements AutoCloseable {
     samples.add(
         new Sample(
             (System.nanoTime() - startNanos) / 1e9,
-            sumBytes(moves) - sumBytes(earlierMoves),
+            /* bytesCopied= */ 0,
             storedBytes,
             computeMeans(copies),
             computeMeans(commitSites)));
@@ -178,10 +202,6 @@ public final class LayoutMonitor implements AutoCloseable {
     return Stream.of(Objects.requireNonNullElse(list, "").split("[{}, ]+"))
         .filter(site -> !site.isEmpty())
         .collect(Collectors.toCollection(HashSet::new));
-  }
-
-  private static long sumBytes(Map<String, Move> movesById) {
-    return movesById.values().stream().mapToLong(Move::bytesCopied).sum();
   }
 
   private static Map<String, Double> computeMeans(Map<String, IntSummaryStatistics> counts) {

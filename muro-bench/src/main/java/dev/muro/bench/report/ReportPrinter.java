@@ -256,7 +256,7 @@ public final class ReportPrinter {
           formatDelay(shift.homeTransfersSeconds()));
       if (shift.regionShareMoved() != null) {
         printLine(
-            "Copied by then: %.1f%% of a region's bytes (target 10%%)",
+            "Copied by the moves until then: %.1f%% of a region's bytes (target 2%%)",
             100 * shift.regionShareMoved());
       }
     }

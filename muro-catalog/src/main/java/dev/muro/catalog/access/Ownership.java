@@ -20,6 +20,9 @@ public final class Ownership {
    */
   public static Catalog assignNewObjects(
       Catalog before, Catalog after, int creatorId, boolean altersTable) {
+    if (altersTable && after.objects().equals(before.objects())) {
+      return after;
+    }
     Set<SecuredObject> created = SecuredObject.collectObjects(after);
     created.removeAll(SecuredObject.collectObjects(before));
     AccessControl access = AccessControl.of(after);
@@ -84,6 +87,9 @@ public final class Ownership {
   /** Removes the grants on dropped objects and columns. */
   public static Catalog removeOrphans(Catalog catalog) {
     AccessControl access = AccessControl.of(catalog);
+    if (access.acls().isEmpty()) {
+      return catalog;
+    }
     Set<SecuredObject> objects = SecuredObject.collectObjects(catalog);
     for (Map.Entry<SecuredObject, Acl> entry : access.acls().entrySet()) {
       String name = entry.getKey().name();

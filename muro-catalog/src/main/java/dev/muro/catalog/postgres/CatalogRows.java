@@ -5,7 +5,6 @@ import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.Deferral;
-import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.ObjectComment;
@@ -25,7 +24,6 @@ import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
-import dev.muro.types.TypeKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -110,15 +108,13 @@ final class CatalogRows {
     catalog.listObjects(SequenceDescriptor.class).forEach(this::addSequence);
     catalog.listObjects(RoutineDescriptor.class).forEach(this::addRoutine);
     ExtensionRows.addRows(catalog, this::addRow);
-    UserType.listTypes(catalog).forEach(this::addUserType);
+    new TypeRows(catalog, this, access, oids).addRows();
     catalog.listObjects(CompositeDescriptor.class).forEach(this::addAttributes);
-    catalog.listObjects(EnumDescriptor.class).forEach(this::addLabels);
+
     catalog.listObjects(TriggerDescriptor.class).forEach(this::addTrigger);
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
     new DumpRows(catalog, this, access, oids, viewFormatter).addRows();
-    Arrays.stream(TypeKind.values())
-        .filter(kind -> !kind.hasEnumType() && kind != TypeKind.RECORD)
-        .forEach(kind -> addType(kind.getCatalogName(), SqlType.of(kind)));
+
     new TreeMap<>(settings).forEach((name, value) -> addRow(BaseTable.SETTINGS, name, value));
     Identifiers.listKeywords().forEach(word -> addRow(BaseTable.KEYWORDS, word));
   }
@@ -239,15 +235,18 @@ final class CatalogRows {
         relationOid,
         columnNumber,
         column.name(),
-        type.getOid(),
-        type.getTypeModifier(),
+        type.getCatalogOid(),
+        TypeRows.getModifier(type),
         type.kind().getLengthBytes(),
         column.notNull(),
         identityCode,
         column.defaultValue() == null || !identityCode.isEmpty()
             ? null
             : definitions.formatDefault(column.defaultValue()),
-        acl);
+        acl,
+        type.isDomain() ? type.getOid() : type.getCatalogOid(),
+        type.getTypeModifier(),
+        type.isDomain() ? type.getCatalogOid() : 0);
   }
 
   private void addPlainColumn(
@@ -341,7 +340,8 @@ final class CatalogRows {
         deleteColumns.isEmpty() ? null : toColumnNumbers(table, deleteColumns),
         deferral.isDeferrable(),
         deferral == Deferral.INITIALLY_DEFERRED,
-        !definition.endsWith(" NOT VALID"));
+        !definition.endsWith(" NOT VALID"),
+        0);
   }
 
   private void addTrigger(TriggerDescriptor trigger) {
@@ -426,7 +426,7 @@ final class CatalogRows {
   private void addRoutine(RoutineDescriptor routine) {
     List<RoutineDescriptor.Parameter> parameters = routine.parameters();
     Function<RoutineDescriptor.Parameter, Object> toTypeOid =
-        parameter -> (long) parameter.type().getOid();
+        parameter -> (long) parameter.type().getCatalogOid();
     String outputMode = routine.returnsSet() ? "t" : "o";
     addRow(
         BaseTable.ROUTINES,
@@ -434,7 +434,7 @@ final class CatalogRows {
         routine.name(),
         routine.isProcedure() ? "p" : "f",
         routine.language().name().toLowerCase(Locale.ROOT),
-        Definitions.getResultType(routine).getOid(),
+        Definitions.getResultType(routine).getCatalogOid(),
         routine.returnsSet(),
         routine.volatility().name().substring(0, 1).toLowerCase(Locale.ROOT),
         routine.strict(),
@@ -455,14 +455,6 @@ final class CatalogRows {
         routine.isProcedure() ? null : definitions.formatResult(routine),
         access.getOwnerId(SecuredObject.of(routine)),
         access.formatAcl(SecuredObject.of(routine), Grant.WHOLE_OBJECT));
-  }
-
-  private void addUserType(UserType type) {
-    addType(type.name(), type.toSqlType());
-    addType(
-        Schemas.toSiblingName(
-            catalog, type.name(), "_" + Schemas.splitName(catalog, type.name()).name()),
-        type.toSqlType().getArrayType());
   }
 
   /** The relation of a composite type has the type's OID. */
@@ -486,45 +478,6 @@ final class CatalogRows {
     }
   }
 
-  private void addLabels(EnumDescriptor type) {
-    for (int index = 0; index < type.labels().size(); index++) {
-      String label = type.labels().get(index).name();
-      addRow(
-          BaseTable.ENUM_LABELS,
-          oids.assignOid(type.name() + " " + label),
-          type.oid(),
-          index + 1f,
-          label);
-    }
-  }
-
-  private void addType(String name, SqlType type) {
-    TypeKind kind = type.kind();
-    String category =
-        switch (kind) {
-          case BOOLEAN -> "B";
-          case DATE, TIME, TIMESTAMP, TIMESTAMPTZ -> "D";
-          case ENUM -> "E";
-          case INTERVAL -> "T";
-          case UNKNOWN -> "X";
-          case COMPOSITE, COMPOSITE_ARRAY ->
-              type.rowType() == null ? "P" : kind.isArray() ? "A" : "C";
-          case TRIGGER, VOID, ANY, ANY_ELEMENT, ANY_ARRAY -> "P";
-          case UUID, BYTEA, JSON, JSONB -> "U";
-          case INET, CIDR -> "I";
-          default -> kind.isArray() ? "A" : kind.isCharacter() ? "S" : "N";
-        };
-    addRow(
-        BaseTable.TYPES,
-        type.getOid(),
-        name,
-        kind.getLengthBytes(),
-        kind.isArray() ? type.getElementType().getOid() : 0,
-        kind.findArrayKind().isPresent() ? type.getArrayType().getOid() : 0,
-        category,
-        kind.hasEnumType() || type.rowType() != null);
-  }
-
   private void addComment(ObjectComment comment) {
     String name = comment.objectName();
     Map.Entry<String, Object> target =
@@ -540,7 +493,8 @@ final class CatalogRows {
           case ROUTINE -> Map.entry("pg_proc", getRoutineOid(name));
           case TYPE ->
               Map.entry(
-                  "pg_type", UserType.findType(catalog, name).orElseThrow().toSqlType().getOid());
+                  "pg_type",
+                  UserType.findType(catalog, name).orElseThrow().toSqlType().getCatalogOid());
           case SCHEMA -> Map.entry("pg_namespace", getSchemaOid(name));
         };
     addRow(

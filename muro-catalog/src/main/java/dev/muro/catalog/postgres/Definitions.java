@@ -18,6 +18,7 @@ import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Composites;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
@@ -61,16 +62,13 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   private String formatType(SqlType type) {
-    String userName =
-        type.enumType() != null
-            ? type.enumType().name()
-            : type.rowType() != null ? type.rowType().name() : "";
+    String userName = type.getUserTypeName();
     if (userName.isEmpty()) {
       // The name "character" alone means one character.
       return type.toString().replaceFirst("^character(?=\\[|$)", "bpchar");
     }
     return formatName(userName, name -> UserType.findType(catalog, name).isPresent())
-        + (type.kind().isArray() ? "[]" : "");
+        + (type.kind().isArray() && !type.isDomain() ? "[]" : "");
   }
 
   /**
@@ -132,6 +130,8 @@ public record Definitions(Catalog catalog, SearchPath path) {
           CallSyntax.formatCall(call, call.arguments().stream().map(printer).toList(), path);
       case Expression.Cast cast ->
           "(" + printer.apply(cast.operand()) + ")::" + formatType(cast.type());
+      case Expression.DomainCheck check ->
+          "(" + printer.apply(check.operand()) + ")::" + formatType(check.type());
       case Expression.Constant constant
           when constant.type().kind() != TypeKind.UNKNOWN
               && ExpressionPrinter.printLiteral(constant.getValue()).startsWith("'") ->
@@ -275,12 +275,15 @@ public record Definitions(Catalog catalog, SearchPath path) {
 
   private String formatField(String name, SqlType type) {
     return (name.isEmpty() ? "" : Identifiers.quoteIfNeeded(name) + " ")
-        + (type.enumType() == null ? type : formatType(type));
+        + (type.getUserTypeName().isEmpty() ? type : formatType(type));
   }
 
   private static Expression removeImplicitCasts(Expression expression) {
     return Expressions.rewrite(
         expression,
-        node -> node instanceof Expression.Cast cast && !cast.explicit() ? cast.operand() : node);
+        node ->
+            node instanceof Expression.Cast cast && !cast.explicit()
+                ? cast.operand()
+                : DomainChecker.removeChecks(node));
   }
 }

@@ -2,17 +2,22 @@ package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
+import dev.muro.catalog.CompositeDescriptor;
+import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Acl;
 import dev.muro.catalog.access.Grant;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.types.RowType;
 import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CatalogFunctions;
 import java.util.List;
@@ -40,6 +45,31 @@ record DumpRows(
             view ->
                 addDependencies("pg_class", oids.getRelationOid(view.name()), view.dependencies()));
     catalog.listObjects(RoutineDescriptor.class).forEach(this::addRoutine);
+    catalog
+        .listObjects(CompositeDescriptor.class)
+        .forEach(
+            type ->
+                addTypeDependencies(
+                    type, type.rowType().fields().stream().map(RowType.Field::type).toList()));
+    catalog
+        .listObjects(DomainDescriptor.class)
+        .forEach(type -> addTypeDependencies(type, type.domain().listUsedTypes()));
+  }
+
+  private void addTypeDependencies(UserType type, List<SqlType> usedTypes) {
+    Long catalogOid = CatalogRows.SYSTEM_RELATION_OIDS.get("pg_type");
+    usedTypes.stream()
+        .map(SqlType::getUserTypeName)
+        .distinct()
+        .flatMap(name -> UserType.findType(catalog, name).stream())
+        .forEach(
+            used ->
+                rows.addRow(
+                    BaseTable.DEPENDENCIES,
+                    catalogOid,
+                    type.toSqlType().getCatalogOid(),
+                    catalogOid,
+                    used.toSqlType().getCatalogOid()));
   }
 
   private void addSchema(String name, long oid) {
@@ -109,7 +139,15 @@ record DumpRows(
   private void addRoutine(RoutineDescriptor routine) {
     long oid = rows.getRoutineOid(routine.getSignature());
     ViewDescriptor body = routine.boundBody();
-    addDependencies("pg_proc", oid, Stream.ofNullable(routine.resultTableName()).toList());
+    addDependencies(
+        "pg_proc",
+        oid,
+        Stream.concat(
+                Stream.of(routine.getResultType()),
+                routine.parameters().stream().map(RoutineDescriptor.Parameter::type))
+            .map(SqlType::getUserTypeName)
+            .distinct()
+            .toList());
     addDependencies("pg_proc", oid, body == null ? List.of() : body.dependencies());
     rows.addRow(
         BaseTable.ROUTINE_DETAILS,

@@ -168,12 +168,15 @@ public final class PostgresCatalog implements CatalogAccess {
       }
       default -> {
         for (UserType type : UserType.listTypes(catalog)) {
-          addUserName.accept(type.name(), (long) type.toSqlType().getOid());
+          addUserName.accept(type.name(), (long) type.toSqlType().getCatalogOid());
+          if (type.toSqlType().kind().isArray()) {
+            continue;
+          }
           index.addObject(
               Schemas.getSchema(catalog, type.name()),
               Schemas.splitName(catalog, type.name()).name(),
               true,
-              type.toSqlType().getArrayType().getOid());
+              type.toSqlType().getArrayType().getCatalogOid());
         }
       }
     }

@@ -28,6 +28,12 @@ public final class JvmOptions {
   /** The rest of a node's memory is for its caches, hints, network buffers and the JVM itself. */
   private static final double HEAP_SHARE = 0.4;
 
+  /** ZGC returns unused pages down to this share of the heap, for resident spans. */
+  private static final double MIN_HEAP_SHARE = 0.7;
+
+  /** By default, ZGC would keep the pages of a load or a large query for five minutes. */
+  private static final int UNCOMMIT_DELAY_SECONDS = 120;
+
   /** With less memory than this, a concurrent collector would run most of the time. */
   private static final long MIN_CONCURRENT_MIB = 1536;
 
@@ -52,6 +58,16 @@ public final class JvmOptions {
           "-XX:-ZProactive",
           "-Xlog:pagesize=off",
           "-D" + MemoryPages.PREALLOCATION_PROPERTY + "=true");
+
+  /**
+   * ZGC's rule for a dynamic number of workers assumes up to ten times the mean allocation rate,
+   * and so runs cycles back to back with half of the heap free. See
+   * journal/collection-frequency.md.
+   */
+  private static final String STATIC_COLLECTOR_WORKERS = "-XX:-UseDynamicNumberOfGCThreads";
+
+  /** Up to this many cores, ZGC has one worker per generation under either rule. */
+  private static final int MAX_SINGLE_WORKER_CORES = 4;
 
   /** Under a backlog G1 would shrink the young generation and collect many times a second. */
   private static final List<String> SMALL_HEAP_COLLECTOR = List.of("-XX:+UseG1GC", "-Xmn220m");
@@ -95,9 +111,10 @@ public final class JvmOptions {
   /** Prints the options of {@code muro node}, which has the machine to itself, for bin/muro. */
   public static void main(String[] overrides) {
     // The JVM would otherwise count the CPUs of whichever thread asks.
-    System.out.print(
-        "-XX:ActiveProcessorCount=" + Runtime.getRuntime().availableProcessors() + ' ');
-    System.out.println(String.join(" ", createSized(getMachineMib(), List.of(overrides))));
+    int coreCount = Runtime.getRuntime().availableProcessors();
+    System.out.print("-XX:ActiveProcessorCount=" + coreCount + ' ');
+    System.out.println(
+        String.join(" ", createSized(getMachineMib(), coreCount, List.of(overrides))));
   }
 
   /**
@@ -133,14 +150,17 @@ public final class JvmOptions {
     String overrides = System.getenv().getOrDefault("MURO_NODE_JAVA_OPTIONS", "").strip();
     options.addAll(
         createSized(
-            memoryMib, overrides.isEmpty() ? List.of() : List.of(overrides.split("\\s+", -1))));
+            memoryMib,
+            coreCount,
+            overrides.isEmpty() ? List.of() : List.of(overrides.split("\\s+", -1))));
     return options;
   }
 
   /**
-   * Returns the options of a node with {@code memoryMib} of memory, followed by {@code overrides}.
+   * Returns the options of a node with {@code memoryMib} of memory and {@code coreCount} cores,
+   * followed by {@code overrides}.
    */
-  static List<String> createSized(long memoryMib, List<String> overrides) {
+  static List<String> createSized(long memoryMib, int coreCount, List<String> overrides) {
     long heapMib = (long) (memoryMib * HEAP_SHARE);
     List<String> options = new ArrayList<>(COMMON);
     // The SQL port schedules its own virtual threads.
@@ -152,13 +172,20 @@ public final class JvmOptions {
         List.of("-XX:MaxInlineLevel=8", "-XX:InlineSmallCode=1000", "-XX:FreqInlineSize=120"));
     options.addAll(List.of("-XX:+UseCompactObjectHeaders", "-XX:+UseTransparentHugePages"));
     if (overrides.stream()
-        .noneMatch(option -> option.matches("-Xm[sx].*|-XX:M(ax|in)(RAM|HeapSize).*"))) {
+        .noneMatch(option -> option.matches("-Xm[sx].*|-XX:(Max|Min|Initial)(RAM|HeapSize).*"))) {
       options.add("-Xmx" + heapMib + "m");
-      options.add(
-          "-Xms" + Math.min(heapMib, (long) (CORES_PER_NODE * MIB_PER_CORE * HEAP_SHARE)) + "m");
+      long initialMib = Math.min(heapMib, (long) (CORES_PER_NODE * MIB_PER_CORE * HEAP_SHARE));
+      long minMib = memoryMib >= MIN_CONCURRENT_MIB ? (long) (heapMib * MIN_HEAP_SHARE) : heapMib;
+      // A heap that grows at a peak makes the loops touch new pages, for milliseconds each.
+      options.add("-XX:InitialHeapSize=" + initialMib + "m");
+      options.add("-XX:MinHeapSize=" + Math.min(initialMib, minMib) + "m");
+      options.add("-XX:ZUncommitDelay=" + UNCOMMIT_DELAY_SECONDS);
     }
     if (overrides.stream().noneMatch(option -> option.matches("-XX:\\+Use\\w+GC"))) {
       options.addAll(memoryMib >= MIN_CONCURRENT_MIB ? CONCURRENT_COLLECTOR : SMALL_HEAP_COLLECTOR);
+      if (memoryMib >= MIN_CONCURRENT_MIB && coreCount <= MAX_SINGLE_WORKER_CORES) {
+        options.add(STATIC_COLLECTOR_WORKERS);
+      }
       // Collections are seconds apart, so what survives two of them is long-lived.
       options.add("-XX:MaxTenuringThreshold=1");
     }

@@ -103,6 +103,8 @@ record ManagedProcess(String name, Path directory, String subcommand) {
             .redirectOutput(ProcessBuilder.Redirect.appendTo(getLogFile().toFile()));
     // By default glibc keeps 8 arenas per core of the machine, each holding freed memory.
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
+    // Huge pages for RocksDB's block cache and memtables (glibc 2.35).
+    builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     Process process = builder.start();
     Files.writeString(getPidFile(), process.pid() + "\n");
     return process;

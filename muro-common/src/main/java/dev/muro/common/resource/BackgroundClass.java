@@ -5,6 +5,9 @@ public enum BackgroundClass {
   /** The tasks of analytic queries, for which a client waits. */
   QUERIES(0.35),
 
+  /** The batches of a rewrite for which a client waits. */
+  SCHEMA_CHANGES(0.35),
+
   /** Fills the caches, which makes transactions cheaper. */
   CACHE_LOADS(0.2),
   JOBS(0.05),

@@ -32,8 +32,14 @@ final class ConcurrencyLimit {
 
   private static final int MIN_LOW_SAMPLE_COUNT = 20;
 
-  /** Keeps the node working when the delay has another cause, such as a busy machine. */
-  private static final int MIN_LIMIT = 128;
+  /**
+   * Keeps the node working when the delay has another cause, such as direct reads or a busy
+   * machine. A permit is held across the wide area, so at 100 ms this allows 3,200 commits a
+   * second.
+   */
+  private static final int MIN_LIMIT = 320;
+
+  private static final int MIN_PREPARE_RESERVE = 128;
 
   /** The burst that an idle node admits. Its work must take far less than a lease period. */
   private static final int IDLE_LIMIT = 1024;
@@ -53,7 +59,7 @@ final class ConcurrencyLimit {
   /** Returns the permits beyond the limit for prepares. Near the idle limit, few fit in a burst. */
   int getPrepareReserve() {
     int currentLimit = limit;
-    return Math.clamp(IDLE_LIMIT - currentLimit, MIN_LIMIT, currentLimit);
+    return Math.clamp(IDLE_LIMIT - currentLimit, MIN_PREPARE_RESERVE, currentLimit);
   }
 
   /** Adapts to one sample of the delay, taken while {@code runningCount} requests ran. */

@@ -73,7 +73,9 @@ public final class BatchService implements JobType {
       return;
     }
     checkNoShadowedTable(SearchPath.of(context.getEvaluationContext()).temporarySchema());
-    long jobId = jobs.startJob(KIND, request.name(), BatchRequest.CODEC.encode(request));
+    long jobId =
+        jobs.startJob(
+            KIND, request.name(), BatchRequest.CODEC.encode(request), context.listFenceKeys());
     boolean runsOtherSql =
         jobs.findJob(jobId)
             .filter(job -> !job.state().isFinished())

@@ -85,15 +85,15 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
   @Override
   public SpanPass.Step<Result> processPrefix(Request request, Span anchors) {
     Bytes prefix = request.chunkPrefix();
+    ChunkPacer pacer = getPacer(prefix, anchors.start());
+    // Twice what the present rate needs, since it may rise.
+    int maxChunkCount =
+        Math.clamp(2 * STEP_DURATION.toNanos() / pacer.getIntervalNanos(), 1, MAX_STEP_CHUNKS);
     ReadResult page =
         store.scanChunks(
-            new Span(prefix.concat(anchors.start()), prefix.concat(anchors.end())),
-            MAX_STEP_CHUNKS);
+            new Span(prefix.concat(anchors.start()), prefix.concat(anchors.end())), maxChunkCount);
     Bytes nextKey = page.resumeSpan() == null ? null : page.resumeSpan().start();
-    int appliedCount =
-        page.rows().isEmpty()
-            ? 0
-            : applyFirstChunks(request, page.rows(), getPacer(prefix, anchors.start()));
+    int appliedCount = page.rows().isEmpty() ? 0 : applyFirstChunks(request, page.rows(), pacer);
     if (appliedCount < page.rows().size()) {
       nextKey = page.rows().get(appliedCount).key();
     }
@@ -150,7 +150,7 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
         executeChunk(transaction, statement, settings, key);
         long startNanos = services.clock().getMonotonicNanos();
         transaction.commit();
-        pacer.recordCommit(services.clock().getMonotonicNanos() - startNanos);
+        pacer.recordCommit(startNanos, services.clock().getMonotonicNanos());
         return;
       } catch (MuroException e) {
         if (e.getSqlState() == SqlState.LOCK_NOT_AVAILABLE) {

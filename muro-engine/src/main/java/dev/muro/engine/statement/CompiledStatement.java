@@ -455,6 +455,7 @@ public final class CompiledStatement implements PreparedStatement {
       case BoundStatement.Insert _ -> "INSERT 0 " + affectedRowCount;
       case BoundStatement.Update _ -> "UPDATE " + affectedRowCount;
       case BoundStatement.Delete _ -> "DELETE " + affectedRowCount;
+      case BoundStatement.Merge _ -> "MERGE " + affectedRowCount;
       case BoundStatement.Explain _ -> "EXPLAIN";
       case BoundStatement.RoutineCall call -> call.commandTag();
       default -> "SELECT";

@@ -9,34 +9,45 @@ final class ChunkPacerTest {
   private static final long ROUND_TRIP_NANOS = 80_000_000;
 
   private final ChunkPacer pacer = new ChunkPacer();
+  private long nowNanos;
 
   @Test
   void rateSettlesWhereCommitsStartToQueue() {
     recordCommits(1000, rate -> rate > 60);
-    assertThat(getChunksPerSecond()).isBetween(55.0, 62.0);
+    assertThat(getChunksPerSecond()).isBetween(45.0, 61.0);
 
     recordCommits(30, rate -> rate > 20);
-    assertThat(getChunksPerSecond()).isBetween(18.0, 21.0);
+    assertThat(getChunksPerSecond()).isBetween(15.0, 21.0);
+  }
+
+  @Test
+  void commitsBehindOnePauseLowerTheRateOnce() {
+    recordCommits(384, _ -> false);
+
+    for (int index = 0; index < 16; index++) {
+      pacer.recordCommit(nowNanos + index, nowNanos + 5 * ROUND_TRIP_NANOS);
+    }
+
+    assertThat(getChunksPerSecond()).isBetween(74.0, 76.0);
   }
 
   @Test
   void rateHasAFloorAndRecoversFromALongerRoundTrip() {
     recordCommits(1, _ -> false);
 
-    recordCommits(25, _ -> true);
+    recordCommits(15, _ -> true);
     assertThat(getChunksPerSecond()).isEqualTo(ChunkPacer.MIN_CHUNKS_PER_SECOND);
 
-    recordCommits(300, _ -> true);
+    recordCommits(450, _ -> true);
     assertThat(getChunksPerSecond()).isGreaterThan(100);
   }
 
   private void recordCommits(int commitCount, DoublePredicate isDelayedAtRate) {
     for (int index = 0; index < commitCount; index++) {
-      pacer.recordCommit(
-          ROUND_TRIP_NANOS
-              + (isDelayedAtRate.test(getChunksPerSecond())
-                  ? 2 * ChunkPacer.TARGET_DELAY_NANOS
-                  : 0));
+      long delayNanos =
+          isDelayedAtRate.test(getChunksPerSecond()) ? 2 * ChunkPacer.TARGET_DELAY_NANOS : 0;
+      pacer.recordCommit(nowNanos, nowNanos + ROUND_TRIP_NANOS + delayNanos);
+      nowNanos += ROUND_TRIP_NANOS + delayNanos;
     }
   }
 

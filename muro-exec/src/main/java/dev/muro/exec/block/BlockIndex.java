@@ -145,7 +145,7 @@ final class BlockIndex {
     for (ColumnBlock old : replaced) {
       if (block.span.contains(old.span)) {
         removeBlock(old, !old.base.equals(block.base));
-        old.changes.moveChanges(changes, _ -> true);
+        old.changes.moveChanges(changes);
       } else {
         dropBlock(old);
       }
@@ -156,8 +156,8 @@ final class BlockIndex {
           .moveChanges(changes, change -> block.span.contains(change.key()));
     }
     heapBytes -= changes.removeChangesBelow(view.requestSequence());
-    newerKeys.forEach(change -> addChange(block.changes, change));
-    changes.moveChanges(block.changes, _ -> true);
+    newerKeys.forEach(change -> block.changes.addChange(chargeChange(change)));
+    changes.listChanges().forEach(block.changes::addChange);
     block.usedAtNanos = original == null ? System.nanoTime() : original.usedAtNanos;
     blocks.put(block.span.start(), block);
     heapBytes += block.estimateHeapBytes();
@@ -170,7 +170,7 @@ final class BlockIndex {
     if (block.equals(blocks.get(block.span.start()))) {
       removeBlock(block, true);
       KeySpace keySpace = getKeySpace(block);
-      block.changes.moveChanges(keySpace.uncoveredChanges, _ -> true);
+      block.changes.moveChanges(keySpace.uncoveredChanges);
       keySpace.minSequence = Math.max(keySpace.minSequence, block.viewSequence);
     }
   }
@@ -259,10 +259,11 @@ final class BlockIndex {
       KeySpace keySpace = keySpaces.get(keySpaceId);
       ColumnBlock block = findContainingBlock(write.key());
       if (block != null) {
-        addChange(block.changes, heapBytes < limits.heapBytes() / 2 ? write : write.withoutEntry());
+        block.changes.addChange(
+            chargeChange(heapBytes < limits.heapBytes() / 2 ? write : write.withoutEntry()));
         unscannedChangeCounts.addTo(keySpaceId, 1);
       } else if (keySpace != null) {
-        addChange(keySpace.uncoveredChanges, write.withoutEntry());
+        keySpace.uncoveredChanges.addChange(chargeChange(write.withoutEntry()));
       }
     }
     taken.invalidSpans().forEach(this::invalidateSpan);
@@ -289,9 +290,10 @@ final class BlockIndex {
         .toList();
   }
 
-  private void addChange(ChangeList changes, Change change) {
-    changes.addChange(change);
+  /** Adds the size of {@code change} to {@link #heapBytes}, and returns the change. */
+  private Change chargeChange(Change change) {
     heapBytes += change.estimateHeapBytes();
+    return change;
   }
 
   private void removeBlock(ColumnBlock block, boolean deletesFile) {

@@ -8,7 +8,9 @@ import dev.muro.exec.column.BatchCodec;
 import dev.muro.exec.column.ColumnBatch;
 import dev.muro.exec.column.Vector;
 import dev.muro.exec.column.VectorKind;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.mvcc.GetResult;
+import dev.muro.storage.mvcc.HistorySkippingReader;
 import dev.muro.storage.mvcc.VersionCursor;
 import dev.muro.types.RowCodec;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
@@ -45,6 +47,11 @@ final class BlockLoader implements AutoCloseable {
   private long maxTimestamp;
 
   private long rowBytes;
+
+  /** The view of the last patch, and its reader. */
+  private @Nullable SourceView patchedView;
+
+  private @Nullable StoreReader versionReader;
 
   BlockLoader(ColumnStore store) {
     this.store = store;
@@ -283,6 +290,7 @@ final class BlockLoader implements AutoCloseable {
     int oldCount = old.entries().size();
     IntList entries = new IntArrayList(oldCount + changes.size());
     ColumnBatch rows = new ColumnBatch(ColumnBlock.computeWidth(block.columns));
+    rows.reserveRows(oldCount + changes.size());
     startReading(old.timestamp());
     int oldIndex = 0;
     int changeIndex = 0;
@@ -300,7 +308,7 @@ final class BlockLoader implements AutoCloseable {
       }
       Change change = changes.get(changeIndex++);
       Bytes key = change.key();
-      GetResult version = change.readVersion(view);
+      GetResult version = change.readVersion(view, getVersionReader(view));
       if (recordVersion(version.newestTimestamp(), view)) {
         newerKeys.add(change);
       }
@@ -320,6 +328,15 @@ final class BlockLoader implements AutoCloseable {
       entries.add(BlockPatch.encodeEntry(position, replacesBaseRow, version.value() == null));
     }
     return new BlockPatch(entries, rows, maxTimestamp);
+  }
+
+  /** Tests the history once per view, instead of once for each row above its timestamp. */
+  private StoreReader getVersionReader(SourceView view) {
+    if (versionReader == null || !view.equals(patchedView)) {
+      patchedView = view;
+      versionReader = new HistorySkippingReader(view.store(), view.span());
+    }
+    return versionReader;
   }
 
   /** Returns the deletion timestamp of the base that merging the patch of {@code block} gives. */

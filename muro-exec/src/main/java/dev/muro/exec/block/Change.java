@@ -1,6 +1,7 @@
 package dev.muro.exec.block;
 
 import dev.muro.common.Bytes;
+import dev.muro.storage.StoreReader;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
 import java.util.ArrayList;
@@ -35,16 +36,16 @@ record Change(Bytes key, @Nullable Bytes storedEntry, long sequence) {
     return latest;
   }
 
-  /** Reads the key in {@code view}, for which {@link #selectLatest} has chosen this change. */
-  GetResult readVersion(SourceView view) {
+  /** Reads the key through a {@code reader} of the {@code view} of {@link #selectLatest}. */
+  GetResult readVersion(SourceView view, StoreReader reader) {
     if (storedEntry != null) {
-      GetResult version = Mvcc.resolveEntry(view.store(), key, storedEntry, view.timestamp());
+      GetResult version = Mvcc.resolveEntry(reader, key, storedEntry, view.timestamp());
       // A view that may lack the write may also lack the history entry of the superseded version.
       if (sequence < view.requestSequence() || version.newestTimestamp() <= view.timestamp()) {
         return version;
       }
     }
-    return Mvcc.get(view.store(), key, view.timestamp());
+    return Mvcc.get(reader, key, view.timestamp());
   }
 
   Change withoutEntry() {

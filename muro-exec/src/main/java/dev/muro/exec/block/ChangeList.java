@@ -1,6 +1,7 @@
 package dev.muro.exec.block;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Predicate;
 
@@ -12,12 +13,8 @@ final class ChangeList {
     changes.add(change);
   }
 
-  int size() {
-    return changes.size();
-  }
-
-  List<Change> copyChanges() {
-    return new ArrayList<>(changes);
+  List<Change> listChanges() {
+    return Collections.unmodifiableList(changes);
   }
 
   /** Appends the changes that match {@code condition} to {@code target}, and removes them here. */

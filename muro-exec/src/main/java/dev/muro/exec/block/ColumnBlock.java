@@ -32,7 +32,7 @@ final class ColumnBlock {
   long usedAtNanos;
 
   /** Guarded by the index. */
-  final ChangeList changes = new ChangeList();
+  final PackedChanges changes = new PackedChanges();
 
   ColumnBlock(
       Span span,

@@ -58,6 +58,13 @@ public final class ColumnBatch {
     rowCount++;
   }
 
+  /** Makes room for {@code capacity} rows, so that appending them copies no column. */
+  public void reserveRows(int capacity) {
+    for (Vector column : columns) {
+      column.reserveRows(capacity);
+    }
+  }
+
   /** Appends a copy of the row of {@code source} at {@code row}. */
   public void appendFrom(ColumnBatch source, int row) {
     for (int index = 0; index < columns.length; index++) {

@@ -418,7 +418,7 @@ public final class Vector implements ValueSink {
     objectBytes += Values.estimateHeapBytes(value);
   }
 
-  private void reserveRows(int rowCount) {
+  void reserveRows(int rowCount) {
     if (rowCount > longs.length) {
       longs = Arrays.copyOf(longs, Math.max(rowCount, longs.length + longs.length / 2 + 4));
       nulls = mayHaveNulls ? Arrays.copyOf(nulls, longs.length) : nulls;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Deferral;
 import dev.muro.catalog.TriggerDescriptor;
+import dev.muro.catalog.Triggers;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.Values;
@@ -47,7 +48,7 @@ public final class DeferredConstraints {
   private long heapBytes;
   private @Nullable Node newest;
 
-  /** Whether a constraint is deferred, by name. Never modified. */
+  /** Whether a constraint is deferred, by {@link Triggers#formatModeKey}. Never modified. */
   private Map<String, Boolean> modes = Map.of();
 
   /** The checks stay in {@code memory} until the caller closes it. */
@@ -101,7 +102,7 @@ public final class DeferredConstraints {
     Check check =
         new Check(
             descriptor.tableName(),
-            descriptor.name(),
+            Triggers.formatModeKey(descriptor.tableName(), descriptor.name()),
             requireNonNull(descriptor.deferral()),
             routines -> trigger.callFunction(oldRecord, newRecord, routines, null));
     if (!isDeferred(check)) {

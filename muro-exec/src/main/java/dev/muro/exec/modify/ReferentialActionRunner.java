@@ -15,6 +15,7 @@ import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.spill.RowSpool;
 import dev.muro.table.write.ConstraintChecker;
 import dev.muro.table.write.TableWriter;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -117,15 +118,18 @@ record ReferentialActionRunner(
     if (reference.action() == ReferentialAction.CASCADE) {
       int referenced =
           reference.key().referencedColumns().get(reference.key().columns().indexOf(column));
-      return new Expression.Cast(
-          new Expression.ColumnReference(
-              reference.source().columns().size() + 1 + referenced,
-              target.columns().get(referenced).type()),
-          descriptor.type(),
-          false);
+      return DomainChecker.addChecks(
+          new Expression.Cast(
+              new Expression.ColumnReference(
+                  reference.source().columns().size() + 1 + referenced,
+                  target.columns().get(referenced).type()),
+              descriptor.type().toBaseType(),
+              false),
+          descriptor.type());
     }
-    return reference.action() == ReferentialAction.SET_DEFAULT && descriptor.defaultValue() != null
-        ? descriptor.defaultValue()
-        : Expression.Constant.of(null, descriptor.type());
+    return reference.action() == ReferentialAction.SET_DEFAULT
+        ? descriptor.buildOmittedValue()
+        : DomainChecker.addChecks(
+            Expression.Constant.of(null, descriptor.type().toBaseType()), descriptor.type());
   }
 }

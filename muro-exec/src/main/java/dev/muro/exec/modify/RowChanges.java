@@ -1,5 +1,7 @@
 package dev.muro.exec.modify;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.TableDescriptor;
@@ -59,6 +61,12 @@ public final class RowChanges {
 
   private final List<@Nullable Object[]> returnedRows;
   private long rowCount;
+
+  /** Present in MERGE, whose deletions have other triggers and checks than its updates. */
+  private @Nullable Deletions deletions;
+
+  private record Deletions(RowChanges changes, TableWriter writer) {}
+
   private final @Nullable AttemptAccess attempt;
 
   /** For each of the first pending insertions, the attempt's replay actions up to that row. */
@@ -98,7 +106,18 @@ public final class RowChanges {
   }
 
   public long getRowCount() {
-    return rowCount;
+    return deletions == null ? rowCount : rowCount + deletions.changes().rowCount;
+  }
+
+  /** Lets these changes include deletions, which {@code writer} writes before the others. */
+  void addDeletions(@Nullable RowEvents events, TableWriter writer) {
+    deletions =
+        new Deletions(
+            new RowChanges(table, new int[0], null, returning, context, null, events), writer);
+  }
+
+  RowChanges getDeletions() {
+    return requireNonNull(deletions, "deletions").changes();
   }
 
   public List<@Nullable Object[]> getReturnedRows() {
@@ -130,7 +149,7 @@ public final class RowChanges {
     insertedRows.moveGroups(
         checked.insertions,
         rows -> {
-          if (checksKeys && checked.replacements.isEmpty()) {
+          if (checksKeys && checked.replacements.isEmpty() && deletions == null) {
             checked.checkInsertions(writer, rows);
           } else {
             rows.forEach(row -> writer.checkRow(table, row));
@@ -144,6 +163,9 @@ public final class RowChanges {
    * @param mayHaveMoved whether a write to an ancestor has followed the reads
    */
   public void writePendingRows(TableWriter writer, boolean mayHaveMoved) {
+    if (deletions != null) {
+      deletions.changes().writePendingRows(deletions.writer(), mayHaveMoved);
+    }
     CheckedRows checked = checkedRows;
     if (checked != null) {
       checkedRows = null;

@@ -35,12 +35,13 @@ import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the rows of a plan into the changes of an INSERT, UPDATE or DELETE. Thread-safe. */
+/** Turns the rows of a plan into the changes of an INSERT, UPDATE, DELETE or MERGE. Thread-safe. */
 public final class RowModifier {
   private enum Kind {
     INSERT,
     UPDATE,
-    DELETE
+    DELETE,
+    MERGE
   }
 
   private final Kind kind;
@@ -60,6 +61,13 @@ public final class RowModifier {
   /** Those of its updates or deletions. */
   private final @Nullable CompiledActions replacementActions;
 
+  private final @Nullable MergeResolver merge;
+
+  /**
+   * Those of the deletions of MERGE, whose {@link #replacementActions} are those of its updates.
+   */
+  private final @Nullable CompiledActions deletionActions;
+
   private final boolean hasBeforeTriggers;
 
   /**
@@ -68,8 +76,18 @@ public final class RowModifier {
   public RowModifier(
       Catalog catalog, BoundStatement.Modification modification, @Nullable BitSet loadedColumns) {
     List<TriggeredActions> actions = modification.listTriggeredActions(catalog);
-    this.insertionActions = compileActions(catalog, actions, true);
-    this.replacementActions = compileActions(catalog, actions, false);
+    this.insertionActions = compileActions(catalog, actions, TriggerDescriptor.Event.INSERT);
+    this.replacementActions =
+        compileActions(
+            catalog,
+            actions,
+            modification instanceof BoundStatement.Delete
+                ? TriggerDescriptor.Event.DELETE
+                : TriggerDescriptor.Event.UPDATE);
+    this.deletionActions =
+        modification instanceof BoundStatement.Merge
+            ? compileActions(catalog, actions, TriggerDescriptor.Event.DELETE)
+            : null;
     this.hasBeforeTriggers =
         actions.stream()
             .flatMap(each -> each.triggers().stream())
@@ -81,19 +99,31 @@ public final class RowModifier {
           case BoundStatement.Insert _ -> Kind.INSERT;
           case BoundStatement.Update _ -> Kind.UPDATE;
           case BoundStatement.Delete _ -> Kind.DELETE;
+          case BoundStatement.Merge _ -> Kind.MERGE;
         };
     List<BoundStatement.Assignment> assignments = modification.assignments();
     this.assignedColumns =
         assignments.stream().mapToInt(BoundStatement.Assignment::columnIndex).toArray();
     List<Expression> values = assignments.stream().map(BoundStatement.Assignment::value).toList();
+    this.assignedValues = new RowProjector(values);
+    this.merge =
+        modification instanceof BoundStatement.Merge bound
+            ? new MergeResolver(bound, assignedValues)
+            : null;
     this.changesPrimaryKey =
         mayChangeAnyColumn()
-            || Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains);
-    this.assignedValues = new RowProjector(values);
+            || Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains)
+            || (merge != null && merge.mayReuseKeys());
     this.returning = new RowProjector(modification.returning());
     this.mayRepeatRows = modification.mayRepeatRows();
     List<Expression> expressions =
-        Stream.concat(values.stream(), modification.returning().stream()).toList();
+        Stream.concat(
+                values.stream(),
+                (modification instanceof BoundStatement.Merge bound
+                        ? bound.insertedValues()
+                        : modification.returning())
+                    .stream())
+            .toList();
     this.hasSideEffects = expressions.stream().anyMatch(GatewayFunctions::hasSideEffects);
     this.sequenceDemand =
         SequenceDemand.of(kind == Kind.UPDATE && !mayRepeatRows ? values : List.of())
@@ -110,9 +140,9 @@ public final class RowModifier {
   }
 
   private static @Nullable CompiledActions compileActions(
-      Catalog catalog, List<TriggeredActions> actions, boolean isInsertion) {
+      Catalog catalog, List<TriggeredActions> actions, TriggerDescriptor.Event event) {
     return actions.stream()
-        .filter(each -> (each.event() == TriggerDescriptor.Event.INSERT) == isInsertion)
+        .filter(each -> each.event() == event)
         .findFirst()
         .map(each -> new CompiledActions(catalog, each))
         .orElse(null);
@@ -123,7 +153,7 @@ public final class RowModifier {
   }
 
   public boolean hasTriggeredActions() {
-    return insertionActions != null || replacementActions != null;
+    return insertionActions != null || replacementActions != null || deletionActions != null;
   }
 
   private boolean mayChangeAnyColumn() {
@@ -153,6 +183,7 @@ public final class RowModifier {
   /** Returns whether a later row can satisfy a foreign key that an earlier one has violated. */
   public boolean mayRestoreReferences() {
     return table.isSelfReferencing()
+        || merge != null
         || mayChangeAnyColumn()
         || RowChanges.mayChangeUniqueKey(table, assignedColumns);
   }
@@ -232,6 +263,11 @@ public final class RowModifier {
     RowChanges changes =
         new RowChanges(
             table, assignedColumns, loadedColumns, returning, context, insertions, replacements);
+    RowEvents deletions = beginEvents(deletionActions, pipeline, context);
+    if (merge != null) {
+      changes.addDeletions(
+          deletions, pipeline.openWriter(WriteStrategy.Shape.GENERAL, deletionActions));
+    }
     onStart.accept(changes);
     ModifiedRows modified =
         otherChanges == null && mayRepeatRows
@@ -273,6 +309,9 @@ public final class RowModifier {
         changes.writePendingRows(writer, false);
       }
       throw error;
+    }
+    if (deletions != null) {
+      pipeline.finishModification(deletions);
     }
     if (replacements != null) {
       pipeline.finishModification(replacements);
@@ -357,7 +396,9 @@ public final class RowModifier {
       @Nullable ModifiedRows modified,
       RowChanges changes) {
     @Nullable Object[] newRow = null;
-    if (kind == Kind.INSERT) {
+    if (merge != null) {
+      merge.resolveRow(row, evaluation, requireNonNull(modified), changes, pipeline);
+    } else if (kind == Kind.INSERT) {
       newRow = changes.prepareInsertion(row);
       if (newRow != null) {
         changes.addInsertion(newRow);

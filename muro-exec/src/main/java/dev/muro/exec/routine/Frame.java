@@ -15,6 +15,7 @@ import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.Casts;
@@ -174,6 +175,14 @@ final class Frame {
    * Applies the assignment cast, or without one converts through the text format, as PL/pgSQL does.
    */
   @Nullable Object convertValue(@Nullable Object value, SqlType source, SqlType target) {
+    Object converted = castValue(value, source, target);
+    if (target.containsDomain() && !source.equals(target)) {
+      new DomainChecker(target).checkValue(converted, host.createEvaluation(Rows.EMPTY));
+    }
+    return converted;
+  }
+
+  private @Nullable Object castValue(@Nullable Object value, SqlType source, SqlType target) {
     if (value == null || source.equals(target)) {
       return value;
     }

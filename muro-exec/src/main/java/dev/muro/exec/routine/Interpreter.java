@@ -15,6 +15,7 @@ import dev.muro.sql.ast.RoutineBody.Sql;
 import dev.muro.sql.ast.RoutineBody.Step;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.DomainViolationException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.PendingRowAccess;
 import dev.muro.types.SessionAccess;
@@ -280,7 +281,9 @@ final class Interpreter {
 
   private void assignVariable(RoutineBody.Target target, @Nullable Sql value) {
     if (value == null) {
-      frame.setValue(target.slot(), null);
+      frame.setValue(
+          target.slot(),
+          frame.convertValue(null, SqlType.UNKNOWN, routine.slotTypes.get(target.slot())));
       return;
     }
     EmbeddedStatement statement = routine.bindStatement(value, frame);
@@ -480,9 +483,11 @@ final class Interpreter {
       case RETURNED_SQLSTATE -> RaisedException.getCode(getHandledError());
       case MESSAGE_TEXT -> getHandledError().getMessage();
       case CONSTRAINT_NAME ->
-          getHandledError() instanceof ConstraintViolationException violation
-              ? violation.getConstraintName()
-              : null;
+          switch (getHandledError()) {
+            case ConstraintViolationException violation -> violation.getConstraintName();
+            case DomainViolationException violation -> violation.getConstraintName();
+            default -> null;
+          };
       case PG_EXCEPTION_HINT ->
           getHandledError() instanceof RaisedException raised ? raised.getHint() : null;
       case PG_EXCEPTION_DETAIL ->

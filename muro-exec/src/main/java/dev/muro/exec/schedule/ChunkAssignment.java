@@ -44,7 +44,7 @@ public record ChunkAssignment(
 
   /**
    * In one query, a node builds blocks for at most this part of its share, if other copies have
-   * them. That takes about as long as scanning its whole share.
+   * them. That takes up to three times as long as scanning its whole share.
    */
   private static final int HANDOVER_DIVISOR = 16;
 

@@ -200,6 +200,7 @@ public final class ChunkBalancer {
     refreshCopies();
     boolean hasRates = estimateRemainingTimes();
     Map<NodeId, List<Integer>> revocations = new TreeMap<>();
+    Map<List<NodeId>, List<NodeId>> idleNodesByCopies = new HashMap<>();
     // Owners read in ascending order, so their last chunks are the likeliest to be unread.
     for (Entry entry : entries.reversed()) {
       if (entry.isStarted || entry.target != null || entry.copies.isEmpty()) {
@@ -208,7 +209,9 @@ public final class ChunkBalancer {
       Worker owner = getWorker(entry.owner);
       List<NodeId> candidates =
           owner.isSlow || entry.chosenCopies.isEmpty() ? entry.copies : entry.chosenCopies;
-      NodeId target = findEarliestNode(context.removeBusyNodes(candidates), entry);
+      NodeId target =
+          findEarliestNode(
+              idleNodesByCopies.computeIfAbsent(candidates, context::removeBusyNodes), entry);
       double imbalance = revocations.containsKey(entry.owner) ? 1 : TOLERATED_IMBALANCE;
       // The rate of a build says nothing about the chunks whose blocks the owner has.
       boolean isRateMisleading =

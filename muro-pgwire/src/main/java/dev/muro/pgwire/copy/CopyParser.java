@@ -7,6 +7,7 @@ import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.format.TextEncoding;
 import dev.muro.types.format.TextFormat;
 import java.nio.ByteBuffer;
@@ -22,6 +23,7 @@ public final class CopyParser {
   private final CopySink sink;
   private final List<ResultColumn> columns;
   private final EvaluationContext context;
+  private final List<DomainChecker> domainCheckers;
   private final RecordSplitter splitter;
   private final FieldReader fieldReader;
   private final @Nullable String[] fields;
@@ -43,6 +45,7 @@ public final class CopyParser {
     this.tableName = statement.table().name();
     this.sink = sink;
     this.columns = sink.getColumns();
+    this.domainCheckers = columns.stream().map(column -> new DomainChecker(column.type())).toList();
     this.context = context;
     this.fieldReader = new FieldReader(statement.options());
     this.fields = new @Nullable String[columns.size()];
@@ -179,6 +182,7 @@ public final class CopyParser {
       String field = fields[index];
       row[index] =
           field == null ? null : TextFormat.parse(field, columns.get(index).type(), context);
+      domainCheckers.get(index).checkValue(row[index], context);
     }
     columnIndex = -1;
     if (fieldCount < fields.length) {

@@ -60,6 +60,7 @@ final class ChannelInput {
       if (bufferedBytes == 0) {
         return ended ? -1 : channel.read(destination);
       }
+      boolean wasFull = !buffer.hasRemaining();
       int count = Math.min(bufferedBytes, destination.remaining());
       destination.put(buffer.slice(readOffset, count));
       readOffset += count;
@@ -67,9 +68,24 @@ final class ChannelInput {
       if (bufferedBytes == 0) {
         resizeBuffer(READ_AHEAD_BYTES);
       }
-      return count;
+      // A stream such as COPY would otherwise take one system call per buffer.
+      return wasFull && !ended && destination.hasRemaining()
+          ? count + readFollowingBytes(destination)
+          : count;
     } finally {
       busy.set(false);
+    }
+  }
+
+  /** Leaves the end of the stream, or an error, to the next read. */
+  private int readFollowingBytes(ByteBuffer destination) {
+    try {
+      int count = channel.read(destination);
+      ended = count < 0;
+      return Math.max(0, count);
+    } catch (IOException _) {
+      ended = true;
+      return 0;
     }
   }
 

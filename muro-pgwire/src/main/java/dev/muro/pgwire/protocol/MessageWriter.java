@@ -5,6 +5,7 @@ import dev.muro.common.MuroException;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.sql.RaisedException;
 import dev.muro.sql.SqlSyntaxException;
+import dev.muro.types.DomainViolationException;
 import dev.muro.types.NameString;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
@@ -172,6 +173,9 @@ public final class MessageWriter {
     }
     if (error instanceof SqlSyntaxException syntaxError) {
       putField('P', Integer.toString(syntaxError.getPosition()));
+    }
+    if (error instanceof DomainViolationException violation) {
+      putField('n', violation.getConstraintName());
     }
     if (error instanceof ConstraintViolationException violation) {
       putField('D', violation.getDetail());

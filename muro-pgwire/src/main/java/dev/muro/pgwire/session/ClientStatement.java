@@ -12,6 +12,7 @@ import dev.muro.types.LiteralContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -58,6 +59,9 @@ final class ClientStatement {
 
   /** The attempt of the last execution, or of the first one that committed. */
   private @Nullable AttemptOutcome attempt;
+
+  /** The parameter types that PREPARE names. Unlike their OIDs, they include domains. */
+  private List<SqlType> writtenTypes = List.of();
 
   ClientStatement(
       @Nullable ParsedStatement parsed,
@@ -260,5 +264,20 @@ final class ClientStatement {
                 List.<Object>of(
                     column.name(), column.type().getOid(), column.type().getTypeModifier()))
         .toList();
+  }
+
+  void setWrittenTypes(List<SqlType> types) {
+    writtenTypes = types;
+  }
+
+  /** Returns the types to which EXECUTE converts its arguments. */
+  List<SqlType> listArgumentTypes() {
+    List<SqlType> types = new ArrayList<>(getParameterTypes());
+    for (int index = 0; index < writtenTypes.size(); index++) {
+      if (writtenTypes.get(index).domain() != null) {
+        types.set(index, writtenTypes.get(index));
+      }
+    }
+    return types;
   }
 }

@@ -128,7 +128,9 @@ final class ParsedStatement {
   }
 
   void discardOutdatedVariants() {
-    variants = variants.stream().filter(variant -> variant.prepared().isCurrent()).toList();
+    if (!variants.isEmpty()) {
+      variants = variants.stream().filter(variant -> variant.prepared().isCurrent()).toList();
+    }
   }
 
   private record Variant(

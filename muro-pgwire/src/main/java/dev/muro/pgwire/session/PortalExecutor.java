@@ -332,7 +332,7 @@ final class PortalExecutor {
   private StatementResult startPrepared(
       Portal executing, Statement.Execute execute, Instant statementTime, boolean maySuspend) {
     ClientStatement target = objects.getExecutedStatement(execute);
-    List<SqlType> types = target.getParameterTypes();
+    List<SqlType> types = target.listArgumentTypes();
     @Nullable Object[] values = new Object[0];
     // PostgreSQL ignores the arguments of a statement without parameters.
     if (!types.isEmpty()) {

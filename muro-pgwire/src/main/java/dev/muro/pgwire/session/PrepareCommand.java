@@ -15,7 +15,10 @@ import java.util.stream.Collectors;
 record PrepareCommand(SessionServices services, TransactionController transactions) {
   StatementResult prepareStatement(
       Statement.Prepare prepare, Supplier<EvaluationContext> contexts) {
-    ClientStatement statement = bindText(prepare.sql(), resolveTypeOids(prepare.typeNames()));
+    List<SqlType> types = resolveTypes(prepare.typeNames());
+    ClientStatement statement =
+        bindText(prepare.sql(), types.stream().map(SqlType::getOid).toList());
+    statement.setWrittenTypes(types);
     statement.captureLiteralContext(contexts);
     transactions.getObjects().getStatements().add(prepare.name(), statement);
     return StatementResult.ofTag("PREPARE");
@@ -41,7 +44,7 @@ record PrepareCommand(SessionServices services, TransactionController transactio
         new ParsedStatement(source, services.engine(), _ -> {}), List.of(), transactions);
   }
 
-  private List<Integer> resolveTypeOids(List<String> typeNames) {
+  private List<SqlType> resolveTypes(List<String> typeNames) {
     if (typeNames.isEmpty()) {
       return List.of();
     }
@@ -50,7 +53,7 @@ record PrepareCommand(SessionServices services, TransactionController transactio
             .map(name -> "NULL::" + name)
             .collect(Collectors.joining(", ", "SELECT ", ""));
     return bindText(query, List.of()).getResultColumns().orElseThrow().stream()
-        .map(column -> column.type().getOid())
+        .map(column -> column.type())
         .toList();
   }
 

@@ -2,12 +2,12 @@ package dev.muro.pgwire.session;
 
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.protocol.SessionMemory;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SqlParser;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongConsumer;
-import java.util.stream.Stream;
 
 /**
  * Parsed statements by SQL text, shared by all sessions of a node. It keeps two generations: a hit
@@ -44,6 +44,11 @@ public final class StatementCache {
       statements = previousGeneration.get(sql);
       if (statements == null) {
         statements = parseUncached(sql, this::addPlanBytes);
+        // Each new entry after a schema change visits all others, and a migration repeats no text.
+        if (statements.size() == 1
+            && statements.getFirst().getSource().syntax() instanceof Statement.SchemaStatement) {
+          return statements;
+        }
       }
       addEntry(sql, statements);
     }
@@ -60,9 +65,10 @@ public final class StatementCache {
     if (schemaVersion != engine.getSchemaVersion()) {
       schemaVersion = engine.getSchemaVersion();
       // A bound form retains the whole catalog of its version.
-      Stream.concat(currentGeneration.values().stream(), previousGeneration.values().stream())
-          .flatMap(List::stream)
-          .forEach(ParsedStatement::discardOutdatedVariants);
+      for (Map<String, List<ParsedStatement>> generation :
+          List.of(currentGeneration, previousGeneration)) {
+        generation.forEach((_, entry) -> entry.forEach(ParsedStatement::discardOutdatedVariants));
+      }
     }
     if (currentWeight >= MAX_GENERATION_WEIGHT) {
       startGeneration();

@@ -143,7 +143,8 @@ final class TransactionLookahead {
   static boolean isRowChange(@Nullable Statement syntax) {
     return syntax instanceof Statement.Insert
         || syntax instanceof Statement.Update
-        || syntax instanceof Statement.Delete;
+        || syntax instanceof Statement.Delete
+        || syntax instanceof Statement.Merge;
   }
 
   private void scanSteps() {

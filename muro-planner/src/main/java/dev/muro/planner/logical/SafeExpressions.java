@@ -21,6 +21,7 @@ public final class SafeExpressions {
               call.type().kind() == TypeKind.NUMERIC && NUMERIC_FUNCTIONS.contains(call.getName());
           case Expression.Cast(var operand, var type, var _) ->
               isWidening(operand.type().kind(), type);
+          case Expression.DomainCheck _ -> false;
           default -> true;
         };
     return isSafeNode

@@ -1,5 +1,6 @@
 package dev.muro.planner.physical;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -45,6 +46,7 @@ final class Pricer {
   private final Map<Integer, Footprint> leadersByKeySpace = new HashMap<>();
   private final Map<List<Footprint>, Footprint> unions = new HashMap<>();
   private final Map<SiteId, Footprint> footprintsBySite = new HashMap<>();
+  private final Map<Integer, Footprint> voterFootprints = new HashMap<>();
   private final Map<Route, RoutePrice> routePrices = new HashMap<>();
   private final Map<ReaderKey, List<DataLocator.Locality>> localities = new HashMap<>();
   private final Footprint gateway;
@@ -93,6 +95,18 @@ final class Pricer {
     return localities.computeIfAbsent(
         new ReaderKey(keySpaceIds, readers),
         _ -> locator.listLocalities(table, keySpaceIds, readers.getNodes()));
+  }
+
+  /** Returns equal shares for the nodes that store any part of {@code keySpaceId}. */
+  Footprint locateVoters(int keySpaceId) {
+    return voterFootprints.computeIfAbsent(
+        keySpaceId,
+        _ ->
+            divideEvenly(
+                environment.layout().partitionSpan(StorageKeys.createSpan(keySpaceId)).stream()
+                    .flatMap(segment -> segment.route().descriptor().voters().stream())
+                    .distinct()
+                    .toList()));
   }
 
   /** A site whose nodes were all removed runs its stages at the gateway. */

@@ -37,9 +37,9 @@ final class ReplicaScanPlanner {
     BitSet columns =
         AccessPlanner.toColumns(table, Variables.addReferences(required, table.predicates()));
     Footprint footprint = readers.footprint();
+    List<Integer> keySpaceIds = descriptor.layout().listKeySpaces(columns, SliceRange.ALL);
     List<DataLocator.Locality> localities =
-        search.pricer.listLocalities(
-            descriptor, descriptor.layout().listKeySpaces(columns, SliceRange.ALL), footprint);
+        search.pricer.listLocalities(descriptor, keySpaceIds, footprint);
     DoubleSummaryStatistics remoteShares =
         localities.stream().mapToDouble(DataLocator.Locality::remoteShare).summaryStatistics();
     if (remoteShares.getAverage() > MAX_REMOTE_SHARE
@@ -59,6 +59,23 @@ final class ReplicaScanPlanner {
       scans =
           scans.alongside(
               blockScan.times(locality.nodeShare()).then(rowScan.times(1 - locality.nodeShare())));
+    }
+    if (readers.ranges() != null) {
+      // The scheduler can give chunks to any copy, also to one that the footprint leaves out.
+      double minNodeShare =
+          search
+              .pricer
+              .listLocalities(
+                  descriptor,
+                  keySpaceIds,
+                  search.pricer.locateVoters(readers.ranges().keySpaceId()))
+              .stream()
+              .mapToDouble(DataLocator.Locality::nodeShare)
+              .min()
+              .orElse(1);
+      scans =
+          scans.withResponseSeconds(
+              Math.max(scans.responseSeconds(), rowScan.times(1 - minNodeShare).responseSeconds()));
     }
     if (remoteShares.getMax() > MIN_SHARE) {
       double roundCount =

@@ -5,6 +5,7 @@ import dev.muro.common.MuroException;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
 import dev.muro.planner.physical.PlanningEnvironment;
+import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
@@ -42,13 +43,12 @@ public final class WhatIfPlanner {
   public static Optional<BoundStatement.Action> bindAction(
       RecordedStatement statement, Catalog catalog) {
     try {
-      return Optional.of(
-          Binder.bind(
-                  SqlParser.parse(statement.sql()).getFirst(),
-                  catalog,
-                  List.of(),
-                  statement.parameterTypes())
-              .action());
+      // The query that evaluates the arguments of EXECUTE is recorded with the text of that.
+      return Optional.of(SqlParser.parse(statement.sql()).getFirst())
+          .filter(syntax -> !(syntax instanceof Statement.SessionStatement))
+          .map(
+              syntax ->
+                  Binder.bind(syntax, catalog, List.of(), statement.parameterTypes()).action());
     } catch (MuroException _) {
       return Optional.empty();
     }

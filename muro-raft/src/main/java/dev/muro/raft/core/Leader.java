@@ -458,17 +458,24 @@ public final class Leader implements RoleState {
     return replica.getContext().getHealth().isDegraded();
   }
 
-  /** A transfer gains nothing unless the other voters form a healthy quorum. */
   private void handOverIfDegraded(long nowNanos) {
-    if (transferTarget == null
-        && isDegraded()
-        && nowNanos >= nextHandoverNanos
-        && Quorums.hasQuorum(log.getConfiguration(), node -> isHealthyFollower(node, nowNanos))) {
-      NodeId successor = findSuccessor();
-      if (successor != null && startTransfer(successor)) {
-        nextHandoverNanos = transferDeadlineNanos + Timing.TRANSFER_TIMEOUT_NANOS;
-      }
+    if (isDegraded() && nowNanos >= nextHandoverNanos && startHandover()) {
+      nextHandoverNanos = transferDeadlineNanos + Timing.TRANSFER_TIMEOUT_NANOS;
     }
+  }
+
+  /**
+   * Starts a transfer to the successor, and returns whether it did. That gains nothing unless the
+   * other voters form a healthy quorum.
+   */
+  public boolean startHandover() {
+    long nowNanos = replica.getNowNanos();
+    if (transferTarget != null
+        || !Quorums.hasQuorum(log.getConfiguration(), node -> isHealthyFollower(node, nowNanos))) {
+      return false;
+    }
+    NodeId successor = findSuccessor();
+    return successor != null && startTransfer(successor);
   }
 
   private boolean isHealthyFollower(NodeId node, long nowNanos) {

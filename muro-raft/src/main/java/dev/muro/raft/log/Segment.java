@@ -1,5 +1,6 @@
 package dev.muro.raft.log;
 
+import dev.muro.common.BytesWriter;
 import dev.muro.common.DiskFile;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -63,10 +64,12 @@ record Segment(DiskFile file, int number, long salt, int previousLengthBytes) {
     file.write(0, header.flip());
   }
 
-  byte[] encodeRecordHeader(byte[] body) {
+  byte[] encodeRecordHeader(BytesWriter body) {
+    CRC32C checksum = startChecksum(salt);
+    body.listParts().forEach(checksum::update);
     return ByteBuffer.allocate(RECORD_HEADER_BYTES)
-        .putInt(body.length)
-        .putInt(computeChecksum(salt, body, body.length))
+        .putInt(body.size())
+        .putInt((int) checksum.getValue())
         .array();
   }
 
@@ -123,10 +126,15 @@ record Segment(DiskFile file, int number, long salt, int previousLengthBytes) {
   }
 
   private static int computeChecksum(long salt, byte[] bytes, int length) {
-    CRC32C checksum = new CRC32C();
-    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(salt).array());
+    CRC32C checksum = startChecksum(salt);
     checksum.update(bytes, 0, length);
     return (int) checksum.getValue();
+  }
+
+  private static CRC32C startChecksum(long salt) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(salt).array());
+    return checksum;
   }
 
   /** Reads ahead in one file, so that small neighboring records cost one system call. */

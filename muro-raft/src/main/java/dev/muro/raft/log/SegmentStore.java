@@ -1,7 +1,7 @@
 package dev.muro.raft.log;
 
-import dev.muro.common.BufferedEncoder;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Disk;
@@ -45,7 +45,9 @@ final class SegmentStore {
 
   private static final int WRITE_BUFFER_BYTES = 256 << 10;
 
-  private final BufferedEncoder<LogRecord> encoder = new BufferedEncoder<>(CODEC);
+  /** Stays small, since it only references a large payload. */
+  private final BytesWriter recordWriter = new BytesWriter();
+
   private final Disk disk;
   private final int segmentBytes;
   private final SplittableRandom salts;
@@ -248,29 +250,32 @@ final class SegmentStore {
         segment = getLastSegment();
       }
       if (lengthBytes == syncedLengthBytes) {
-        appendBytes(segment, segment.encodeMarker(lengthBytes));
+        appendBytes(segment, ByteBuffer.wrap(segment.encodeMarker(lengthBytes)));
       }
-      byte[] body = encoder.encode(record).unwrap();
+      recordWriter.clear();
+      CODEC.write(recordWriter, record);
       locations.add(
           new RecordLocation(
-              segment.number(), lengthBytes, Segment.RECORD_HEADER_BYTES + body.length));
-      appendBytes(segment, segment.encodeRecordHeader(body));
-      appendBytes(segment, body);
+              segment.number(), lengthBytes, Segment.RECORD_HEADER_BYTES + recordWriter.size()));
+      appendBytes(segment, ByteBuffer.wrap(segment.encodeRecordHeader(recordWriter)));
+      for (ByteBuffer part : recordWriter.listParts()) {
+        appendBytes(segment, part);
+      }
     }
+    recordWriter.clear();
     if (!records.isEmpty()) {
       syncSegment(segment);
     }
   }
 
-  private void appendBytes(Segment segment, byte[] bytes) throws IOException {
-    int done = 0;
-    while (done < bytes.length) {
+  private void appendBytes(Segment segment, ByteBuffer bytes) throws IOException {
+    while (bytes.hasRemaining()) {
       if (!writeBuffer.hasRemaining()) {
         drainWriteBuffer(segment);
       }
-      int length = Math.min(writeBuffer.remaining(), bytes.length - done);
-      writeBuffer.put(bytes, done, length);
-      done += length;
+      int length = Math.min(writeBuffer.remaining(), bytes.remaining());
+      writeBuffer.put(bytes.slice(bytes.position(), length));
+      bytes.position(bytes.position() + length);
       lengthBytes += length;
     }
   }

@@ -68,6 +68,11 @@ final class FaultRun {
     return run;
   }
 
+  /** Creates a run in which half of the faults are clean stops, which transfer leadership. */
+  static FaultRun createWithCleanStops(long seed) {
+    return new FaultRun(seed, TestCluster.SMALL_LOG, FaultRun::injectFaultOrCleanStop);
+  }
+
   private static RaftOptions createOptions(Duration tokenLifetime) {
     return new RaftOptions(
         4 << 10, 2, 12, 400, 8 << 10, new TokenTiming(200_000_000, tokenLifetime.toNanos()));
@@ -187,6 +192,15 @@ final class FaultRun {
                   leader.changeVoters(voters);
                 }
               });
+    }
+  }
+
+  private void injectFaultOrCleanStop(NodeId node) {
+    if (random.nextBoolean()) {
+      injectFault(node);
+    } else {
+      cluster.stopNode(node);
+      restartLater(node);
     }
   }
 

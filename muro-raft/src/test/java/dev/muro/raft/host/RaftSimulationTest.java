@@ -32,6 +32,12 @@ final class RaftSimulationTest {
 
   @ParameterizedTest(name = "seed {0}")
   @MethodSource("listOutageSeeds")
+  void staysSafeAndResumesAfterCleanStops(long seed) {
+    FaultRun.createWithCleanStops(seed).run();
+  }
+
+  @ParameterizedTest(name = "seed {0}")
+  @MethodSource("listOutageSeeds")
   void staysSafeUnderRestartsDuringOutages(long seed) {
     FaultRun.createWithOutages(seed).run();
   }

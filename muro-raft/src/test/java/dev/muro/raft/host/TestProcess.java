@@ -164,8 +164,9 @@ final class TestProcess {
   }
 
   CompletableFuture<Void> prepareStop() {
-    return CompletableFuture.supplyAsync(raft::prepareStop, environment.loop())
-        .thenCompose(prepared -> prepared);
+    return CompletableFuture.supplyAsync(raft::handOverLeadership, environment.loop())
+        .thenCompose(handover -> handover)
+        .thenCompose(_ -> raft.prepareStop());
   }
 
   void flushStore() {

@@ -54,6 +54,12 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
   /** A failure wastes the pending batches, so busy rows get one batch at a time. */
   private static final Duration PIPELINE_SUSPENSION = Duration.ofSeconds(3);
 
+  /**
+   * The CPU time of a full batch. Its duration is mostly waits for locks, links and a core, which
+   * are not charged to the budget. See journal/bugs/slow-index-after-restart.md.
+   */
+  private static final long FULL_BATCH_CPU_NANOS = Duration.ofMillis(50).toNanos();
+
   private final RewriteContext context;
 
   private final int maxBatchRows;
@@ -175,7 +181,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         commitBatch(backfill, evaluation, new Span(suffixes.start(), end));
     TableBackfill.Batch batch = committed.value();
     return new PassProgress(
-        finishBatch(batch, end, suffixes, startNanos),
+        finishBatch(backfill, batch, end, suffixes, startNanos),
         before
             .result()
             .addResult(new PassResult(batch.writtenBytes(), committed.timestamp(), 0, null)));
@@ -185,12 +191,16 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
    * Pauses after {@code batch}, which ends by {@code end}. Returns the rest of {@code suffixes}.
    */
   private @Nullable Span finishBatch(
-      TableBackfill.Batch batch, Bytes end, Span suffixes, long startNanos) {
+      TableBackfill backfill,
+      TableBackfill.Batch batch,
+      Bytes end,
+      Span suffixes,
+      long startNanos) {
     Bytes next = batch.remainder() == null ? end : batch.remainder().start();
     if (next.compareTo(suffixes.end()) >= 0) {
       return null;
     }
-    pauseAfterBatch(startNanos, batch.writtenBytes());
+    pauseAfterBatch(backfill, startNanos, batch.writtenBytes());
     return new Span(next, suffixes.end());
   }
 
@@ -249,7 +259,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
               batchRows + 1,
               DeferredChecks.UNIQUE_KEYS);
       commit = transaction.commit();
-      Span remainder = finishBatch(batch, end, suffixes, startNanos);
+      Span remainder = finishBatch(backfill, batch, end, suffixes, startNanos);
       commits.add(
           commit.thenApply(
               timestamp ->
@@ -288,7 +298,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         });
   }
 
-  private void pauseAfterBatch(long startNanos, long writtenBytes) {
+  private void pauseAfterBatch(TableBackfill backfill, long startNanos, long writtenBytes) {
     long elapsedNanos = context.getNowNanos() - startNanos;
     boolean hasFollowers =
         context.directory().getLayout().getRoutes().stream()
@@ -297,13 +307,23 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         hasFollowers
             ? Duration.ofSeconds(writtenBytes).dividedBy(MAX_BYTES_PER_SECOND).toNanos()
             : 0;
+    long cpuNanos =
+        backfill.pass().isReadOnly()
+            ? FULL_BATCH_CPU_NANOS
+            : FULL_BATCH_CPU_NANOS * batchRows / maxBatchRows;
     long budgetNanos =
         context
             .environment()
             .controls()
             .background()
-            .chargeWork(BackgroundClass.JOBS, elapsedNanos);
+            .chargeWork(chooseBackgroundClass(backfill), Math.min(elapsedNanos, cpuNanos));
     context.sleepFor(Duration.ofNanos(Math.max(budgetNanos, linkNanos - elapsedNanos)));
+  }
+
+  private BackgroundClass chooseBackgroundClass(TableBackfill backfill) {
+    long rewriteId = requireNonNull(backfill.table().shadow()).rewriteId();
+    RewriteJob job = context.store().getCache().getCurrent().findRewrite(rewriteId);
+    return job == null || job.isAutomatic() ? BackgroundClass.JOBS : BackgroundClass.SCHEMA_CHANGES;
   }
 
   private PassProgress sumBatch(TableBackfill backfill, long timestamp, PassProgress before) {
@@ -317,7 +337,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
               .readBatch(snapshot, requireNonNull(before.remainder()), sum::add);
     }
     if (remainder != null) {
-      pauseAfterBatch(startNanos, 0);
+      pauseAfterBatch(backfill, startNanos, 0);
     }
     return new PassProgress(
         remainder, before.result().addResult(new PassResult(0, 0, sum.sum(), null)));

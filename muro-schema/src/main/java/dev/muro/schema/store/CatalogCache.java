@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
+import java.util.function.IntConsumer;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -35,6 +36,7 @@ public final class CatalogCache {
 
   private final Disk disk;
   private final Executor writer;
+  private final IntConsumer pacer;
 
   /** Whether {@link #writer} has a task, which ends once it has written {@link #pendingFiles}. */
   private boolean writing;
@@ -48,11 +50,17 @@ public final class CatalogCache {
 
   /** Creates a cache whose callers write its file themselves. */
   public CatalogCache(Disk disk) throws IOException {
-    this(disk, Runnable::run);
+    this(disk, Runnable::run, _ -> {});
   }
 
-  /** Loads the cache from {@code disk}, which it owns. Only {@code writer} waits for that disk. */
-  public CatalogCache(Disk disk, Executor writer) throws IOException {
+  /**
+   * Loads the cache from {@code disk}, which it owns. Only {@code writer} waits for that disk.
+   *
+   * @param pacer gets the size of each written file, and may block the next write, which then skips
+   *     the versions in between
+   */
+  public CatalogCache(Disk disk, Executor writer, IntConsumer pacer) throws IOException {
+    this.pacer = pacer;
     this.disk = disk;
     this.writer = writer;
     Bytes catalog = readFile(FILE_NAME);
@@ -165,7 +173,9 @@ public final class CatalogCache {
   private void writePendingFiles() {
     for (var file = pollPendingFile(); file != null; file = pollPendingFile()) {
       try {
-        writeFile(disk, file.getKey(), file.getValue().get().unwrap());
+        byte[] content = file.getValue().get().unwrap();
+        writeFile(disk, file.getKey(), content);
+        pacer.accept(content.length);
       } catch (IOException e) {
         // The caller may have committed the change, and an old cache is safe.
         LOG.warn("cannot store the catalog cache", e);

@@ -17,7 +17,6 @@ import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import org.slf4j.Logger;
@@ -38,17 +37,11 @@ public final class DroppedSpanCollector {
 
     /** Fails with XX000 if {@code catalog} uses one of the spans or can still allocate it. */
     public void checkUnused(Catalog catalog) {
-      if (getEndKeySpaceId() > catalog.nextKeySpaceId() || !listUsedSpans(catalog).isEmpty()) {
+      if (getEndKeySpaceId() > catalog.nextKeySpaceId()
+          || !catalog.selectUsedSpans(spans).isEmpty()) {
         throw new MuroException(
             SqlState.INTERNAL_ERROR, "the catalog uses or can allocate a key space of " + this);
       }
-    }
-
-    private Set<Span> listUsedSpans(Catalog catalog) {
-      Set<Span> used = new LinkedHashSet<>();
-      catalog.tables().values().forEach(table -> used.addAll(table.listSpans()));
-      used.retainAll(Set.copyOf(spans));
-      return used;
     }
 
     /** Returns the identifier after the highest key space that a catalog allocates. */
@@ -142,7 +135,7 @@ public final class DroppedSpanCollector {
               stored.withCatalog(stored.catalog().raiseNextKeySpaceId(endId).incrementVersion()));
     }
     StoredCatalog stored = store.getCache().getCurrent();
-    Set<Span> used = dropped.listUsedSpans(stored.catalog());
+    Set<Span> used = stored.catalog().selectUsedSpans(dropped.spans());
     stored.rewrites().stream()
         .filter(job -> job.phase() == RewriteJob.Phase.CLEARING)
         .flatMap(job -> Rewrites.listShadowSpans(stored.catalog(), job.id()).stream())

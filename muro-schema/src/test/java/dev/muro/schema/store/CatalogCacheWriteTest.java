@@ -15,7 +15,7 @@ class CatalogCacheWriteTest {
   void versionsAreAdoptedWhileTheWriterWaits(@TempDir Path directory) throws IOException {
     FileDisk disk = new FileDisk(directory);
     List<Runnable> writes = new ArrayList<>();
-    CatalogCache cache = new CatalogCache(disk, writes::add);
+    CatalogCache cache = new CatalogCache(disk, writes::add, _ -> {});
     long expectedVersion = cache.getCatalog().version() + 2;
     for (int count = 0; count < 2; count++) {
       cache.offerCatalog(cache.getCurrent().withCatalog(cache.getCatalog().incrementVersion()));

@@ -25,9 +25,11 @@ final class BackupProcedures {
                 "backup",
                 arguments -> {
                   if (arguments.findValue("continuous", Boolean.class).orElse(false)) {
-                    backups.startArchive(parseLocation(arguments));
+                    backups.startArchive(
+                        parseLocation(arguments), arguments.context().listFenceKeys());
                   } else {
-                    backups.takeSnapshot(parseLocation(arguments));
+                    backups.takeSnapshot(
+                        parseLocation(arguments), arguments.context().listFenceKeys());
                   }
                 })
             .addParameter("location", SqlType.TEXT)
@@ -41,7 +43,8 @@ final class BackupProcedures {
                           backups
                               .restoreBackup(
                                   parseLocation(arguments),
-                                  arguments.findValue("at", Instant.class).orElse(null))
+                                  arguments.findValue("at", Instant.class).orElse(null),
+                                  arguments.context().listFenceKeys())
                               .truncatedTo(ChronoUnit.MICROS)
                         }))
             .addParameter("location", SqlType.TEXT)

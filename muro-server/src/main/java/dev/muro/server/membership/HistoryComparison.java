@@ -65,7 +65,7 @@ final class HistoryComparison {
       if (overlapping != null && !uncovered.isEmpty()) {
         throw createRefusal(
             List.of(overlapping.nodeNames(), component.nodeNames()),
-            "they have replicas of the same keys, but share no log entry or group");
+            "they have replicas of the same keys, but share no log entry");
       }
       boolean hasOnlyTombstones = component.hasLog() && component.spans().isEmpty();
       if (overlapping != null || hasOnlyTombstones) {

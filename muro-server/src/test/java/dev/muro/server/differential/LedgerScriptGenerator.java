@@ -44,6 +44,7 @@ public final class LedgerScriptGenerator {
     List<String> schema = new ArrayList<>(ROUTINES);
     schema.add(
         "CREATE TYPE origin AS (kind text, depth int); CREATE FUNCTION get_origin(VARIADIC words text[]) RETURNS origin LANGUAGE sql AS 'SELECT words[2], pg_trigger_depth()'");
+    schema.add("CREATE DOMAIN quantity AS int DEFAULT 4");
     schema.add(
         "CREATE TABLE log (event text, old_row jsonb, new_row jsonb, origin text DEFAULT (get_origin('a', 'b')).kind)");
     schema.add(
@@ -78,7 +79,9 @@ public final class LedgerScriptGenerator {
       script.add("DELETE FROM log RETURNING *");
     }
     script.add(
-        "DROP TABLE log, totals, " + String.join(", ", TABLES) + "; DROP TYPE origin CASCADE");
+        "DROP TABLE log, totals, "
+            + String.join(", ", TABLES)
+            + "; DROP TYPE origin, quantity CASCADE");
     return script;
   }
 
@@ -97,8 +100,8 @@ public final class LedgerScriptGenerator {
                     TABLES.get(level - 1),
                     pickFrom(actions),
                     pickFrom(actions));
-    return "CREATE TABLE %s (id int PRIMARY KEY, parent int %s, amount int)"
-            .formatted(TABLES.get(level), reference)
+    return "CREATE TABLE %s (id int PRIMARY KEY, parent int %s, amount %s)"
+            .formatted(TABLES.get(level), reference, pickOne("int", "quantity"))
         + (random.nextBoolean() ? "; CREATE INDEX ON " + TABLES.get(level) + " (parent)" : "");
   }
 
@@ -145,7 +148,16 @@ public final class LedgerScriptGenerator {
 
   private String generateSchemaChange() {
     String alter = "ALTER TABLE " + pickTable();
-    return switch (random.nextInt(7)) {
+    return switch (random.nextInt(9)) {
+      case 7, 8 ->
+          "DO $$ BEGIN ALTER DOMAIN quantity %s; EXCEPTION WHEN check_violation OR duplicate_object THEN RAISE WARNING '%%', SQLSTATE; END $$"
+              .formatted(
+                  pickOne(
+                      "ADD CONSTRAINT bound CHECK (VALUE <> 15)",
+                      "ADD CONSTRAINT bound CHECK (VALUE <> 1000) NOT VALID",
+                      "DROP CONSTRAINT IF EXISTS bound",
+                      "SET NOT NULL",
+                      "SET DEFAULT 6"));
       case 4 ->
           alter
               + " ALTER "
@@ -154,6 +166,7 @@ public final class LedgerScriptGenerator {
                   "id TYPE int",
                   "parent TYPE int USING parent + 0",
                   "amount TYPE numeric",
+                  "amount TYPE quantity",
                   "amount TYPE int USING amount + 2")
               // PostgreSQL's cached plans of the trigger functions would keep the old type.
               + "; "
@@ -194,7 +207,10 @@ public final class LedgerScriptGenerator {
         }
         script.add("COMMIT");
       }
-      default -> script.add(generateWrite() + " RETURNING *");
+      default -> {
+        String write = generateWrite();
+        script.add(write.startsWith("MERGE") ? write : write + " RETURNING *");
+      }
     }
   }
 
@@ -213,7 +229,8 @@ public final class LedgerScriptGenerator {
                 random.nextBoolean() ? pickKey() : nextKey++,
                 pickKey(),
                 pickOne("1", "6", "15", "1000"));
-    return switch (random.nextInt(9)) {
+    return switch (random.nextInt(11)) {
+      case 9, 10 -> generateMerge(table);
       case 0 -> insertion;
       case 1 -> insertion + " ON CONFLICT (id) DO UPDATE SET amount = excluded.amount";
       case 2, 3 -> "DELETE FROM %s WHERE %s".formatted(table, condition);
@@ -228,6 +245,19 @@ public final class LedgerScriptGenerator {
           "UPDATE %s SET amount = amount + %d WHERE %s"
               .formatted(table, random.nextInt(4), condition);
     };
+  }
+
+  /** Its clauses cannot fail in two ways, since only the first error would be reported. */
+  private String generateMerge(String table) {
+    return "MERGE INTO %s t USING generate_series(%d, %d) k ON id = k WHEN MATCHED AND %s THEN %s WHEN MATCHED THEN %s WHEN NOT MATCHED THEN %s"
+        .formatted(
+            table,
+            pickKey(),
+            KEY_COUNT,
+            pickOne("k % 3 = 0", "t.amount > 4", "parent IN (SELECT id + 1 FROM totals)"),
+            pickOne("DELETE", "DELETE", "DO NOTHING", "UPDATE SET id = id + " + 1000 * nextKey++),
+            pickOne("DO NOTHING", "UPDATE SET amount = amount - amount % 2"),
+            pickOne("DO NOTHING", "INSERT (id, parent, amount) VALUES (k, " + pickKey() + ", 2)"));
   }
 
   private String generateFill(int level) {

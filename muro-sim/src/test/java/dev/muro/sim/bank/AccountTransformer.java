@@ -3,6 +3,7 @@ package dev.muro.sim.bank;
 import dev.muro.common.Bytes;
 import dev.muro.txn.api.Escrow;
 import dev.muro.txn.api.ValueTransformer;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Adds encoded amounts to accounts, whose balances may not fall below zero. */
@@ -55,6 +56,17 @@ public final class AccountTransformer implements ValueTransformer {
                 + pendingDebits
                 + BankKeys.decodeAmount(delta)
             >= 0;
+      }
+
+      @Override
+      public boolean holdsAfterAnySubset(
+          Bytes storedValue, List<Bytes> unstoredDeltas, Bytes delta) {
+        long unstoredDebits =
+            unstoredDeltas.stream()
+                .mapToLong(unstored -> Math.min(0, BankKeys.decodeAmount(unstored)))
+                .sum();
+        return admitsDelta(
+            storedValue, BankKeys.encodeAmount(BankKeys.decodeAmount(delta) + unstoredDebits));
       }
 
       @Override

@@ -74,6 +74,7 @@ final class SqlNode {
             cache,
             () -> NodeResources.DEFAULT,
             executor,
+            executor,
             BACKFILL_BATCH_ROWS,
             stagingLimits);
     SqlServices sql =

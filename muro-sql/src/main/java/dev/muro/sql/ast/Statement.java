@@ -17,7 +17,8 @@ public sealed interface Statement {
   sealed interface SchemaStatement extends Statement {}
 
   /** The schema statements about one kind of object, which have a file of their own. */
-  sealed interface ObjectStatement extends SchemaStatement permits TriggerStatement {}
+  sealed interface ObjectStatement extends SchemaStatement
+      permits TriggerStatement, DomainStatement {}
 
   /** SELECT, VALUES or TABLE. */
   record Select(Query query) implements Statement {}
@@ -72,6 +73,15 @@ public sealed interface Statement {
       List<FromItem> using,
       @Nullable Expr where,
       List<SelectItem> returning)
+      implements Statement {}
+
+  /** MERGE. */
+  record Merge(
+      List<Query.CommonTable> with,
+      FromItem.Table table,
+      FromItem source,
+      Expr joinCondition,
+      List<MergeClause> clauses)
       implements Statement {}
 
   /**
@@ -167,6 +177,7 @@ public sealed interface Statement {
 
   /** The kinds of objects that COMMENT and {@link DropObjects} name. */
   enum ObjectKind {
+    DOMAIN,
     TABLE,
     VIEW,
     INDEX,

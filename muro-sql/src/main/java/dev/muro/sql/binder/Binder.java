@@ -73,8 +73,7 @@ public final class Binder {
   private static BoundStatement bindWithParameters(
       Statement statement, NameResolver resolver, List<SqlType> declaredTypes, boolean isCursor) {
     BindContext context =
-        new BindContext(
-            resolver, declaredTypes.stream().map(resolver::refreshLabels).toList(), null);
+        new BindContext(resolver, declaredTypes.stream().map(resolver::refreshType).toList(), null);
     context.setCursor(isCursor);
     BoundStatement bound = bindStatement(statement, context);
     List<SqlType> types = bound.parameterTypes();
@@ -190,7 +189,11 @@ public final class Binder {
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {
     return switch (statement) {
-      case Statement.Select _, Statement.Insert _, Statement.Update _, Statement.Delete _ ->
+      case Statement.Select _,
+          Statement.Insert _,
+          Statement.Update _,
+          Statement.Delete _,
+          Statement.Merge _ ->
           new DataStatementBinder(context).bindStatement(statement);
       case Statement.CopyFrom copy -> new ModificationBinder(context).bindCopy(copy);
       case Statement.CopyTo copy -> {

@@ -27,6 +27,7 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.ddl.ObjectBinder;
 import dev.muro.sql.plan.SystemView;
+import dev.muro.types.DomainType;
 import dev.muro.types.EnumType;
 import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
@@ -207,15 +208,8 @@ public final class NameResolver {
    * relations.
    */
   public void requirePrivilege(SecuredObject object, Privilege privilege, int columnIndex) {
-    if (view == null
-        && object.kind() != SecuredObject.Kind.SYSTEM
-        && !Schemas.isTemporary(catalog, object.name())) {
-      requirements.add(
-          new Requirement(
-              null,
-              SecuredObject.ofSchema(Schemas.getSchema(catalog, object.name())),
-              Privilege.USAGE,
-              Requirement.ANY_COLUMN));
+    if (object.kind() != SecuredObject.Kind.SYSTEM) {
+      requireSchemaUsage(object.name());
     }
     String viewName =
         view != null
@@ -232,6 +226,21 @@ public final class NameResolver {
     SecuredObject relation = SecuredObject.ofTable(relationName);
     requirePrivilege(relation, privilege, Requirement.ANY_COLUMN);
     columnIndexes.forEach(index -> requirePrivilege(relation, privilege, index));
+  }
+
+  /**
+   * Records that the statement needs USAGE on the schema of {@code storedName}. A view's text does
+   * not.
+   */
+  public void requireSchemaUsage(String storedName) {
+    if (view == null && !Schemas.isTemporary(catalog, storedName)) {
+      requirements.add(
+          new Requirement(
+              null,
+              SecuredObject.ofSchema(Schemas.getSchema(catalog, storedName)),
+              Privilege.USAGE,
+              Requirement.ANY_COLUMN));
+    }
   }
 
   public void addDependency(Dependency dependency) {
@@ -380,8 +389,22 @@ public final class NameResolver {
     return catalog.findTable(resolved.name()).filter(_ -> isUserObject(resolved));
   }
 
-  /** Returns {@code type} with the labels that its enum type, if it has one, has in the catalog. */
-  SqlType refreshLabels(SqlType type) {
+  /**
+   * Returns {@code type} with the catalog's definition of its domain or enum type, if it has one.
+   */
+  SqlType refreshType(SqlType type) {
+    DomainType domain = type.domain();
+    if (domain != null) {
+      addDependency(new Dependency(Dependency.Kind.TYPE, domain.name()));
+      SqlType current =
+          UserType.findType(catalog, domain.name())
+              .map(UserType::toSqlType)
+              .filter(found -> found.toBaseType().getOid() == domain.baseType().getOid())
+              .orElseThrow(
+                  () ->
+                      ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, domain.name()));
+      return type.isDomain() ? current : current.getArrayType();
+    }
     EnumType enumType = type.enumType();
     if (enumType == null) {
       return type;

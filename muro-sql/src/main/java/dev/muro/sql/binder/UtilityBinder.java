@@ -36,7 +36,7 @@ record UtilityBinder(BindContext context) {
               .getBuilder()
               .coerceForAssignment(
                   value,
-                  context.getNames().refreshLabels(statement.types().get(values.size())),
+                  context.getNames().refreshType(statement.types().get(values.size())),
                   "$" + (values.size() + 1)));
     }
     if (!context.getParameterTypes().isEmpty()) {

@@ -266,7 +266,8 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
   private Statement parseOwnerChange() {
     tokens.expect("alter");
     String commandTag = "ALTER " + tokens.peek().text().toUpperCase(Locale.ROOT);
-    TargetKind kind = tokens.acceptConstant(TargetKind.values());
+    TargetKind kind =
+        tokens.accept("domain") ? TargetKind.TYPE : tokens.acceptConstant(TargetKind.values());
     if (kind == null) {
       throw SqlErrors.createUnsupported(commandTag);
     }

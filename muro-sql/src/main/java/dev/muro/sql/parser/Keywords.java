@@ -11,7 +11,7 @@ final class Keywords {
       Identifiers.splitWords(
           """
           checkpoint cluster grant
-          import listen load merge notify reassign refresh reindex revoke
+          import listen load notify reassign refresh reindex revoke
           security unlisten
           """);
 
@@ -19,7 +19,7 @@ final class Keywords {
   private static final Set<String> UNSUPPORTED_OBJECTS =
       Identifiers.splitWords(
           """
-          access aggregate cast collation constraint conversion database default domain event
+          access aggregate cast collation constraint conversion database default event
           extension foreign function global group language local materialized operator or owned
           policy procedure publication recursive role routine rule schema sequence server statistics
           subscription tablespace temp temporary text transform trigger type unlogged user view

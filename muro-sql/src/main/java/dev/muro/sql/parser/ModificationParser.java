@@ -3,14 +3,16 @@ package dev.muro.sql.parser;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.MergeClause;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Parses INSERT, UPDATE and DELETE. */
+/** Parses INSERT, UPDATE, DELETE and MERGE. */
 final class ModificationParser {
   private final TokenStream tokens;
   private final QueryParser queries;
@@ -22,7 +24,9 @@ final class ModificationParser {
 
   Statement parseQueryOrModification() {
     List<Query.CommonTable> with = queries.parseWith();
-    tokens.rejectUnsupported("merge");
+    if (tokens.accept("merge")) {
+      return parseMerge(with);
+    }
     if (tokens.accept("insert")) {
       return parseInsert(with);
     }
@@ -92,12 +96,77 @@ final class ModificationParser {
     return new Statement.Delete(with, table, using, where, parseReturning());
   }
 
+  private Statement parseMerge(List<Query.CommonTable> with) {
+    tokens.expect("into");
+    FromItem.Table table = parseTarget(true);
+    tokens.expect("using");
+    List<FromItem> sources = queries.parseFromList();
+    if (sources.size() > 1) {
+      throw SqlErrors.createSyntaxError("MERGE must have one source, not " + sources.size());
+    }
+    tokens.expect("on");
+    Expr joinCondition = queries.getExpressionParser().parseExpression();
+    List<MergeClause> clauses = new ArrayList<>();
+    do {
+      MergeClause clause = parseMergeClause();
+      if (clauses.stream()
+          .anyMatch(
+              earlier ->
+                  earlier.isMatched() == clause.isMatched() && earlier.condition() == null)) {
+        throw SqlErrors.createSyntaxError(
+            "unreachable WHEN clause specified after unconditional WHEN clause");
+      }
+      clauses.add(clause);
+    } while (tokens.isAt("when"));
+    if (tokens.isAt("returning")) {
+      throw SqlErrors.createUnsupported("RETURNING in MERGE");
+    }
+    return new Statement.Merge(
+        with, table, sources.getFirst(), joinCondition, List.copyOf(clauses));
+  }
+
+  private MergeClause parseMergeClause() {
+    tokens.expect("when");
+    tokens.rejectUnsupported("not", "matched", "by");
+    boolean isMatched = !tokens.accept("not");
+    tokens.expect("matched");
+    Expr condition = tokens.accept("and") ? queries.getExpressionParser().parseExpression() : null;
+    tokens.expect("then");
+    return new MergeClause(
+        isMatched, condition, tokens.accept("do", "nothing") ? null : parseMergeAction(isMatched));
+  }
+
+  private MergeClause.Action parseMergeAction(boolean isMatched) {
+    if (isMatched) {
+      if (tokens.accept("delete")) {
+        return new MergeClause.Delete();
+      }
+      tokens.expect("update");
+      return new MergeClause.Update(parseSetClause());
+    }
+    tokens.expect("insert");
+    if (tokens.accept("default", "values")) {
+      return new MergeClause.Insert(List.of(), false, List.of());
+    }
+    List<String> columns = tokens.parseOptionalColumnList();
+    tokens.rejectUnsupported("overriding", "user", "value");
+    boolean overridesSystemValue = tokens.accept("overriding", "system", "value");
+    tokens.expect("values");
+    return new MergeClause.Insert(
+        columns,
+        overridesSystemValue,
+        tokens.parseParenthesizedList(queries.getExpressionParser()::parseExpression));
+  }
+
   /** Parses {@code a = value} or {@code (a, b) = (value, value)}. */
   private List<Statement.Assignment> parseAssignments() {
     if (!tokens.isAt("(")) {
       String column = tokens.parseIdentifier();
       if (tokens.isAt("[")) {
         throw SqlErrors.createUnsupported("assignment to a subscript");
+      }
+      if (tokens.isAt(".")) {
+        throw SqlErrors.createUnsupported("assignment to a field");
       }
       tokens.expect("=");
       return List.of(

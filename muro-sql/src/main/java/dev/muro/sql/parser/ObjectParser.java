@@ -51,7 +51,12 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
       return extension;
     }
     for (ObjectKind kind :
-        List.of(ObjectKind.SEQUENCE, ObjectKind.FUNCTION, ObjectKind.PROCEDURE, ObjectKind.TYPE)) {
+        List.of(
+            ObjectKind.SEQUENCE,
+            ObjectKind.FUNCTION,
+            ObjectKind.PROCEDURE,
+            ObjectKind.TYPE,
+            ObjectKind.DOMAIN)) {
       if (tokens.accept("drop", kind.name().toLowerCase(Locale.ROOT))) {
         boolean ifExists = tokens.accept("if", "exists");
         return new Statement.DropObjects(
@@ -77,6 +82,12 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
       QualifiedName name = tokens.parseQualifiedName();
       List.of("rename", "set").forEach(tokens::rejectUnsupported);
       return new Statement.AlterSequence(name, new SequenceParser(tokens).parseOptions());
+    }
+    if (tokens.accept("create", "domain")) {
+      return new DomainParser(tokens, expressions).parseCreate();
+    }
+    if (tokens.accept("alter", "domain")) {
+      return new DomainParser(tokens, expressions).parseAlter();
     }
     if (tokens.accept("create", "type")) {
       return parseCreateType();
@@ -160,6 +171,9 @@ record ObjectParser(TokenStream tokens, ExpressionParser expressions) {
     if (kind == ObjectKind.CONSTRAINT || kind == ObjectKind.TRIGGER) {
       member = tokens.parseIdentifier();
       tokens.expect("on");
+      if (!tokens.peek(1).is("is")) {
+        tokens.rejectUnsupported("domain");
+      }
     }
     Statement.ObjectName name;
     if (kind == ObjectKind.COLUMN) {

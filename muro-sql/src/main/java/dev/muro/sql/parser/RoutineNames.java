@@ -190,7 +190,7 @@ final class RoutineNames {
         depth++;
       } else if (token.is(")") || token.is("]") || token.is("end")) {
         depth--;
-      } else if ((token.is("insert") && tokens.isAt("into"))
+      } else if (((token.is("insert") || token.is("merge")) && tokens.isAt("into"))
           || (token.is(".") && !tokens.isAtStatementEnd())) {
         selected.add(tokens.next());
       }

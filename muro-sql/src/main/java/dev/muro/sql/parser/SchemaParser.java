@@ -181,7 +181,11 @@ final class SchemaParser {
 
   /** Parses a column definition and appends its constraints to {@code constraints}. */
   ColumnSpecification parseColumn(List<TableConstraint> constraints) {
-    String name = tokens.parseIdentifier();
+    return parseColumnDefinition(tokens.parseIdentifier(), constraints);
+  }
+
+  /** Parses what follows the {@code name} of a column or a domain. */
+  ColumnSpecification parseColumnDefinition(String name, List<TableConstraint> constraints) {
     TypeName type = TypeParser.parseType(tokens);
     boolean notNull = false;
     boolean nullable = false;

@@ -83,7 +83,8 @@ public final class SqlParser {
         || tokens.isQueryKeyword(0)
         || tokens.isAt("insert")
         || tokens.isAt("update")
-        || tokens.isAt("delete")) {
+        || tokens.isAt("delete")
+        || tokens.isAt("merge")) {
       return parseExplainable();
     }
     Statement objectStatement =

@@ -18,6 +18,7 @@ import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.QualifiedName;
+import dev.muro.types.DomainType;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
@@ -79,6 +80,7 @@ public record BoundStatement(
         case CreateTableAs _ -> "CREATE TABLE AS";
         case CreateIndex _ -> "CREATE INDEX";
         case AlterTable _, SetLayout _, AlterTypes _, AlterInSteps _ -> "ALTER TABLE";
+        case AlterDomain _ -> "ALTER DOMAIN";
         case EditAndRewrite change -> change.commandTag();
         case Truncate _ -> "TRUNCATE TABLE";
         case DropTable _ -> "DROP TABLE";
@@ -124,7 +126,7 @@ public record BoundStatement(
     }
   }
 
-  /** INSERT, UPDATE or DELETE. */
+  /** INSERT, UPDATE, DELETE or MERGE. */
   public sealed interface Modification extends Action {
     TableDescriptor table();
 
@@ -150,6 +152,7 @@ public record BoundStatement(
                     : List.of(Event.INSERT, Event.UPDATE);
             case Update _ -> List.of(Event.UPDATE);
             case Delete _ -> List.of(Event.DELETE);
+            case Merge merge -> merge.events();
           };
       List<Integer> columns = assignments().stream().map(Assignment::columnIndex).toList();
       return events.stream()
@@ -239,6 +242,34 @@ public record BoundStatement(
     @Override
     public List<Assignment> assignments() {
       return List.of();
+    }
+  }
+
+  /**
+   * MERGE. The expressions read the source row.
+   *
+   * @param source as that of {@link Update}. The old row is NULL where the join has found none
+   * @param events those of its clauses, in their natural order
+   * @param eventIndex the index in {@code events} of what happens to the row; NULL for nothing
+   * @param assignments for the targets of all UPDATE clauses
+   * @param insertedValues as the source of {@link Insert} outputs them
+   */
+  public record Merge(
+      TableDescriptor table,
+      LogicalPlan source,
+      List<Event> events,
+      Expression eventIndex,
+      List<Assignment> assignments,
+      List<Expression> insertedValues)
+      implements Modification {
+    @Override
+    public List<Expression> returning() {
+      return List.of();
+    }
+
+    @Override
+    public boolean mayRepeatRows() {
+      return true;
     }
   }
 
@@ -356,6 +387,14 @@ public record BoundStatement(
    * previous one.
    */
   public record AlterInSteps(List<Function<Catalog, SchemaChange>> steps) implements SchemaChange {}
+
+  /**
+   * ALTER DOMAIN.
+   *
+   * @param validated {@code domain} with only those constraints that stored values must be checked
+   *     against
+   */
+  public record AlterDomain(DomainType domain, DomainType validated) implements SchemaChange {}
 
   /** REINDEX or VALIDATE CONSTRAINT: a rewrite to the result of {@code edit}. */
   public record EditAndRewrite(String commandTag, CatalogEdit edit) implements TableRewrite {}

@@ -105,7 +105,7 @@ class SqlParserTest {
           """
           SELECT rank() OVER (ROWS 1 PRECEDING EXCLUDE TIES)      | EXCLUDE
           WITH RECURSIVE x AS (SELECT 1) CYCLE a SET b SELECT 1   | CYCLE
-          MERGE INTO t USING u ON true                            | MERGE
+          MERGE INTO t USING u ON true WHEN NOT MATCHED BY SOURCE | NOT MATCHED BY
           SELECT * FROM t FETCH FIRST ROW WITH TIES               | WITH TIES
           CREATE TABLE t (a int REFERENCES u MATCH PARTIAL)       | MATCH PARTIAL
           CREATE TABLE t (a int UNIQUE DEFERRABLE)                | DEFERRABLE

@@ -56,7 +56,7 @@ final class RingTable implements AutoCloseable {
   private volatile long head = 1;
 
   private volatile long tail = 1;
-  private volatile long clearCount;
+  private volatile long bulkChangeCount;
 
   @SuppressWarnings("UnusedVariable") // Keeps the compiler from removing the loads of a prefetch.
   private long prefetchSum;
@@ -75,7 +75,7 @@ final class RingTable implements AutoCloseable {
   long getVersion(CacheKey key) {
     long version = buckets.get(JAVA_LONG, getBucket(key));
     VarHandle.acquireFence();
-    return version + 2 * clearCount;
+    return version + 2 * bulkChangeCount;
   }
 
   /** Returns null if the key is absent, or has changed since it had {@code version}. */
@@ -151,6 +151,12 @@ final class RingTable implements AutoCloseable {
     addToVersion(key, 2);
   }
 
+  /** Changes only the versions of all keys. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time changes the table.
+  void touchAll() {
+    bulkChangeCount = bulkChangeCount + 1;
+  }
+
   /** Sets the key's value, or removes the key if the entry is too large. */
   void put(CacheKey key, byte[] value) {
     put(key, value, value.length);
@@ -190,14 +196,14 @@ final class RingTable implements AutoCloseable {
   void clear() {
     tail = head;
     clearedRanges = ClearedRanges.NONE;
-    clearCount = clearCount + 1;
+    bulkChangeCount = bulkChangeCount + 1;
   }
 
   /** Removes the entries whose keys are in {@code range} or a prefix of a key in it. */
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread at a time changes the table.
   void clearRange(Span range) {
     clearedRanges = clearedRanges.addRange(range, head, tail);
-    clearCount = clearCount + 1;
+    bulkChangeCount = bulkChangeCount + 1;
     if (clearedRanges.getRangeCount() > MAX_CLEARED_RANGE_COUNT) {
       clear();
     }

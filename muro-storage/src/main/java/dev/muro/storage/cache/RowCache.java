@@ -103,6 +103,9 @@ public final class RowCache implements StoreReader, AutoCloseable {
   /** By the low byte of the key space, whether a written key is cached before it is read. */
   private final boolean[] cachesWrites = new boolean[LENGTH_MASK_COUNT];
 
+  /** By the low byte of the key space, whether the result of a point read was ever cached. */
+  private final boolean[] hasPointResults = new boolean[LENGTH_MASK_COUNT];
+
   /**
    * By direction and the low byte of the key space, a bit for each length that a scanned prefix has
    * had. A write looks up only these prefixes of its key.
@@ -118,7 +121,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
   /** Creates a cache of {@code store} that grows to {@code maxBytes} of native memory. */
   public RowCache(StoreReader store, long maxBytes) {
     // The rest is for the buckets of the results.
-    this(store, maxBytes / 5, maxBytes / 9 * 7);
+    this(store, maxBytes / 20 * 3, maxBytes / 6 * 5);
   }
 
   private RowCache(
@@ -397,6 +400,7 @@ public final class RowCache implements StoreReader, AutoCloseable {
     table.put(key, value);
     int kind = key.kind() - kindOffset;
     if (kind == POINT_KIND) {
+      hasPointResults[getKeySpaceIndex(key.bytes())] = true;
       return;
     }
     int index = getMaskIndex(getDirection(kind), key.bytes());
@@ -408,6 +412,10 @@ public final class RowCache implements StoreReader, AutoCloseable {
   private void applyBatch(WriteBatch batch) {
     batch.getDeletedRanges().forEach(this::clearRange);
     boolean mayAdd = batch.getSizeBytes() <= Store.LARGE_BATCH_BYTES;
+    if (!mayAdd) {
+      // Spares a load one miss of the processor's cache per key.
+      table.touchAll();
+    }
     batch.getPointWrites().forEach((key, value) -> applyWrite(key, value, mayAdd));
   }
 
@@ -425,10 +433,12 @@ public final class RowCache implements StoreReader, AutoCloseable {
     if (spans.applyToSpan(key, value) || !isCacheable(key)) {
       return;
     }
-    CacheKey point = createKey(POINT_KIND, key, key.length());
-    table.touch(point);
-    if ((mayAdd && cachesWrites[getKeySpaceIndex(key)]) || table.contains(point)) {
-      table.put(point, value == null ? ABSENT : value.unwrap());
+    if (mayAdd || hasPointResults[getKeySpaceIndex(key)]) {
+      CacheKey point = createKey(POINT_KIND, key, key.length());
+      table.touch(point);
+      if ((mayAdd && cachesWrites[getKeySpaceIndex(key)]) || table.contains(point)) {
+        table.put(point, value == null ? ABSENT : value.unwrap());
+      }
     }
     for (Direction direction : DIRECTIONS) {
       updateScans(direction, key, value);

@@ -1,6 +1,7 @@
 package dev.muro.storage.mvcc;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.Invariants;
 import dev.muro.common.Span;
 import dev.muro.storage.Direction;
@@ -51,6 +52,11 @@ public final class Mvcc {
   /** Returns the newest value in the stored entry {@code versions}, or null after a deletion. */
   public static @Nullable Bytes decodeNewestValue(Bytes versions) {
     return VersionChain.decodeValue(versions, MAX_TIMESTAMP);
+  }
+
+  /** Returns true only if the last write of the stored entry {@code versions} changed few bytes. */
+  public static boolean isSmallChange(Bytes versions) {
+    return VersionChain.isChain(versions);
   }
 
   /** Returns the indexes of those {@code keys} whose newest version is none or a deletion. */
@@ -128,6 +134,11 @@ public final class Mvcc {
    */
   public static void insert(WriteBatch batch, Bytes key, long timestamp, Bytes value) {
     batch.put(VersionCodec.encodeNewestKey(key), VersionCodec.encodeVersion(timestamp, value));
+  }
+
+  /** As above, for the value that {@code reader} has next, after its length. */
+  public static void insert(WriteBatch batch, Bytes key, long timestamp, BytesReader reader) {
+    batch.put(VersionCodec.encodeNewestKey(key), VersionCodec.encodeNextValue(timestamp, reader));
   }
 
   /** Like {@link #put} with what {@code updater} makes of the newest value, if there is one. */

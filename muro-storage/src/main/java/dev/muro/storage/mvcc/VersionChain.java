@@ -114,7 +114,7 @@ final class VersionChain {
     return isChain(stored) ? LINKS_OFFSET + (stored.get(HEADER_LENGTH) & 0xFF) : HEADER_LENGTH;
   }
 
-  private static boolean isChain(Bytes stored) {
+  static boolean isChain(Bytes stored) {
     return stored.get(0) == VersionCodec.CHAIN_KIND;
   }
 

@@ -115,12 +115,23 @@ final class VersionCodec {
   }
 
   static Bytes encodeVersion(long timestamp, @Nullable Bytes value) {
-    byte[] encoded = new byte[HEADER_LENGTH + (value == null ? 0 : value.length())];
-    encoded[0] = value == null ? TOMBSTONE_KIND : VALUE_KIND;
+    return value == null
+        ? encodeVersion(TOMBSTONE_KIND, timestamp, Bytes.EMPTY.unwrap(), 0, 0)
+        : encodeVersion(VALUE_KIND, timestamp, value.unwrap(), 0, value.length());
+  }
+
+  /** Encodes the value that {@code reader} has next, after its length. */
+  static Bytes encodeNextValue(long timestamp, BytesReader reader) {
+    int length = reader.readVarInt();
+    return encodeVersion(VALUE_KIND, timestamp, reader.unwrap(), reader.position(), length);
+  }
+
+  private static Bytes encodeVersion(
+      byte kind, long timestamp, byte[] data, int offset, int length) {
+    byte[] encoded = new byte[HEADER_LENGTH + length];
+    System.arraycopy(data, offset, encoded, HEADER_LENGTH, length);
+    encoded[0] = kind;
     LONG_VIEW.set(encoded, 1, timestamp);
-    if (value != null) {
-      System.arraycopy(value.unwrap(), 0, encoded, HEADER_LENGTH, value.length());
-    }
     return Bytes.wrap(encoded);
   }
 

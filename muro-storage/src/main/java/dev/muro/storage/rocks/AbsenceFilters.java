@@ -12,8 +12,9 @@ import dev.muro.storage.StoreIterator;
 import dev.muro.storage.StoreKeys;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.buffer.NetWrites;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
-import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +41,8 @@ final class AbsenceFilters {
 
   static final long MIN_MISS_COUNT = 2048;
 
-  /** A scan starts after one miss per this many bytes, which bounds its cost by that of misses. */
-  private static final long SCANNED_BYTES_PER_MISS = 32 << 10;
+  /** A scan starts after one miss per this many bytes: before it repays, to precede a peak. */
+  private static final long SCANNED_BYTES_PER_MISS = 128 << 10;
 
   /** Leaves room for three times as many keys. */
   private static final int INITIAL_BYTES_PER_KEY = 3;
@@ -50,6 +51,9 @@ final class AbsenceFilters {
   private static final int SAMPLE_ENTRY_COUNT = 256;
 
   private static final int PREFIX_LENGTH = StoreKeys.PARTITION_PREFIX_LENGTH;
+
+  private static final VarHandle INT_VIEW =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
 
   private static final class KeySpace {
     /** The miss that lowers it to 0 starts a build, which sets it again when it ends. */
@@ -212,6 +216,6 @@ final class AbsenceFilters {
   }
 
   private static int readKeySpaceId(byte[] data, int keyOffset) {
-    return ByteBuffer.wrap(data).getInt(keyOffset + 1);
+    return (int) INT_VIEW.get(data, keyOffset + 1);
   }
 }

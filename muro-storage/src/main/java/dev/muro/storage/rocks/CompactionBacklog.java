@@ -30,12 +30,12 @@ final class CompactionBacklog {
   }
 
   /** Takes RocksDB's mutex, so the node loop may not call it. One thread at a time. */
-  void measureIfDue(long nowNanos) throws RocksDBException {
+  void measureIfDue(long nowNanos, int maxLevel0FileCount) throws RocksDBException {
     if (nowNanos - nextMeasurementNanos >= 0) {
       nextMeasurementNanos = nowNanos + MEASUREMENT_INTERVAL_NANOS;
       int fileCount = countLevel0Files(database);
       isExcessive =
-          fileCount > MAX_LEVEL_0_FILE_COUNT
+          fileCount > maxLevel0FileCount
               || (fileCount >= MIN_MEASURED_FILE_COUNT
                   && database.getColumnFamilyMetaData().levels().getFirst().size()
                       > MAX_LEVEL_0_BYTES)

@@ -1,37 +1,43 @@
 package dev.muro.storage.rocks;
 
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
+import static java.lang.foreign.ValueLayout.ADDRESS;
+import static java.lang.foreign.ValueLayout.JAVA_INT;
 
-/**
- * Sums the bytes that its callers' threads have read from the disk, not from the page cache. The
- * count of the whole process would include the log and compactions. Without Linux it stays 0.
- */
-final class DiskReadCounter implements LongSupplier {
-  private static final String FIELD = "read_bytes: ";
+import java.lang.foreign.FunctionDescriptor;
+import java.lang.foreign.Linker;
+import java.lang.foreign.MemorySegment;
+import java.lang.invoke.MethodHandle;
 
-  private final Map<Path, Long> countsByThread = new ConcurrentHashMap<>();
-  private final AtomicLong totalBytes = new AtomicLong();
+/** Counts what a thread has read from the disk, not from the page cache. */
+final class DiskReadCounter {
+  private static final boolean IS_LINUX = "Linux".equals(System.getProperty("os.name"));
+  private static final int RUSAGE_THREAD = 1;
 
-  @Override
-  public long getAsLong() {
+  /** The size of {@code struct rusage}, and the index of its {@code ru_inblock}, in words. */
+  private static final int USAGE_WORD_COUNT = 18;
+
+  private static final int INPUT_BLOCKS_INDEX = 11;
+
+  @SuppressWarnings("restricted") // The launchers pass --enable-native-access.
+  private static final MethodHandle GET_USAGE =
+      Linker.nativeLinker()
+          .downcallHandle(
+              Linker.nativeLinker().defaultLookup().findOrThrow("getrusage"),
+              FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS),
+              Linker.Option.critical(/* allowHeapAccess= */ true));
+
+  private DiskReadCounter() {}
+
+  /** Returns the blocks of the calling operating system thread, or 0 without Linux. */
+  static long countReadBlocks() {
+    long[] usage = new long[USAGE_WORD_COUNT];
     try {
-      Path thread = Path.of("/proc/thread-self").toRealPath();
-      String fields = Files.readString(thread.resolve("io"));
-      int start = fields.indexOf(FIELD) + FIELD.length();
-      long byteCount = Long.parseLong(fields, start, fields.indexOf('\n', start), 10);
-      Long previous = countsByThread.put(thread, byteCount);
-      if (previous == null) {
-        countsByThread.keySet().removeIf(Files::notExists);
-      }
-      return totalBytes.addAndGet(previous == null ? 0 : byteCount - previous);
-    } catch (IOException _) {
-      return totalBytes.get();
+      return IS_LINUX
+              && (int) GET_USAGE.invokeExact(RUSAGE_THREAD, MemorySegment.ofArray(usage)) == 0
+          ? usage[INPUT_BLOCKS_INDEX]
+          : 0;
+    } catch (Throwable e) {
+      throw new IllegalStateException("cannot call getrusage", e);
     }
   }
 }

@@ -20,6 +20,9 @@ final class LoadMode {
     IDLE(RocksOptions.LEVEL_0_FILE_COUNT, RocksOptions.LEVEL_0_FILE_COUNT),
     /** The next level grows too, since all levels hold scattered index keys. */
     NARROW(LEVEL_0_FILE_COUNT, LEVEL_0_FILE_COUNT),
+
+    /** Most bytes bypass the memtables through the {@link RunIngester}. */
+    INGESTING(LEVEL_0_FILE_COUNT, RocksOptions.LEVEL_0_FILE_COUNT),
     /**
      * Level 0 is compacted for its size. For its file count it would always precede the next level,
      * which it rewrites and which would never shrink.
@@ -55,6 +58,7 @@ final class LoadMode {
   private final RocksOptions tuning;
   private final AtomicLong loadedBytes = new AtomicLong();
   private final AtomicLong loadedWriteCount = new AtomicLong();
+  private final AtomicLong ingestedBytes = new AtomicLong();
   private long countStartNanos = System.nanoTime();
   private volatile State state = State.IDLE;
 
@@ -72,6 +76,26 @@ final class LoadMode {
   }
 
   /** Thread-safe. */
+  void recordIngestion(int sizeBytes) {
+    ingestedBytes.addAndGet(sizeBytes);
+  }
+
+  /**
+   * Returns the count beyond which loads should wait. A compaction of level 0 covers all keys, and
+   * RocksDB ingests no file below a running one. Thread-safe.
+   */
+  int getMaxLevel0FileCount() {
+    return state == State.INGESTING
+        ? LEVEL_0_FILE_COUNT - 1
+        : CompactionBacklog.MAX_LEVEL_0_FILE_COUNT;
+  }
+
+  /** Returns whether a load's compaction of level 0 is due or running. */
+  static boolean isLevel0Full(RocksDB database) throws RocksDBException {
+    return CompactionBacklog.countLevel0Files(database) >= LEVEL_0_FILE_COUNT;
+  }
+
+  /** Thread-safe. */
   boolean isActive() {
     return state != State.IDLE;
   }
@@ -86,9 +110,16 @@ final class LoadMode {
     if (!isLoading && nowNanos - countStartNanos < TIMEOUT_NANOS) {
       return;
     }
-    boolean isWide =
-        loadedBytes.getAndSet(0) >= MIN_WIDE_WRITE_BYTES * loadedWriteCount.getAndSet(0);
-    State next = !isLoading ? State.IDLE : isWide ? State.WIDE : State.NARROW;
+    long byteCount = loadedBytes.getAndSet(0);
+    boolean isWide = byteCount >= MIN_WIDE_WRITE_BYTES * loadedWriteCount.getAndSet(0);
+    // The few commits that pass during a compaction of level 0 must not end the wait for it.
+    boolean isIngesting =
+        2 * ingestedBytes.getAndSet(0) > byteCount
+            || (state == State.INGESTING && isLevel0Full(database));
+    State next =
+        !isLoading
+            ? State.IDLE
+            : isIngesting ? State.INGESTING : isWide ? State.WIDE : State.NARROW;
     countStartNanos = nowNanos;
     if (isLoading) {
       IdlePolling.suspendPolling(TIMEOUT_NANOS);

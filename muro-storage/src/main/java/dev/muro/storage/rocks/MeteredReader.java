@@ -16,8 +16,9 @@ record MeteredReader(StoreReader files, StoreReader fallback, DiskWaitMeter mete
     if (meter.isCold(startNanos)) {
       return fallback.get(key);
     }
+    DiskWaitMeter.Measurement measurement = meter.beginRead();
     Bytes value = files.get(key);
-    meter.recordRead(startNanos, System.nanoTime());
+    measurement.recordStep(startNanos, System.nanoTime());
     return value;
   }
 
@@ -26,13 +27,14 @@ record MeteredReader(StoreReader files, StoreReader fallback, DiskWaitMeter mete
     if (meter.isCold(System.nanoTime())) {
       return fallback.openIterator(range, direction);
     }
+    DiskWaitMeter.Measurement measurement = meter.beginRead();
     StoreIterator iterator = files.openIterator(range, direction);
     return new StoreIterator() {
       @Override
       public boolean next() {
         long startNanos = System.nanoTime();
         boolean hasEntry = iterator.next();
-        meter.recordRead(startNanos, System.nanoTime());
+        measurement.recordStep(startNanos, System.nanoTime());
         return hasEntry;
       }
 

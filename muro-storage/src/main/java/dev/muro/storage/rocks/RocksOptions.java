@@ -38,6 +38,12 @@ final class RocksOptions implements AutoCloseable {
    */
   static final int LEVEL_0_FILE_COUNT = 8;
 
+  /**
+   * Bloom filters also hold the key prefixes of this length, so a scan within one prefix skips most
+   * files. That is a key space and about two integers. See journal/full-bank-on-41-sites.md.
+   */
+  static final int FILTERED_PREFIX_LENGTH = 12;
+
   /** RocksDB delays writes when all but one are waiting for a flush. */
   private static final int MAX_MEMTABLES = 5;
 
@@ -77,6 +83,8 @@ final class RocksOptions implements AutoCloseable {
             .setTableFormatConfig(table)
             .setWriteBufferSize(memtableBytes)
             .setMaxWriteBufferNumber(MAX_MEMTABLES)
+            // An iterator whose range exceeds one prefix must request a total order.
+            .useFixedLengthPrefixExtractor(FILTERED_PREFIX_LENGTH)
             .setMemtableWholeKeyFiltering(true)
             .setMemtablePrefixBloomSizeRatio(0.02)
             .setAllowConcurrentMemtableWrite(false)

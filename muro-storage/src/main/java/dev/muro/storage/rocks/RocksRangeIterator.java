@@ -5,6 +5,7 @@ import dev.muro.common.Span;
 import dev.muro.storage.Direction;
 import dev.muro.storage.StoreException;
 import dev.muro.storage.StoreIterator;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 import org.rocksdb.ReadOptions;
 import org.rocksdb.RocksDB;
@@ -45,9 +46,22 @@ final class RocksRangeIterator implements StoreIterator {
     exhausted = range.isEmpty();
     lowerBound = new Slice(range.start().unwrap());
     upperBound = new Slice(range.end().unwrap());
+    boolean hasOnePrefix = hasOneFilteredPrefix(range);
     readOptions =
-        new ReadOptions(template).setIterateLowerBound(lowerBound).setIterateUpperBound(upperBound);
+        new ReadOptions(template)
+            .setIterateLowerBound(lowerBound)
+            .setIterateUpperBound(upperBound)
+            .setTotalOrderSeek(!hasOnePrefix)
+            .setPrefixSameAsStart(hasOnePrefix);
     iterator = database.newIterator(readOptions);
+  }
+
+  /** The end counts although it is exclusive, since a reverse seek looks up its prefix. */
+  private static boolean hasOneFilteredPrefix(Span range) {
+    int length = RocksOptions.FILTERED_PREFIX_LENGTH;
+    return range.start().length() >= length
+        && range.end().length() >= length
+        && Arrays.equals(range.start().unwrap(), 0, length, range.end().unwrap(), 0, length);
   }
 
   @Override

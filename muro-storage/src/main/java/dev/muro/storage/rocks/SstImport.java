@@ -183,7 +183,7 @@ final class SstImport implements RangeImport {
     readFile(
         getFilePath(part),
         reader -> {
-          try (ReadOptions options = new ReadOptions().setFillCache(false);
+          try (ReadOptions options = new ReadOptions().setFillCache(false).setTotalOrderSeek(true);
               SstFileReaderIterator iterator = reader.newIterator(options)) {
             for (iterator.seekToFirst(); iterator.isValid(); iterator.next()) {
               entries.put(Bytes.wrap(iterator.key()), Bytes.wrap(iterator.value()));

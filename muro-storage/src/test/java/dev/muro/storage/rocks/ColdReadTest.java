@@ -26,9 +26,9 @@ final class ColdReadTest {
     AtomicLong diskReadBytes = new AtomicLong();
     DiskWaitMeter meter = new DiskWaitMeter(0, () -> diskReadBytes.addAndGet(1 << 20));
     for (long startNanos = 0; startNanos < 100 * MILLISECOND; startNanos += 50_000) {
-      meter.recordRead(startNanos, startNanos + 50_000);
+      meter.beginRead().recordStep(startNanos, startNanos + 50_000);
     }
-    meter.recordRead(100 * MILLISECOND, 150 * MILLISECOND);
+    meter.beginRead().recordStep(100 * MILLISECOND, 150 * MILLISECOND);
     assertThat(meter.isCold(150 * MILLISECOND)).isFalse();
 
     recordWaits(meter, 200 * MILLISECOND);
@@ -44,6 +44,22 @@ final class ColdReadTest {
     recordWaits(meter, 0);
 
     assertThat(meter.isCold(100 * MILLISECOND)).isFalse();
+  }
+
+  @Test
+  void fewDiskReadsAmongManyPreemptedOnesAreNotCold() {
+    AtomicLong blockCount = new AtomicLong();
+    DiskWaitMeter meter = new DiskWaitMeter(0, blockCount::get);
+
+    // 5,000 reads a second. One in 50 waits 1 ms for the disk, and one in 20 for a core.
+    for (int index = 0; index < 50_000; index++) {
+      long startNanos = index * 200_000L;
+      DiskWaitMeter.Measurement measurement = meter.beginRead();
+      blockCount.addAndGet(index % 50 == 0 ? 8 : 0);
+      boolean isSlow = index % 50 == 0 || index % 20 == 1;
+      measurement.recordStep(startNanos, startNanos + (isSlow ? MILLISECOND : 50_000));
+      assertThat(meter.isCold(startNanos)).isFalse();
+    }
   }
 
   @Test
@@ -72,8 +88,10 @@ final class ColdReadTest {
   }
 
   private static void recordWaits(DiskWaitMeter meter, long startNanos) {
-    for (int index = 0; index < 20; index++) {
-      meter.recordRead(startNanos + index * MILLISECOND, startNanos + (index + 1) * MILLISECOND);
+    for (int index = 0; index < 40; index++) {
+      meter
+          .beginRead()
+          .recordStep(startNanos + index * MILLISECOND, startNanos + (index + 1) * MILLISECOND);
     }
   }
 }

@@ -1,5 +1,7 @@
 package dev.muro.storage.rocks;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.Objects.requireNonNull;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -22,6 +24,7 @@ import dev.muro.storage.memory.MemoryStore;
 import dev.muro.storage.mvcc.Mvcc;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -37,7 +40,8 @@ import org.rocksdb.RocksDB;
 import org.rocksdb.RocksDBException;
 
 final class LoadRecoveryTest {
-  private static final int ROW_BYTES = 3000;
+  private static final int ROW_BYTES = 4200;
+  private static final int RUN_ROW_COUNT = 400;
   private static final Bytes APPLIED_INDEX_KEY = StoreKeys.encodeAppliedPositionKey(new GroupId(2));
 
   private enum Kind {
@@ -59,7 +63,7 @@ final class LoadRecoveryTest {
         List.of(
             new Command(Kind.CLEAR, listRows(0, 1)),
             new Command(Kind.DELTA, listRows(0, 1)),
-            new Command(Kind.LOAD, listRows(0, 300)));
+            new Command(Kind.LOAD, listRows(0, RUN_ROW_COUNT)));
     try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
       applyCommand(store, 1, log.get(0));
       store.flush();
@@ -75,15 +79,15 @@ final class LoadRecoveryTest {
       }
 
       assertThat(readRows(store, 2)).isEmpty();
-      assertThat(readRows(store, 3)).hasSize(300);
+      assertThat(readRows(store, 3)).hasSize(RUN_ROW_COUNT);
     }
   }
 
   @Test
   void snapshotBeforeReplayHasAllRowsOfACommitOrNone() throws IOException {
     try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
-      // A long run of 300 rows in one key space, and a short run of 10 in the next.
-      applyCommand(store, 1, new Command(Kind.LOAD, listRows(1700, 310)));
+      // A long run of 400 rows in one key space, and a short run of 10 in the next.
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(1600, 410)));
       store.drainBuffer();
       copyDirectory(directory.resolve("0"), directory.resolve("1"));
     }
@@ -102,7 +106,129 @@ final class LoadRecoveryTest {
 
       assertThat(readRows(target, Mvcc.MAX_TIMESTAMP).size())
           .as("rows of the unapplied commit")
-          .isIn(0, 310);
+          .isIn(0, 410);
+    }
+  }
+
+  @Test
+  void restartRemovesOnlyTheRunsOfLostBatches() throws Exception {
+    try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, RUN_ROW_COUNT)));
+      store.flush();
+      applyCommand(store, 2, new Command(Kind.LOAD, listRows(1000, RUN_ROW_COUNT)));
+      applyCommand(store, 3, new Command(Kind.LOAD, listRows(500, RUN_ROW_COUNT)));
+      store.drainBuffer();
+      assertThat(countLastLevelFiles(store)).isEqualTo(3);
+      copyCrashImage(store, "0", "1");
+    }
+    // The second image is taken before any flush by the caller.
+    for (int image = 1; image <= 2; image++) {
+      try (RocksStore store = RocksStore.open(directory.resolve(Integer.toString(image)))) {
+        assertThat(readAppliedIndex(store)).isEqualTo(1);
+        assertThat(readRows(store, Mvcc.MAX_TIMESTAMP)).hasSize(RUN_ROW_COUNT);
+        applyCommand(store, 2, new Command(Kind.LOAD, listRows(1000, RUN_ROW_COUNT)));
+        store.drainBuffer();
+        copyCrashImage(store, Integer.toString(image), Integer.toString(image + 1));
+      }
+    }
+    try (RocksStore store = RocksStore.open(directory.resolve("2"))) {
+      assertThat(readRows(store, Mvcc.MAX_TIMESTAMP)).hasSize(2 * RUN_ROW_COUNT);
+    }
+  }
+
+  @Test
+  void deletionIsDurableBeforeTheUndoRecordOfItsRange() throws Exception {
+    try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(5, 1)));
+      store.flush();
+      applyCommand(store, 2, new Command(Kind.CLEAR, listRows(5, 1)));
+      store.drainBuffer();
+      applyCommand(store, 3, new Command(Kind.LOAD, listRows(0, RUN_ROW_COUNT)));
+      store.drainBuffer();
+      copyCrashImage(store, "0", "1");
+    }
+    // A flush by the ingestion itself would follow the record, and make it obsolete in the log.
+    try (Stream<Path> files = Files.list(directory.resolve("1/tables"))) {
+      assertThat(files.filter(file -> file.toString().endsWith(".log")))
+          .anySatisfy(log -> assertThat(log).content(ISO_8859_1).contains("\0run/"));
+    }
+    try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
+      assertThat(readAppliedIndex(store)).isEqualTo(2);
+      assertThat(readRows(store, Mvcc.MAX_TIMESTAMP)).isEmpty();
+    }
+  }
+
+  @Test
+  void importBetweenTheKeysOfARunSurvivesARestart() throws Exception {
+    List<Span> ranges = Mvcc.getStoreRanges(Span.ofKey(encodeKey(300)));
+    List<Integer> rows = new ArrayList<>(listRows(0, 1 + RUN_ROW_COUNT));
+    rows.remove(300);
+    try (RocksStore source = RocksStore.open(directory.resolve("source"));
+        RocksStore store = RocksStore.open(directory.resolve("0"))) {
+      applyCommand(source, 1, new Command(Kind.LOAD, listRows(300, 1)));
+      try (RangeExport export = source.openExport(ranges);
+          RangeImport staged = store.openImport(1)) {
+        staged.appendChunk(requireNonNull(export.readChunk(1 << 20)));
+        staged.finishStaging();
+        applyCommand(store, 1, new Command(Kind.LOAD, rows));
+        store.ingestFiles(List.of(directory.resolve("0/transfers/import-1/00000001.sst")), ranges);
+      }
+      copyCrashImage(store, "0", "1");
+    }
+    try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
+      assertThat(readRows(store, 1)).hasSize(1 + RUN_ROW_COUNT);
+    }
+  }
+
+  @Test
+  void runGoesToTheMemtableIfItsRangeHasAKeyOrItsFileCannotBeWritten() throws IOException {
+    try (RocksStore store = RocksStore.open(directory)) {
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(5, 1)));
+      applyCommand(store, 2, new Command(Kind.UPDATE, listRows(0, RUN_ROW_COUNT)));
+      store.drainBuffer();
+      Files.createDirectories(directory.resolve("transfers/run/child"));
+      applyCommand(store, 3, new Command(Kind.LOAD, listRows(1000, RUN_ROW_COUNT)));
+      store.drainBuffer();
+
+      assertThat(store.getDatabase().getLiveFilesMetaData()).isEmpty();
+      assertThat(readRows(store, 3)).hasSize(2 * RUN_ROW_COUNT);
+    }
+  }
+
+  @Test
+  void flushedRowBetweenTheKeysOfALostRunSurvivesARestart() throws Exception {
+    List<Integer> rows = new ArrayList<>(listRows(0, 1 + RUN_ROW_COUNT));
+    rows.remove(300);
+    try (RocksStore store = RocksStore.open(directory.resolve("0"))) {
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(300, 1)));
+      store.flush();
+      applyCommand(store, 2, new Command(Kind.LOAD, rows));
+      store.drainBuffer();
+      copyCrashImage(store, "0", "1");
+    }
+    try (RocksStore store = RocksStore.open(directory.resolve("1"))) {
+      assertThat(readRows(store, 1)).hasSize(1);
+    }
+  }
+
+  @Test
+  void runsGoToTheMemtableWhileTheirFilesMissTheLastLevel() throws Exception {
+    try (RocksStore store = RocksStore.open(directory)) {
+      applyCommand(store, 1, new Command(Kind.LOAD, List.of(0, 1999)));
+      store.flush();
+      store.getDatabase().compactRange();
+      int fileCount = store.getDatabase().getLiveFilesMetaData().size();
+      for (int run = 0; run < 4; run++) {
+        applyCommand(
+            store,
+            2 + run,
+            new Command(Kind.LOAD, listRows(1 + run * RUN_ROW_COUNT, RUN_ROW_COUNT)));
+      }
+      store.drainBuffer();
+
+      // One run is skipped after the first miss, and two after the second.
+      assertThat(store.getDatabase().getLiveFilesMetaData()).hasSize(fileCount + 2);
+      assertThat(readRows(store, 5)).hasSize(2 + 4 * RUN_ROW_COUNT);
     }
   }
 
@@ -110,11 +236,11 @@ final class LoadRecoveryTest {
   void viewDoesNotSeeALaterRun() {
     try (RocksStore store = RocksStore.open(directory);
         StoreView view = store.openView()) {
-      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, 300)));
+      applyCommand(store, 1, new Command(Kind.LOAD, listRows(0, RUN_ROW_COUNT)));
       store.drainBuffer();
 
       assertThat(readRows(view, Mvcc.MAX_TIMESTAMP)).isEmpty();
-      assertThat(readRows(store, Mvcc.MAX_TIMESTAMP)).hasSize(300);
+      assertThat(readRows(store, Mvcc.MAX_TIMESTAMP)).hasSize(RUN_ROW_COUNT);
     }
   }
 
@@ -129,12 +255,42 @@ final class LoadRecoveryTest {
         applyCommand(store, index, new Command(Kind.UPDATE, listRows(0, 1)));
         store.flush();
       }
-      backlog.measureIfDue(System.nanoTime());
+      backlog.measureIfDue(System.nanoTime(), CompactionBacklog.MAX_LEVEL_0_FILE_COUNT);
       assertThat(backlog.isExcessive()).isTrue();
 
       database.compactRange();
-      backlog.measureIfDue(System.nanoTime() + SECONDS.toNanos(1));
+      backlog.measureIfDue(
+          System.nanoTime() + SECONDS.toNanos(1), CompactionBacklog.MAX_LEVEL_0_FILE_COUNT);
       assertThat(backlog.isExcessive()).isFalse();
+    }
+  }
+
+  @Test
+  void ingestingLoadKeepsWaitingWhileLevel0IsFull() throws Exception {
+    try (RocksStore store = RocksStore.open(directory);
+        RocksOptions tuning = new RocksOptions(1 << 20)) {
+      RocksDB database = store.getDatabase();
+      database.setOptions(
+          MutableColumnFamilyOptions.builder().setDisableAutoCompactions(true).build());
+      WriteBatch load = store.createBatch();
+      listRows(0, 2000).forEach(row -> load.put(encodeKey(row), Bytes.wrap(new byte[ROW_BYTES])));
+      LoadMode mode = new LoadMode(database, tuning);
+      mode.recordWrite(load);
+      mode.recordIngestion(2000 * ROW_BYTES);
+      mode.updateOptions(System.nanoTime());
+      for (int index = 1; index <= LoadMode.LEVEL_0_FILE_COUNT; index++) {
+        applyCommand(store, index, new Command(Kind.UPDATE, listRows(0, 1)));
+        store.flush();
+      }
+
+      mode.recordWrite(load);
+      mode.updateOptions(System.nanoTime());
+      assertThat(mode.getMaxLevel0FileCount()).isLessThan(LoadMode.LEVEL_0_FILE_COUNT);
+
+      database.compactRange();
+      mode.recordWrite(load);
+      mode.updateOptions(System.nanoTime());
+      assertThat(mode.getMaxLevel0FileCount()).isEqualTo(CompactionBacklog.MAX_LEVEL_0_FILE_COUNT);
     }
   }
 
@@ -145,8 +301,7 @@ final class LoadRecoveryTest {
   /** A crash loses the memtables. The log is then applied again. */
   @ParameterizedTest
   @MethodSource("listSeeds")
-  void replayAfterCrashesGivesTheRowsOfTheMemoryStore(int seed)
-      throws IOException, RocksDBException {
+  void replayAfterCrashesGivesTheRowsOfTheMemoryStore(int seed) throws Exception {
     SplittableRandom random = new SplittableRandom(seed);
     Store expected =
         new MemoryStore(
@@ -156,6 +311,7 @@ final class LoadRecoveryTest {
       Path path = directory.resolve(Integer.toString(round));
       try (RocksStore store = RocksStore.open(path)) {
         int index = readAppliedIndex(store);
+        assertThat(readRows(store, Mvcc.MAX_TIMESTAMP)).isEqualTo(readRows(expected, index));
         assertThat(readRows(store, index)).isEqualTo(readRows(expected, index));
         for (; index < log.size(); index++) {
           applyCommand(store, index + 1, log.get(index));
@@ -173,16 +329,13 @@ final class LoadRecoveryTest {
         for (int timestamp : List.of(log.size() - 10, log.size())) {
           assertThat(readRows(store, timestamp)).isEqualTo(readRows(expected, timestamp));
         }
-        store.getDatabase().pauseBackgroundWork();
-        store.getDatabase().disableFileDeletions();
-        copyDirectory(path, directory.resolve(Integer.toString(round + 1)));
-        store.getDatabase().continueBackgroundWork();
+        copyCrashImage(store, Integer.toString(round), Integer.toString(round + 1));
       }
     }
   }
 
   private static Command drawCommand(SplittableRandom random, Store store, boolean clears) {
-    List<Integer> rows = listRows(150 * random.nextInt(40), 1 + random.nextInt(300));
+    List<Integer> rows = listRows(350 * random.nextInt(40), 1 + random.nextInt(700));
     Kind kind =
         clears
             ? Kind.CLEAR
@@ -229,8 +382,9 @@ final class LoadRecoveryTest {
     return IntStream.range(firstRow, firstRow + rowCount).boxed().toList();
   }
 
+  /** The keys are long enough for the prefix filters. */
   private static Bytes encodeKey(int row) {
-    return new BytesWriter().writeInt(1 + row / 2000).writeInt(row).toBytes();
+    return new BytesWriter().writeInt(1 + row / 2000).writeInt(row).writeLong(0).toBytes();
   }
 
   /** Returns the index and the row number of each value. */
@@ -242,10 +396,48 @@ final class LoadRecoveryTest {
         .toList();
   }
 
+  private static int countLastLevelFiles(RocksStore store) {
+    return store.getDatabase().getColumnFamilyMetaData().levels().getLast().files().size();
+  }
+
+  /** After {@code pauseBackgroundWork}, RocksDB can wait forever for the flush of its close. */
+  private void copyCrashImage(RocksStore store, String source, String target) throws Exception {
+    RocksDB database = store.getDatabase();
+    database.disableFileDeletions();
+    while (hasBackgroundWork(database)) {
+      Thread.sleep(1);
+    }
+    copyDirectory(directory.resolve(source), directory.resolve(target));
+  }
+
+  private static boolean hasBackgroundWork(RocksDB database) throws RocksDBException {
+    for (String property :
+        List.of(
+            "mem-table-flush-pending",
+            "num-running-flushes",
+            "compaction-pending",
+            "num-running-compactions")) {
+      if (database.getLongProperty("rocksdb." + property) > 0) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private static void copyDirectory(Path source, Path target) throws IOException {
-    try (Stream<Path> paths = Files.walk(source)) {
-      for (Path path : paths.toList()) {
-        Files.copy(path, target.resolve(source.relativize(path)));
+    Files.createDirectory(target);
+    try (Stream<Path> children = Files.list(source)) {
+      for (Path child : children.toList()) {
+        Path copy = target.resolve(child.getFileName());
+        try {
+          if (Files.isDirectory(child)) {
+            copyDirectory(child, copy);
+          } else {
+            Files.copy(child, copy);
+          }
+        } catch (NoSuchFileException _) {
+          // A purge that was already scheduled has deleted this obsolete file.
+        }
       }
     }
   }

@@ -138,7 +138,8 @@ public final class DeferredUpdate {
     List<CheckConstraint> checks =
         Stream.concat(table.checks().stream(), form.checks().stream())
             .distinct()
-            .filter(check -> isAffected(check.condition(), assignments.keySet()))
+            .filter(
+                check -> check.isNotValid() || isAffected(check.condition(), assignments.keySet()))
             .toList();
     checks.forEach(check -> check.listColumns().forEach(usedColumns::set));
     if (changesKey
@@ -388,6 +389,7 @@ public final class DeferredUpdate {
   static boolean isCheap(Expression expression) {
     return switch (expression) {
       case Expression.Parameter _ -> true;
+      case Expression.DomainCheck _ -> false;
       case Expression.Call call when !CHEAP_OPERATORS.contains(call.getName()) -> false;
       // Dates and times may depend on the session's time zone.
       case Expression.Call _, Expression.Cast _

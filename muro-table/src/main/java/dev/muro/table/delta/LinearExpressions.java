@@ -19,7 +19,7 @@ final class LinearExpressions {
    */
   static @Nullable Expression findIncrement(Expression value, int columnIndex, SqlType columnType) {
     Expression sum =
-        value instanceof Expression.Cast cast && cast.type().equals(columnType)
+        value instanceof Expression.Cast cast && cast.type().equals(columnType.toBaseType())
             ? cast.operand()
             : value;
     if (!isExact(columnType) || columnType.scale() < 0 || !isOffset(sum, columnIndex)) {

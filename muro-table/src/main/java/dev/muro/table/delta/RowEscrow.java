@@ -109,6 +109,19 @@ final class RowEscrow implements Escrow {
   }
 
   @Override
+  public boolean holdsAfterAnySubset(Bytes storedValue, List<Bytes> unstoredDeltas, Bytes delta) {
+    // The conditions of the other deltas don't matter here, so only their effects are copied.
+    RowEscrow effects = new RowEscrow(decoder);
+    effects.intervals.putAll(intervals);
+    effects.assignmentCounts.putAll(assignmentCounts);
+    effects.pendingCount = pendingCount + unstoredDeltas.size();
+    for (Bytes unstored : unstoredDeltas) {
+      effects.changeEffects(RowDelta.readFrom(new BytesReader(unstored)), 1);
+    }
+    return effects.admitsDelta(storedValue, delta);
+  }
+
+  @Override
   public boolean canOverlap(Bytes delta) {
     return canOverlap(decoder.apply(delta));
   }
@@ -216,7 +229,19 @@ final class RowEscrow implements Escrow {
         .forEach(entry -> changeCount(guardCounts, entry.columnIndex(), countChange));
     operation.program().getInputColumns().stream()
         .forEach(column -> changeCount(inputCounts, column, countChange));
-    for (RowDelta.Entry entry : operation.delta().entries()) {
+    changeEffects(operation.delta(), countChange);
+    if (!operation.program().getPreconditionColumns().isEmpty()) {
+      filteredDeltas.compute(
+          delta,
+          (_, previous) -> {
+            int count = countChange + (previous == null ? 0 : previous.count());
+            return count == 0 ? null : new FilteredDelta(operation, count);
+          });
+    }
+  }
+
+  private void changeEffects(RowDelta delta, int countChange) {
+    for (RowDelta.Entry entry : delta.entries()) {
       if (entry.assigns()) {
         changeCount(assignmentCounts, entry.columnIndex(), countChange);
         continue;
@@ -228,14 +253,6 @@ final class RowEscrow implements Escrow {
                 (previous == null ? Interval.ZERO : previous)
                     .changeBy(RowDelta.toDecimal(entry.getAmount()), countChange);
             return changed.deltaCount() == 0 ? null : changed;
-          });
-    }
-    if (!operation.program().getPreconditionColumns().isEmpty()) {
-      filteredDeltas.compute(
-          delta,
-          (_, previous) -> {
-            int count = countChange + (previous == null ? 0 : previous.count());
-            return count == 0 ? null : new FilteredDelta(operation, count);
           });
     }
   }

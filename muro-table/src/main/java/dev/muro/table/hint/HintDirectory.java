@@ -181,6 +181,10 @@ public final class HintDirectory implements KeyHints, StoreListener {
     }
     int keySpaceId = StorageKeys.getKeySpaceId(key);
     HintedTable table = schema.tables().get(keySpaceId);
+    if (table != null && Mvcc.isSmallChange(versions)) {
+      // It is rarely one of a unique key, whose hint then comes with the changes of the index.
+      return;
+    }
     Bytes value =
         table != null || schema.indexes().containsKey(keySpaceId)
             ? Mvcc.decodeNewestValue(versions)

@@ -14,7 +14,6 @@ import dev.muro.storage.StoreView;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.storage.mvcc.ScanResult;
 import dev.muro.txn.api.GroupUnavailableException;
-import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadResult;
 import java.util.Collection;
 import java.util.List;
@@ -25,6 +24,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Derives hints from the rows of this node's copies: from each applied write, and by one scan of a
@@ -150,37 +150,51 @@ final class RowHintDeriver {
 
   private void scanSpan(HintedTable table, Layout.Segment range) {
     Span rest = range.span();
+    // The clients of another site's rows come here only after a failover.
+    WorkClass workClass =
+        services.listSiteNodes().contains(range.route().leader())
+            ? WorkClass.REBALANCE
+            : WorkClass.BACKGROUND;
     try {
       for (long page = 0; rest != null && page < maxPageCount; page++) {
         long startNanos = services.getMonotonicNanos();
-        ReadResult result = hasCopy(range.route()) ? readStoredPage(rest) : services.readPage(rest);
-        result.rows().forEach(row -> table.deriveHints(row.key(), row.value()));
+        rest =
+            hasCopy(range.route())
+                ? deriveStoredPage(table, rest, workClass)
+                : deriveRemotePage(table, rest);
         services.chargeWork(startNanos);
-        rest = result.resumeSpan();
       }
     } catch (GroupUnavailableException _) {
       recordReplacement(range.span());
     }
   }
 
-  /** Reads the newest versions in this node's store, which need no leader. */
-  private ReadResult readStoredPage(Span span) {
-    return services.runOffloaded(
-        WorkClass.REBALANCE,
-        () -> {
-          try (StoreView view = store.openScanView()) {
-            ScanResult page =
-                Mvcc.scan(
-                    view,
-                    span,
-                    Mvcc.MAX_TIMESTAMP,
-                    Direction.FORWARD,
-                    HintServices.PAGE_ROW_COUNT,
-                    HintServices.PAGE_BYTES);
-            return new ReadResult(
-                page.rows().stream().map(row -> new KeyValue(row.key(), row.value())).toList(),
-                page.resumeSpan());
-          }
-        });
+  /** Returns the rest of {@code span} after its first page, or null. */
+  private @Nullable Span deriveRemotePage(HintedTable table, Span span) {
+    ReadResult page = services.readPage(span);
+    page.rows().forEach(row -> table.deriveHints(row.key(), row.value()));
+    return page.resumeSpan();
+  }
+
+  /** As above, from the newest versions in this node's store, which need no leader. */
+  private @Nullable Span deriveStoredPage(HintedTable table, Span span, WorkClass workClass) {
+    return services
+        .runOffloaded(
+            workClass,
+            () -> {
+              try (StoreView view = store.openScanView()) {
+                ScanResult page =
+                    Mvcc.scan(
+                        view,
+                        span,
+                        Mvcc.MAX_TIMESTAMP,
+                        Direction.FORWARD,
+                        HintServices.PAGE_ROW_COUNT,
+                        HintServices.PAGE_BYTES);
+                page.rows().forEach(row -> table.deriveHints(row.key(), row.value()));
+                return page;
+              }
+            })
+        .resumeSpan();
   }
 }

@@ -49,6 +49,7 @@ public final class CompiledSeek {
   private final @Nullable GlobalKeyCheck parentKey;
 
   private final boolean isSupported;
+  private final @Nullable SiblingScan siblingScan;
   private final Part[] parts;
   private final BitSet deferredColumns = new BitSet();
 
@@ -77,9 +78,11 @@ public final class CompiledSeek {
             : null;
     isSupported =
         isHinted == (ownKey != null) && hasHintedParent == (parentKey != null) && canLocateParts();
+    siblingScan = readsParts ? null : SiblingScan.compile(catalog, scan, keyLength, decodedColumns);
     if (!isCovering) {
       deferredColumns.or(scan.projection());
-      deferredColumns.andNot(decodedColumns);
+      deferredColumns.andNot(
+          siblingScan == null ? decodedColumns : SiblingScan.addKeyColumns(scan, decodedColumns));
     }
     parts =
         (readsParts ? table.layout().listGroups(scan.projection()) : List.of(0))
@@ -135,6 +138,14 @@ public final class CompiledSeek {
    * and then of the index, or null if it gives up.
    */
   public @Nullable List<TableCursor.Match> readRows(
+      List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
+    return siblingScan != null && siblingScan.isPromising(ranges, rowLimit)
+        ? siblingScan.readRows(ranges, rowLimit, execution, this)
+        : readIndex(ranges, rowLimit, execution);
+  }
+
+  /** Like {@link #readRows}, always through this seek's own index. */
+  @Nullable List<TableCursor.Match> readIndex(
       List<IndexRange> ranges, long rowLimit, SeekExecution execution) {
     List<ReadRequest> requests = new ArrayList<>(2 * ranges.size());
     OpenRange[] openRanges = new OpenRange[ranges.size()];
@@ -214,7 +225,7 @@ public final class CompiledSeek {
               span,
               scan.reverse(),
               Math.clamp(rowLimit, 1, MAX_ROW_COUNT),
-              SeekExecution.MAX_READ_BYTES,
+              execution.getMaxReadBytes(),
               readsEntries() && !readsParts && !isCovering
                   ? table.id()
                   : ReadRequest.Scan.NO_ROWS));

@@ -12,6 +12,7 @@ import dev.muro.txn.api.KeyValue;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -49,9 +50,19 @@ public record TableScan(
 
   /** Returns the row that now has the storage key of {@code row}, or null. */
   public @Nullable Object @Nullable [] rereadRow(TableReader reader, @Nullable Object[] row) {
-    return reader
-        .readRows(this, List.of(new KeyValue(Bytes.EMPTY, IndexKeys.getSuffix(row))), false)
-        .getFirst();
+    return rereadRows(reader, Collections.singletonList(row)).getFirst();
+  }
+
+  /**
+   * As {@link #rereadRow} for the first of {@code rows}: at least one, and all unless they are
+   * wide.
+   */
+  public List<@Nullable Object @Nullable []> rereadRows(
+      TableReader reader, List<@Nullable Object[]> rows) {
+    return reader.readRows(
+        this,
+        rows.stream().map(row -> new KeyValue(Bytes.EMPTY, IndexKeys.getSuffix(row))).toList(),
+        false);
   }
 
   public TableScan withSlices(SliceRange range) {

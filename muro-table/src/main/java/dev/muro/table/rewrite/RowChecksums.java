@@ -105,6 +105,7 @@ public final class RowChecksums {
     return TableBackfill.readBatch(
         new TableReader(scannedCatalog, source, KeyHints.NONE),
         scan,
+        SliceChange.findChange(table),
         suffixes,
         BATCH_ROWS,
         row -> {

@@ -127,6 +127,14 @@ public final class ShadowWriter {
     uncheckedKeys = null;
   }
 
+  /**
+   * As {@link #backfillRows} for a {@link SliceChange}, which has no constraint to check. A row
+   * that keeps its key spaces needs only the columns of group 0.
+   */
+  void backfillSlices(TableDescriptor table, List<@Nullable Object[]> rows) {
+    replaceEntries(table, List.of(), toCompleteShadowRows(table, rows), rows);
+  }
+
   /** Fails with 23503 for a row without a parent, even if its statement has yet to write that. */
   private List<@Nullable Object[]> toCompleteShadowRows(
       TableDescriptor table, List<@Nullable Object[]> rows) {

@@ -32,6 +32,7 @@ import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -93,6 +94,7 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
         readRows(
             snapshot,
             new TableScan(table, table.getClusteredIndex(), projection, false, false),
+            null,
             suffixes,
             rowCount,
             _ -> 0);
@@ -132,10 +134,13 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
                 .toList();
     List<@Nullable Object[]> rows = new ArrayList<>();
     List<@Nullable Object[]> newRows = new ArrayList<>();
+    // A trim deletes the entries of the groups that a row lacks, so it needs whole rows.
+    SliceChange sliceChange = pass == Pass.COPY ? SliceChange.findChange(table) : null;
     Span remainder =
         readRows(
             transaction,
             TableScan.ofWholeRows(table, updatesRows),
+            sliceChange,
             suffixes,
             rowCount,
             row -> {
@@ -152,6 +157,8 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
     if (pass == Pass.TRIM) {
       // After the switch the shadow is delete-only, so an update without a change trims the row.
       shadows.replaceRows(table, rows, rows);
+    } else if (sliceChange != null) {
+      shadows.backfillSlices(table, rows);
     } else {
       try {
         shadows.backfillRows(table, newRows, deferredChecks);
@@ -209,12 +216,14 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
   private @Nullable Span readRows(
       KvReader source,
       TableScan scan,
+      @Nullable SliceChange sliceChange,
       Span suffixes,
       int rowCount,
       ToLongFunction<@Nullable Object[]> consumer) {
     return readBatch(
         new TableReader(catalog, source, KeyHints.NONE),
         scan.withSlices(findSlices()),
+        sliceChange,
         suffixes,
         rowCount,
         consumer);
@@ -227,17 +236,23 @@ public record TableBackfill(Catalog catalog, TableDescriptor table, Pass pass) {
   static @Nullable Span readBatch(
       TableReader reader,
       TableScan scan,
+      @Nullable SliceChange sliceChange,
       Span suffixes,
       int rowCount,
       ToLongFunction<@Nullable Object[]> consumer) {
-    TableCursor cursor = reader.scanSuffixes(scan, suffixes);
+    TableCursor cursor =
+        reader.scanSuffixes(sliceChange == null ? scan : sliceChange.narrowScan(scan), suffixes);
     long heapBytes = 0;
     int remainingCount = rowCount;
     for (var page = cursor.readNext(rowCount);
         page != null;
         page = cursor.readNext(remainingCount)) {
-      for (TableCursor.Match match : page) {
-        @Nullable Object[] row = match.getRow();
+      Iterator<@Nullable Object[]> rows =
+          sliceChange == null
+              ? page.stream().map(TableCursor.Match::getRow).iterator()
+              : sliceChange.completeRows(page, reader, scan);
+      while (rows.hasNext()) {
+        @Nullable Object[] row = rows.next();
         heapBytes += estimateHeapBytes(Arrays.asList(row)) + consumer.applyAsLong(row);
         if (--remainingCount == 0 || heapBytes >= MAX_BATCH_BYTES) {
           return new Span(IndexKeys.getSuffix(row).successor(), suffixes.end());

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -113,6 +114,37 @@ class RowEscrowTest {
     }
     assertThat(overlapCount).isGreaterThan(1000);
     assertThat(declineCount).isGreaterThan(50);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 32_700})
+  void deltaThatHoldsAfterAnySubsetAppliesToEachSubset(long initialCount) {
+    int holdCount = 0;
+    Bytes stored = encodeRow(initialCount, "30.00");
+    for (int seed = 0; seed < 2000; seed++) {
+      Random random = new Random(seed);
+      Bytes pending = drawDelta(random, initialCount);
+      List<Bytes> effects =
+          Stream.of(pending, drawDelta(random, initialCount), drawDelta(random, initialCount))
+              .map(transformer::stripConditions)
+              .toList();
+      Bytes delta = drawDelta(random, initialCount);
+      escrow.addDelta(pending);
+      boolean holds = escrow.holdsAfterAnySubset(stored, effects.subList(1, 3), delta);
+      escrow.removeDelta(pending);
+      holdCount += holds ? 1 : 0;
+      for (int subset = 0; holds && subset < 1 << effects.size(); subset++) {
+        Bytes value = stored;
+        for (int index = 0; index < effects.size(); index++) {
+          value =
+              (subset >> index & 1) == 0
+                  ? value
+                  : transformer.applyDelta(value, effects.get(index));
+        }
+        assertThat(transformer.transformValue(value, delta)).as("seed %d", seed).isNotNull();
+      }
+    }
+    assertThat(holdCount).isBetween(200, 1800);
   }
 
   @Test

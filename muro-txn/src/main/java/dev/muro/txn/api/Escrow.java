@@ -1,6 +1,7 @@
 package dev.muro.txn.api;
 
 import dev.muro.common.Bytes;
+import java.util.List;
 
 /** The pending deltas of one key: admitted, and neither committed nor aborted yet. */
 public interface Escrow {
@@ -11,6 +12,14 @@ public interface Escrow {
    * @param value includes every committed delta
    */
   boolean admitsDelta(Bytes value, Bytes delta);
+
+  /**
+   * Returns true only if the conditions of {@code delta} hold on {@code storedValue} after every
+   * subset of the pending deltas and of {@code unstoredDeltas}, which may lack their conditions.
+   */
+  default boolean holdsAfterAnySubset(Bytes storedValue, List<Bytes> unstoredDeltas, Bytes delta) {
+    return false;
+  }
 
   void addDelta(Bytes delta);
 

@@ -2,7 +2,5 @@ package dev.muro.txn.protocol;
 
 import dev.muro.common.Bytes;
 
-/**
- * Tells a standby the {@code weight} of its leader's sampled reads of the span around {@code key}.
- */
+/** Tells a standby the {@code weight} that the span around {@code key} has for a failover. */
 public record CacheLoadRequest(Bytes key, double weight) {}

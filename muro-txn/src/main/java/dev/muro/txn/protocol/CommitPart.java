@@ -24,7 +24,13 @@ public record CommitPart(
   /** Returns every range that this part reads or writes. */
   public List<KeyRange> listRanges() {
     List<KeyRange> ranges = listReadRanges();
-    writes.forEach(write -> ranges.add(KeyRange.ofKey(write.key())));
+    for (int index = 0; index < writes.size(); index++) {
+      ranges.add(
+          KeyRange.ofKey(
+              writes instanceof PackedWrites packed
+                  ? packed.getKey(index)
+                  : writes.get(index).key()));
+    }
     return ranges;
   }
 

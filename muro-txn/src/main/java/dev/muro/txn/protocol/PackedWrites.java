@@ -14,6 +14,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.RandomAccess;
+import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable list of writes without deltas, sorted by key, that stays in its wire format. A large
@@ -37,7 +38,15 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   private final int firstIndex;
   private final int size;
 
-  private PackedWrites(byte[] data, int[] offsets, int firstIndex, int size) {
+  /** The inserts that lack their flag in {@link #data}, by their index in {@link #offsets}. */
+  private final BitSet markedInserts;
+
+  private PackedWrites(byte[] data, int[] offsets, int size) {
+    this(data, offsets, 0, size, new BitSet(0));
+  }
+
+  private PackedWrites(byte[] data, int[] offsets, int firstIndex, int size, BitSet markedInserts) {
+    this.markedInserts = markedInserts;
     this.data = data;
     this.offsets = offsets;
     this.firstIndex = firstIndex;
@@ -62,7 +71,7 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
           .writeBytes(value == null ? Bytes.EMPTY : value);
       offsets[++count] = writer.size();
     }
-    return new PackedWrites(writer.getBuffer(), offsets, 0, count);
+    return new PackedWrites(writer.getBuffer(), offsets, count);
   }
 
   /** Joins {@code runs}, which are in key order and not empty. */
@@ -72,19 +81,22 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
     }
     BytesWriter writer = new BytesWriter(runs.stream().mapToInt(PackedWrites::getSizeBytes).sum());
     runs.forEach(run -> run.appendData(writer));
-    return indexData(writer.toBytes(), runs.stream().mapToInt(PackedWrites::size).sum());
+    return indexData(
+        new BytesReader(Bytes.wrap(writer.getBuffer())),
+        runs.stream().mapToInt(PackedWrites::size).sum());
   }
 
-  private static PackedWrites indexData(Bytes data, int count) {
-    BytesReader reader = new BytesReader(data);
+  /** Reads {@code count} writes, which share the array of {@code reader}. */
+  private static PackedWrites indexData(BytesReader reader, int count) {
     int[] offsets = new int[count + 1];
+    offsets[0] = reader.position();
     for (int index = 1; index <= count; index++) {
       reader.skip(1);
       reader.skip(reader.readVarInt());
       reader.skip(reader.readVarInt());
       offsets[index] = reader.position();
     }
-    return new PackedWrites(data.unwrap(), offsets, 0, count);
+    return new PackedWrites(reader.unwrap(), offsets, count);
   }
 
   /** Returns the keys that share the key space of {@code key}, its first four bytes. */
@@ -112,7 +124,15 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
     return new Write(
         key,
         (flags & DELETION_FLAG) == 0 ? reader.readBytes() : null,
-        (flags & INSERT_FLAG) == 0 ? Write.Kind.REPLACE : Write.Kind.INSERT);
+        isInsert(index) ? Write.Kind.INSERT : Write.Kind.REPLACE);
+  }
+
+  /** Returns a reader at the length of the value at {@code index}, or null for a deletion. */
+  public @Nullable BytesReader openValue(int index) {
+    BytesReader reader = openReader(index);
+    int flags = reader.readByte();
+    reader.skip(reader.readVarInt());
+    return (flags & DELETION_FLAG) == 0 ? reader : null;
   }
 
   public Bytes getKey(int index) {
@@ -122,13 +142,15 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   }
 
   public boolean isInsert(int index) {
-    return (data[offsets[firstIndex + index]] & INSERT_FLAG) != 0;
+    return (data[offsets[firstIndex + index]] & INSERT_FLAG) != 0
+        || markedInserts.get(firstIndex + index);
   }
 
   @Override
   public PackedWrites subList(int startIndex, int endIndex) {
     Objects.checkFromToIndex(startIndex, endIndex, size);
-    return new PackedWrites(data, offsets, firstIndex + startIndex, endIndex - startIndex);
+    return new PackedWrites(
+        data, offsets, firstIndex + startIndex, endIndex - startIndex, markedInserts);
   }
 
   /** Returns the index of the first write whose key is at least {@code key}, or the size. */
@@ -205,16 +227,11 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
 
   /** Returns a list in which the writes at {@code indexes} are inserts too. */
   public PackedWrites markInserts(BitSet indexes) {
-    if (indexes.stream().allMatch(this::isInsert)) {
-      return this;
-    }
-    int[] copiedOffsets = new int[size + 1];
-    Arrays.setAll(copiedOffsets, index -> offsets[firstIndex + index] - offsets[firstIndex]);
-    byte[] copy = Arrays.copyOfRange(data, offsets[firstIndex], offsets[firstIndex + size]);
-    for (int index = indexes.nextSetBit(0); index >= 0; index = indexes.nextSetBit(index + 1)) {
-      copy[copiedOffsets[index]] |= INSERT_FLAG;
-    }
-    return new PackedWrites(copy, copiedOffsets, 0, size);
+    BitSet marked = (BitSet) markedInserts.clone();
+    indexes.stream()
+        .filter(index -> !isInsert(index))
+        .forEach(index -> marked.set(firstIndex + index));
+    return new PackedWrites(data, offsets, firstIndex, size, marked);
   }
 
   private BytesReader openReader(int index) {
@@ -224,7 +241,16 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
   }
 
   private void appendData(BytesWriter writer) {
-    writer.writeRaw(data, offsets[firstIndex], getSizeBytes());
+    int start = offsets[firstIndex];
+    for (int index = markedInserts.nextSetBit(firstIndex);
+        index >= 0 && index < firstIndex + size;
+        index = markedInserts.nextSetBit(index + 1)) {
+      writer
+          .writeImmutable(data, start, offsets[index] - start)
+          .writeByte(data[offsets[index]] | INSERT_FLAG);
+      start = offsets[index] + 1;
+    }
+    writer.writeImmutable(data, start, offsets[firstIndex + size] - start);
   }
 
   /** Encodes any list of writes, and decodes a packed one as such. */
@@ -249,7 +275,14 @@ public final class PackedWrites extends AbstractList<Write> implements RandomAcc
       int header = reader.readVarInt();
       int count = header / 2;
       if (header % 2 == 1) {
-        return indexData(reader.readBytes(), count);
+        int sizeBytes = reader.readVarInt();
+        PackedWrites packed = indexData(reader, count);
+        if (packed.getSizeBytes() != sizeBytes) {
+          throw new IllegalArgumentException(
+              "%d packed writes have %d bytes, expected %d"
+                  .formatted(count, packed.getSizeBytes(), sizeBytes));
+        }
+        return packed;
       }
       List<Write> writes = new ArrayList<>(Math.min(count, reader.remaining()));
       for (int index = 0; index < count; index++) {

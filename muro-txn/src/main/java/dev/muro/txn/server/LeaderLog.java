@@ -17,6 +17,7 @@ import dev.muro.txn.protocol.Write;
 import dev.muro.txn.server.commit.PendingWrites;
 import dev.muro.txn.server.read.LocalCopy;
 import dev.muro.txn.state.Command;
+import dev.muro.txn.state.DeltaQueues;
 import dev.muro.txn.state.GroupState;
 import dev.muro.txn.state.SortedWrites;
 import dev.muro.txn.state.WrittenKeys;
@@ -58,6 +59,7 @@ public final class LeaderLog {
   /**
    * An unapplied entry.
    *
+   * @param loggedWrites has the deltas whose results are in {@code writes}
    * @param visible whether locked reads see the writes: false for a prepare, which keeps its locks
    * @param unacknowledged true for a commit or prepare, which no client knows of until it is
    *     applied. The timestamps of such entries rise with their index
@@ -67,6 +69,7 @@ public final class LeaderLog {
       int sizeBytes,
       long timestamp,
       List<Write> writes,
+      List<Write> loggedWrites,
       List<StagedSpan> stagedSpans,
       boolean visible,
       boolean unacknowledged,
@@ -111,14 +114,14 @@ public final class LeaderLog {
   public boolean appendCommit(Command.Commit commit, List<Write> results, Call call) {
     checkNotClosed(commit.timestamp());
     Response reply = new Response.Committed(commit.timestamp());
-    return append(commit, commit.timestamp(), results, call, reply);
+    return append(commit, commit.timestamp(), results, commit.writes(), call, reply);
   }
 
   /** Appends a prepare and answers {@code call} when it is applied. Returns false if rejected. */
   public boolean appendPrepare(Command.Prepare prepare, Call call) {
     checkNotClosed(prepare.timestamp());
     Response reply = new Response.Prepared(prepare.timestamp());
-    return append(prepare, prepare.timestamp(), prepare.writes(), call, reply);
+    return append(prepare, prepare.timestamp(), prepare.writes(), prepare.writes(), call, reply);
   }
 
   /**
@@ -129,7 +132,8 @@ public final class LeaderLog {
     boolean committed = resolve.timestamp() != Request.Resolve.ABORTED;
     long timestamp = resolve.timestamp();
     if (writes instanceof PackedWrites) {
-      return append(resolve, timestamp, committed ? writes : List.of(), call, new Response.Done());
+      return append(
+          resolve, timestamp, committed ? writes : List.of(), writes, call, new Response.Done());
     }
     List<Write> results = new ArrayList<>(writes.size());
     for (Write write : writes) {
@@ -148,7 +152,7 @@ public final class LeaderLog {
         results.add(write);
       }
     }
-    return append(resolve, timestamp, results, call, new Response.Done());
+    return append(resolve, timestamp, results, writes, call, new Response.Done());
   }
 
   /** Returns the value of {@code key} after every commit whose outcome is in the log. */
@@ -191,7 +195,7 @@ public final class LeaderLog {
    * Appends a chunk, and sends {@code reply} when it is applied. Returns false if it was rejected.
    */
   public boolean appendStage(Command.Stage stage, Call call, Response reply) {
-    return append(stage, 0, List.of(), call, reply);
+    return append(stage, 0, List.of(), List.of(), call, reply);
   }
 
   /**
@@ -199,7 +203,7 @@ public final class LeaderLog {
    * rejected.
    */
   public boolean appendCommand(Command command) {
-    return append(command, 0, List.of(), null, null);
+    return append(command, 0, List.of(), List.of(), null, null);
   }
 
   /** A follower may already have served a snapshot at the closed timestamp. */
@@ -211,6 +215,7 @@ public final class LeaderLog {
       Command command,
       long timestamp,
       List<Write> writes,
+      List<Write> loggedWrites,
       @Nullable Call call,
       @Nullable Response reply) {
     Bytes encoded = encoder.encode(command);
@@ -243,6 +248,7 @@ public final class LeaderLog {
             encoded.length(),
             timestamp,
             writes,
+            loggedWrites,
             stagedSpans,
             !prepare,
             unacknowledged,
@@ -378,6 +384,30 @@ public final class LeaderLog {
       }
     }
     return writes;
+  }
+
+  /**
+   * Returns the deltas of {@code key} that its stored versions lack although the log has their
+   * outcome, or null if there are over {@code maxCount} or another kind of write is among them.
+   */
+  public @Nullable List<Bytes> findUnstoredDeltas(Bytes key, int maxCount) {
+    DeltaQueues queues = group.state().getDeltaQueues();
+    if (queues.countQueued(key) > maxCount) {
+      return null;
+    }
+    List<Bytes> deltas = new ArrayList<>(queues.copyQueued(key, Long.MAX_VALUE).values());
+    KeyRange range = KeyRange.ofKey(key);
+    for (Entry entry : visibleKeys.findCandidates(range)) {
+      if (isApplied(entry.index()) || SortedWrites.selectRange(entry.writes(), range).isEmpty()) {
+        continue;
+      }
+      List<Write> logged = SortedWrites.selectRange(entry.loggedWrites(), range);
+      if (logged.size() != 1 || !logged.getFirst().isDelta() || deltas.size() == maxCount) {
+        return null;
+      }
+      deltas.add(logged.getFirst().getDelta());
+    }
+    return deltas;
   }
 
   /** Returns the unapplied writes in {@code range} that a lock holder must see. */

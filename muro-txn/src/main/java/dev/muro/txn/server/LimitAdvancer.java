@@ -26,6 +26,12 @@ public final class LimitAdvancer {
   /** Each step of the resolved horizon leaves a range tombstone in the store. */
   private static final long HORIZON_INTERVAL_NANOS = Timeouts.RETENTION_NANOS / 2;
 
+  /**
+   * A round of {@link OutcomeExpiry} asks every partner, so a group with many of them has fewer
+   * rounds and keeps its outcomes longer. The cluster's requests then grow only linearly.
+   */
+  private static final long EXPIRY_INTERVAL_PER_PARTNER_NANOS = 500 * Timeouts.MILLISECOND;
+
   private final GroupContext group;
   private final LeaderLog log;
   private final ReadLeaseGranter leases;
@@ -35,6 +41,7 @@ public final class LimitAdvancer {
   private @Nullable OutcomeExpiry expiry;
 
   private boolean isExpiryDue;
+  private long nextExpiryNanos = Long.MIN_VALUE;
   private long appendedCeiling;
   private long appendedHorizon;
   private long lastHorizonNanos;
@@ -78,9 +85,14 @@ public final class LimitAdvancer {
 
   /** Appends an entry if any limit is due. */
   void advanceIfDue() {
-    if (isExpiryDue && group.getLimits().outcomeHorizon() == appendedHorizon) {
+    long nowNanos = group.node().getMonotonicNanos();
+    if (isExpiryDue
+        && nowNanos >= nextExpiryNanos
+        && group.getLimits().outcomeHorizon() == appendedHorizon) {
       isExpiryDue = false;
       expiry = new OutcomeExpiry(group);
+      nextExpiryNanos =
+          nowNanos + group.state().listPartners().size() * EXPIRY_INTERVAL_PER_PARTNER_NANOS;
     }
     HybridClock clock = group.node().getClock();
     boolean due =

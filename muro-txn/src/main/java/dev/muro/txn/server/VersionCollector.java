@@ -3,6 +3,7 @@ package dev.muro.txn.server;
 import dev.muro.common.Span;
 import dev.muro.common.WorkClass;
 import dev.muro.common.resource.BackgroundClass;
+import dev.muro.replica.GroupDescriptor;
 import dev.muro.storage.Store;
 import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
@@ -10,8 +11,11 @@ import dev.muro.storage.mvcc.ExpiredPatches;
 import dev.muro.storage.mvcc.Garbage;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.NodeServices;
+import dev.muro.txn.state.GroupLimits;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Deletes the versions below each group's collection threshold, one small step at a time. */
@@ -46,11 +50,20 @@ final class VersionCollector {
 
   private record Task(GroupServer server, Span span) {}
 
+  /** Changes with each write to a group, and with each change of its spans. */
+  private record ContentVersion(long generation, long lastCommitTimestamp) {}
+
   private final NodeServices node;
   private final GarbageFinder finder;
   private final long stepPauseNanos;
   private final Collection<GroupServer> servers;
   private final ArrayDeque<Task> tasks = new ArrayDeque<>();
+
+  /**
+   * The groups whose last pass leaves no garbage, since it began after their writes had expired.
+   */
+  private Map<GroupServer, ContentVersion> collectedVersions = new HashMap<>();
+
   private long passStartNanos;
   private long passDurationNanos;
 
@@ -79,13 +92,26 @@ final class VersionCollector {
         Math.clamp(PAUSE_PER_PASS_DURATION * passDurationNanos, MIN_PAUSE_NANOS, MAX_PAUSE_NANOS),
         () -> {
           passStartNanos = node.getMonotonicNanos();
-          for (GroupServer server : servers) {
-            for (Span span : server.getContext().replica().getDescriptor().spans()) {
-              tasks.addLast(new Task(server, span));
-            }
-          }
+          addTasks();
           runStep();
         });
+  }
+
+  private void addTasks() {
+    Map<GroupServer, ContentVersion> previousVersions = collectedVersions;
+    collectedVersions = new HashMap<>();
+    for (GroupServer server : servers) {
+      GroupDescriptor descriptor = server.getContext().replica().getDescriptor();
+      GroupLimits limits = server.getContext().getLimits();
+      ContentVersion version =
+          new ContentVersion(descriptor.generation(), limits.lastCommitTimestamp());
+      if (!version.equals(previousVersions.get(server))) {
+        descriptor.spans().forEach(span -> tasks.addLast(new Task(server, span)));
+      }
+      if (limits.collectionThreshold() > limits.lastCommitTimestamp()) {
+        collectedVersions.put(server, version);
+      }
+    }
   }
 
   private void runStep() {
@@ -115,6 +141,8 @@ final class VersionCollector {
             if (resumeSpan != null) {
               tasks.addFirst(new Task(task.server(), resumeSpan));
             }
+          } else {
+            collectedVersions.remove(task.server());
           }
           long workNanos = Math.min(node.getMonotonicNanos() - startNanos, MAX_CHARGED_NANOS);
           long pauseNanos =

@@ -1,6 +1,7 @@
 package dev.muro.txn.state;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.Codec;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
@@ -14,6 +15,7 @@ import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.KeyRange;
+import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.TransactionId;
@@ -406,18 +408,32 @@ public final class GroupState {
   }
 
   private void writeVersions(long timestamp, List<Write> writes, WriteBatch batch) {
-    for (Write write : writes) {
-      Bytes value = write.value();
-      if (value == null) {
-        Mvcc.delete(batch, write.key(), timestamp);
-
-      } else if (write.kind() == Write.Kind.INSERT) {
-        Mvcc.insert(batch, write.key(), timestamp, value);
-      } else if (!write.isDelta()) {
-        Mvcc.put(batch, write.key(), timestamp, value, limits.collectionThreshold());
+    if (writes instanceof PackedWrites packed) {
+      for (int index = 0; index < packed.size(); index++) {
+        BytesReader inserted = packed.isInsert(index) ? packed.openValue(index) : null;
+        if (inserted == null) {
+          writeVersion(timestamp, packed.get(index), batch);
+        } else {
+          Mvcc.insert(batch, packed.getKey(index), timestamp, inserted);
+        }
+      }
+    } else {
+      for (Write write : writes) {
+        writeVersion(timestamp, write, batch);
       }
     }
     limits = limits.raiseTimestamps(timestamp, timestamp);
+  }
+
+  private void writeVersion(long timestamp, Write write, WriteBatch batch) {
+    Bytes value = write.value();
+    if (value == null) {
+      Mvcc.delete(batch, write.key(), timestamp);
+    } else if (write.kind() == Write.Kind.INSERT) {
+      Mvcc.insert(batch, write.key(), timestamp, value);
+    } else if (!write.isDelta()) {
+      Mvcc.put(batch, write.key(), timestamp, value, limits.collectionThreshold());
+    }
   }
 
   private void applyResolve(Command.Resolve resolve, WriteBatch batch) {

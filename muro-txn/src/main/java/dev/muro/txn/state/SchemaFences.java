@@ -9,11 +9,9 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.SnapshotMode;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
-import java.util.NavigableMap;
-import java.util.TreeMap;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +31,10 @@ public record SchemaFences(List<Fence> fences) {
 
   /** The same limit while a snapshot may still be below the bounds of the oldest fences. */
   private static final int MAX_PINNED_FENCE_COUNT = 1024;
+
+  private static final Comparator<Fence> ORDER =
+      Comparator.comparingLong(Fence::schemaVersion)
+          .thenComparing(fence -> fence.snapshotBound() > 0);
 
   /**
    * Requests for {@code spans} must have at least {@code schemaVersion}.
@@ -84,14 +86,17 @@ public record SchemaFences(List<Fence> fences) {
 
   /** Returns these fences and {@code added}. No snapshot is below {@code collectionThreshold}. */
   public SchemaFences addFences(List<Fence> added, long collectionThreshold) {
-    NavigableMap<Fence, Fence> merged =
-        new TreeMap<>(
-            Comparator.comparingLong(Fence::schemaVersion)
-                .thenComparing(fence -> fence.snapshotBound() > 0));
-    Stream.concat(fences.stream(), added.stream())
-        .filter(fence -> !fence.spans().isEmpty())
-        .forEach(fence -> merged.merge(fence, fence, SchemaFences::mergeFences));
-    List<Fence> sorted = new ArrayList<>(merged.values());
+    List<Fence> sorted = new ArrayList<>(fences);
+    for (Fence fence : added) {
+      if (!fence.spans().isEmpty()) {
+        int index = Collections.binarySearch(sorted, fence, ORDER);
+        if (index >= 0) {
+          sorted.set(index, mergeFences(sorted.get(index), fence));
+        } else {
+          sorted.add(-index - 1, fence);
+        }
+      }
+    }
     while (sorted.size() > MAX_PINNED_FENCE_COUNT
         || (sorted.size() > MAX_FENCE_COUNT
             && sorted.stream()

@@ -181,7 +181,7 @@ public final class AggregateBuilder {
     SqlType type =
         switch (name) {
           case "string_agg" -> SqlType.TEXT;
-          case "array_agg" -> fields.getFirst().type().withoutModifiers().getArrayType();
+          case "array_agg" -> fields.getFirst().type().withoutWrittenModifiers().getArrayType();
           default -> SqlType.of(name.startsWith("jsonb") ? TypeKind.JSONB : TypeKind.JSON);
         };
     return buildCollection(

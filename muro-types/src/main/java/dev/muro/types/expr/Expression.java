@@ -114,4 +114,11 @@ public sealed interface Expression {
       return SqlType.BOOLEAN;
     }
   }
+
+  /**
+   * The value of {@code operand}, unless a domain in {@code type} rejects it. It converts nothing.
+   *
+   * @param explicit whether the statement wrote the cast
+   */
+  record DomainCheck(Expression operand, SqlType type, boolean explicit) implements Expression {}
 }

@@ -135,7 +135,11 @@ public final class ExpressionBuilder {
               ? arguments.getFirst()
               : isEqual.left();
       Expression value =
-          first.type().kind() == TypeKind.VARCHAR ? cast(first, SqlType.TEXT) : first;
+          cast(
+              first,
+              first.type().kind() == TypeKind.VARCHAR
+                  ? SqlType.TEXT
+                  : first.type().domain() == null ? first.type() : first.type().withoutModifiers());
       return new Case(
           List.of(isEqual), List.of(Constant.of(null, value.type())), value, value.type());
     }
@@ -148,7 +152,9 @@ public final class ExpressionBuilder {
       Expression argument = arguments.getFirst();
       Expression result =
           Constant.of(
-              new NamedOid(argument.type().getOid(), argument.type().withoutModifiers().toString()),
+              new NamedOid(
+                  argument.type().getCatalogOid(),
+                  argument.type().withoutWrittenModifiers().toString()),
               SqlType.of(TypeKind.REGTYPE));
       // The argument still yields its rows, effects and errors.
       return (argument instanceof Constant || argument instanceof Parameter)
@@ -319,7 +325,12 @@ public final class ExpressionBuilder {
               .formatted(
                   columnName, type.withoutModifiers(), expression.type().withoutModifiers()));
     }
-    return coerce(expression, type, CastContext.ASSIGNMENT);
+    // An outer join gives NULL the type of a domain that may reject it.
+    return expression.type().equals(type)
+            && type.domain() != null
+            && !(expression instanceof Expression.DomainCheck)
+        ? DomainChecker.addChecks(expression, type)
+        : coerce(expression, type, CastContext.ASSIGNMENT);
   }
 
   /** Checks the condition of {@code clauseName}, such as WHERE or AND. */
@@ -361,6 +372,21 @@ public final class ExpressionBuilder {
     }
     if (source.rowType() != null && type.rowType() != null) {
       return Composites.convertFields(this, expression, type, context);
+    }
+    if (type.containsDomain()) {
+      return new Expression.DomainCheck(
+          convertValue(expression, type.toBaseType(), context),
+          type,
+          context == CastContext.EXPLICIT);
+    }
+    return convertValue(expression, type, context);
+  }
+
+  /** Applies a permitted cast, without the checks of domains. */
+  private Expression convertValue(Expression expression, SqlType type, CastContext context) {
+    SqlType source = expression.type();
+    if (source.equals(type)) {
+      return expression;
     }
     if (source.kind() == TypeKind.UNKNOWN && expression instanceof Parameter parameter) {
       listener.onTypeInferred(parameter.index(), type.withoutModifiers());
@@ -453,7 +479,7 @@ public final class ExpressionBuilder {
       return known;
     }
     if (kind.hasEnumType()) {
-      return left.enumType() == null ? right : left;
+      return (left.enumType() == null ? right : left).toBaseType();
     }
     return kind == TypeKind.UNKNOWN || kind.isString() ? SqlType.TEXT : SqlType.of(kind);
   }

@@ -76,6 +76,15 @@ public final class ExpressionCompiler {
         yield (row, context) -> operand.evaluate(row, context) == null;
       }
       case InList in -> compileInList(in);
+      case Expression.DomainCheck check -> {
+        Evaluator operand = compile(check.operand());
+        DomainChecker checker = new DomainChecker(check.type());
+        yield (row, context) -> {
+          Object value = operand.evaluate(row, context);
+          checker.checkValue(value, context);
+          return value;
+        };
+      }
     };
   }
 

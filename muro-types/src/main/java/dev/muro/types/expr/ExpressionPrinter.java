@@ -72,6 +72,8 @@ public final class ExpressionPrinter {
               + printList(Composites.expandFields(cast), ", ")
               + (requireNonNull(cast.type().rowType()).isAnonymous() ? "" : "::" + cast.type());
       case Expression.Cast cast -> "CAST(" + printNode(cast.operand()) + " AS " + cast.type() + ")";
+      case Expression.DomainCheck check ->
+          "CAST(" + printNode(check.operand()) + " AS " + check.type() + ")";
       case Expression.And(var operands) -> printList(operands, " AND ");
       case Expression.Or(var operands) -> printList(operands, " OR ");
       case Expression.Not(Expression.IsNull(var operand)) ->

@@ -47,6 +47,7 @@ public final class Expressions {
       case Comparison comparison -> List.of(comparison.left(), comparison.right());
       case Call call -> call.arguments();
       case Cast cast -> List.of(cast.operand());
+      case Expression.DomainCheck check -> List.of(check.operand());
       case And and -> and.operands();
       case Or or -> or.operands();
       case Not not -> List.of(not.operand());
@@ -70,6 +71,8 @@ public final class Expressions {
           new Call(signature, mapAll(arguments, mapper), type);
       case Cast(var operand, var type, var explicit) ->
           new Cast(mapper.apply(operand), type, explicit);
+      case Expression.DomainCheck(var operand, var type, var explicit) ->
+          new Expression.DomainCheck(mapper.apply(operand), type, explicit);
       case And(var operands) -> new And(mapAll(operands, mapper));
       case Or(var operands) -> new Or(mapAll(operands, mapper));
       case Not(var operand) -> new Not(mapper.apply(operand));
@@ -103,6 +106,8 @@ public final class Expressions {
             case Parameter parameter -> new Parameter(parameter.index(), type);
             case Call call -> new Call(call.signature(), call.arguments(), type);
             case Cast cast -> new Cast(cast.operand(), type, cast.explicit());
+            case Expression.DomainCheck check ->
+                new Expression.DomainCheck(check.operand(), type, check.explicit());
             case Case choice ->
                 new Case(choice.conditions(), choice.results(), choice.defaultResult(), type);
             case Coalesce coalesce -> new Coalesce(coalesce.operands(), type);
@@ -217,14 +222,23 @@ public final class Expressions {
       case Parameter _ -> Volatility.STABLE;
       case Call call -> FunctionRegistry.getFunction(call.signature()).volatility();
       case Cast cast -> Casts.getVolatility(cast.operand().type().kind(), cast.type().kind());
+      case Expression.DomainCheck check ->
+          check
+              .type()
+              .streamDomains()
+              .flatMap(domain -> domain.checks().stream())
+              .map(each -> getVolatility(each.condition()))
+              .reduce(Volatility.IMMUTABLE, Volatility::combine);
       default -> Volatility.IMMUTABLE;
     };
   }
 
   private static Expression foldNode(
       Expression node, Volatility maxVolatility, EvaluationContext context) {
+    // A stored expression must meet the constraints that its domains get later.
     if (node instanceof Constant
         || node instanceof ColumnReference
+        || (node instanceof Expression.DomainCheck && maxVolatility == Volatility.IMMUTABLE)
         || getNodeVolatility(node).compareTo(maxVolatility) > 0
         || !getChildren(node).stream().allMatch(child -> child instanceof Constant)) {
       return node;

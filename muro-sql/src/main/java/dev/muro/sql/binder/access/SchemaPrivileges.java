@@ -12,6 +12,7 @@ import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.ProvisionalLogin;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.sql.ast.AccessChange.TargetKind;
+import dev.muro.sql.ast.DomainStatement;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.Statement;
@@ -37,6 +38,11 @@ public record SchemaPrivileges(AccessContext context) {
     if (context.getAccess().isSuperuser(context.getRoleId())) {
       return;
     }
+    // The text of a view needs no USAGE when it is read.
+
+    if (change instanceof BoundStatement.CreateView create) {
+      create.view().dependencies().forEach(this::checkUsageBeside);
+    }
     switch (statement) {
       case Statement.CreateTable create -> {
         String name = checkCreate(create.name());
@@ -53,6 +59,9 @@ public record SchemaPrivileges(AccessContext context) {
       case Statement.RenameIndex rename -> checkRelationOwner(rename.name());
       case Statement.CreateTableAs create -> checkStatement(create.table(), change);
       case Statement.CreateEnum create -> checkCreate(create.name());
+      case DomainStatement.Create create -> checkCreate(create.name());
+      case DomainStatement.Alter alter ->
+          checkOwner(Statement.ObjectKind.TYPE, new Statement.ObjectName(alter.name(), null));
       case Statement.CreateTemporary create -> checkStatement(create.creation(), change);
       case Statement.CreateExtension _ ->
           checkCreate(new QualifiedName(SearchPath.USER_SCHEMA, ""));
@@ -124,6 +133,15 @@ public record SchemaPrivileges(AccessContext context) {
             isTemporary ? Privilege.TEMPORARY : Privilege.CREATE);
   }
 
+  private void checkUsageBeside(String storedName) {
+    String schema = Schemas.getSchema(context.getCatalog(), storedName);
+    if (!SearchPath.isTemporarySchema(schema)) {
+      context
+          .getAccess()
+          .checkPrivilege(context.getRoleId(), SecuredObject.ofSchema(schema), Privilege.USAGE);
+    }
+  }
+
   /** The schema's owner may drop any object. */
   private void checkDrop(SecuredObject object) {
     AccessControl access = context.getAccess();
@@ -161,12 +179,16 @@ public record SchemaPrivileges(AccessContext context) {
   private Optional<SecuredObject> findObject(Statement.ObjectKind kind, Statement.ObjectName name) {
     return switch (kind) {
       case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER -> findRelation(name.name());
+      case DOMAIN -> findObject(Statement.ObjectKind.TYPE, name);
       case FUNCTION, PROCEDURE, TYPE, SCHEMA ->
           new ObjectResolver(context).findObject(TargetKind.valueOf(kind.name()), name);
     };
   }
 
   private void checkOwner(SecuredObject object) {
+    if (object.kind() != SecuredObject.Kind.SCHEMA) {
+      checkUsageBeside(object.name());
+    }
     context.getAccess().checkOwner(context.getRoleId(), object);
   }
 
@@ -179,14 +201,17 @@ public record SchemaPrivileges(AccessContext context) {
   /** A replacement is the last routine of the resulting catalog. */
   private void checkRoutineCreation(BoundStatement.ObjectChange change) {
     Catalog catalog = context.getCatalog();
-    String signature =
+    RoutineDescriptor routine =
         change
             .edits()
             .getFirst()
             .applyTo(catalog, _ -> {})
             .listObjects(RoutineDescriptor.class)
-            .getLast()
-            .getSignature();
+            .getLast();
+    String signature = routine.getSignature();
+    if (routine.boundBody() != null) {
+      routine.boundBody().dependencies().forEach(this::checkUsageBeside);
+    }
     checkCreateBeside(signature);
     catalog.findRoutine(signature).map(SecuredObject::of).ifPresent(this::checkOwner);
   }
@@ -200,6 +225,8 @@ public record SchemaPrivileges(AccessContext context) {
             .listObjects(TriggerDescriptor.class)
             .getLast();
     AccessControl access = context.getAccess();
+    checkUsageBeside(trigger.tableName());
+    checkUsageBeside(trigger.getFunctionSignature());
     access.checkPrivilege(
         context.getRoleId(), SecuredObject.ofTable(trigger.tableName()), Privilege.TRIGGER);
     access.checkPrivilege(
@@ -246,6 +273,7 @@ public record SchemaPrivileges(AccessContext context) {
   }
 
   private void checkReferencedColumns(TableDescriptor table, List<String> columns) {
+    checkUsageBeside(table.name());
     SecuredObject object = SecuredObject.ofTable(table.name());
     for (int index :
         columns.isEmpty()
@@ -266,6 +294,7 @@ public record SchemaPrivileges(AccessContext context) {
 
   private void checkTruncate(BoundStatement.Truncate truncate) {
     Catalog catalog = context.getCatalog();
+    truncate.tableNames().forEach(this::checkUsageBeside);
     truncate.tableNames().forEach(name -> checkTruncatedTable(catalog.getTable(name), truncate));
     Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());
     catalog.tables().values().stream()

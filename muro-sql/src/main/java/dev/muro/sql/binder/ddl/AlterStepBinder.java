@@ -4,11 +4,14 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Constraints;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.common.SqlState;
+import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.CatalogEdit;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -81,5 +84,17 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
       steps.computeIfAbsent(stepIndex, _ -> new ArrayList<>()).add(action);
     }
     return List.copyOf(steps.values());
+  }
+
+  static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {
+    CatalogEdit reportAbsence =
+        (catalog, notices) -> {
+          notices.accept(
+              new BoundStatement.Notice(
+                  SqlState.SUCCESSFUL_COMPLETION,
+                  "relation \"" + table.name() + "\" does not exist, skipping"));
+          return catalog;
+        };
+    return new BoundStatement.ObjectChange("ALTER TABLE", List.of(reportAbsence));
   }
 }

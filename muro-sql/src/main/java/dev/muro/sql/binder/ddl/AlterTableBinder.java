@@ -23,8 +23,12 @@ import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashSet;
@@ -68,14 +72,19 @@ final class AlterTableBinder {
       throw SchemaBinder.createSecondPrimaryKeyError(table.name());
     }
     List<CatalogEdit> sequenceEdits = definitions.getSequenceEdits();
-    boolean fillsFromSequence =
-        fillValues.values().stream().anyMatch(GatewayFunctions::callsGatewayFunction);
+    // A failed online rewrite keeps the fill value, so no domain may reject that.
+    boolean fillNeedsSession =
+        fillValues.values().stream()
+            .anyMatch(
+                value ->
+                    GatewayFunctions.callsGatewayFunction(value)
+                        || value instanceof Expression.DomainCheck);
     return new BoundStatement.AlterTable(
         new TableAlteration(table.name(), result, List.copyOf(droppedConstraints), cascade),
         fillValues,
         List.copyOf(notices),
         sequenceEdits,
-        fillsFromSequence || !sequenceEdits.isEmpty());
+        fillNeedsSession || !sequenceEdits.isEmpty());
   }
 
   /** Drops come first, then added columns, then NOT NULL, then everything else. */
@@ -210,15 +219,28 @@ final class AlterTableBinder {
     SchemaBinder.checkColumnCount(columns.size() + 1);
     ColumnDescriptor column =
         definitions.bindColumn(tableName, columns.size(), add.column(), false);
-    if (column.defaultValue() != null) {
-      if (GatewayFunctions.callsRoutine(column.defaultValue())) {
+    Expression fillValue = removeSatisfiedCheck(column.buildOmittedValue());
+    if (column.defaultValue() != null
+        || !fillValue.equals(Expression.Constant.of(null, fillValue.type()))) {
+      if (GatewayFunctions.callsRoutine(fillValue)) {
         throw SqlErrors.createUnsupported(
             "adding a column whose default calls a user-defined function");
       }
-      fillValues.put(columns.size(), column.defaultValue());
+      fillValues.put(columns.size(), fillValue);
     }
     columns.add(column);
     addedConstraints.addAll(add.constraints());
+  }
+
+  /** Returns {@code value} without its domain's check, if that cannot fail. */
+  private static Expression removeSatisfiedCheck(Expression value) {
+    return value instanceof Expression.DomainCheck check
+            && (!DomainChecker.hasConstraints(check.type())
+                || (Expressions.getVolatility(check) == Volatility.IMMUTABLE
+                    && Expressions.foldConstants(check, EvaluationContext.EMPTY)
+                        instanceof Expression.Constant))
+        ? check.operand()
+        : value;
   }
 
   private void dropColumn(TableAction.DropColumn drop) {
@@ -244,11 +266,7 @@ final class AlterTableBinder {
             (current, _) -> SchemaObjects.replaceObjects(current, trigger::equals, List.of()));
       }
     }
-    // Transactions that still see the column need its default in new rows.
-    ColumnDescriptor column = columns.get(index);
-    columns.set(
-        index,
-        new ColumnDescriptor(column.name(), column.type(), false, column.defaultValue(), true));
+    columns.set(index, columns.get(index).toDroppedForm());
   }
 
   /** Applies {@code removal} if {@code drop} has CASCADE, and otherwise fails with 2BP01. */

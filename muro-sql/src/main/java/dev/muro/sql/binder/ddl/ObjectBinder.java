@@ -3,6 +3,7 @@ package dev.muro.sql.binder.ddl;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ObjectComment;
@@ -31,6 +32,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.sql.plan.ResultColumn;
+import dev.muro.types.DomainType;
 import dev.muro.types.EnumType;
 import dev.muro.types.NamedOid;
 import dev.muro.types.RowType;
@@ -57,15 +59,21 @@ public record ObjectBinder(BindContext context) {
 
   BoundStatement.SchemaChange bindCreateEnum(Statement.CreateEnum create) {
     String name = context.getNames().resolveNewName(create.name());
-    if (SqlType.isBuiltInName(name)) {
-      throw SqlErrors.createUnsupported("an enum with the name of the built-in type " + name);
-    }
-    if (TypeLookup.EXTENSION_TYPE_NAMES.contains(name)) {
-      throw SqlErrors.createUnsupported("an enum with the name of the extension type " + name);
-    }
+    checkTypeName("an enum", name);
     create.labels().forEach(label -> checkLabel(label, create.labels().size()));
     return createChange(
         "CREATE TYPE", (catalog, _) -> EnumTypes.createEnum(catalog, name, create.labels()));
+  }
+
+  static void checkTypeName(String description, String name) {
+    if (SqlType.isBuiltInName(name)) {
+      throw SqlErrors.createUnsupported(
+          description + " with the name of the built-in type " + name);
+    }
+    if (TypeLookup.EXTENSION_TYPE_NAMES.contains(name)) {
+      throw SqlErrors.createUnsupported(
+          description + " with the name of the extension type " + name);
+    }
   }
 
   BoundStatement.SchemaChange bindAddLabel(Statement.AddEnumLabel add) {
@@ -240,6 +248,7 @@ public record ObjectBinder(BindContext context) {
           case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER ->
               createTargetResolver().requireRelation(target);
           case TYPE -> requireType(target).name();
+          case DOMAIN -> requireDomain(target).name();
           case FUNCTION, PROCEDURE, SCHEMA -> target.name();
         };
     String text = statement.text();
@@ -274,7 +283,7 @@ public record ObjectBinder(BindContext context) {
       case TRIGGER ->
           new ObjectComment(
               ObjectComment.Kind.TRIGGER, catalog.getTable(name).name(), statement.member(), text);
-      case TYPE -> new ObjectComment(ObjectComment.Kind.TYPE, name, "", text);
+      case TYPE, DOMAIN -> new ObjectComment(ObjectComment.Kind.TYPE, name, "", text);
       case SCHEMA -> new ObjectComment(ObjectComment.Kind.SCHEMA, name, "", text);
     };
   }
@@ -295,9 +304,12 @@ public record ObjectBinder(BindContext context) {
           && catalog.containsSettledName(name)) {
         return SchemaObjects.dropSequence(catalog, catalog.getSequence(name), drop.cascade());
       }
-    } else if (drop.kind() == ObjectKind.TYPE) {
+    } else if (drop.kind() == ObjectKind.TYPE || drop.kind() == ObjectKind.DOMAIN) {
       UserType type = targets.findType(objectName.name()).orElse(null);
       if (type != null) {
+        if (drop.kind() == ObjectKind.DOMAIN) {
+          var _ = requireDomain(objectName.name());
+        }
         Catalog result =
             type.dropFrom(
                 drop.cascade()
@@ -379,6 +391,13 @@ public record ObjectBinder(BindContext context) {
     throw new MuroException(SqlState.WRONG_OBJECT_TYPE, name + " is not an enum");
   }
 
+  DomainType requireDomain(QualifiedName name) {
+    if (requireType(name) instanceof DomainDescriptor(DomainType domain)) {
+      return domain;
+    }
+    throw new MuroException(SqlState.WRONG_OBJECT_TYPE, name + " is not a domain");
+  }
+
   private UserType requireType(QualifiedName name) {
     context.getNames().checkSchemaExists(name.schema());
     return createTargetResolver()
@@ -408,7 +427,7 @@ public record ObjectBinder(BindContext context) {
           case TABLE, VIEW, INDEX, SEQUENCE -> SqlState.UNDEFINED_TABLE;
           case COLUMN -> SqlState.UNDEFINED_COLUMN;
           case FUNCTION, PROCEDURE -> SqlState.UNDEFINED_FUNCTION;
-          case CONSTRAINT, TRIGGER, TYPE -> SqlState.UNDEFINED_OBJECT;
+          case CONSTRAINT, TRIGGER, TYPE, DOMAIN -> SqlState.UNDEFINED_OBJECT;
           case SCHEMA -> SqlState.INVALID_SCHEMA_NAME;
         };
     return new MuroException(
@@ -493,7 +512,7 @@ public record ObjectBinder(BindContext context) {
     if (!outputs.isEmpty()) {
       SqlType expected = outputs.size() == 1 ? outputs.getFirst().type() : SqlType.RECORD;
       if (type != null
-          && !createTypeResolver().resolveType(type).withoutModifiers().equals(expected)) {
+          && !createTypeResolver().resolveType(type).withoutWrittenModifiers().equals(expected)) {
         throw createDefinitionError(
             "function result type must be " + expected + " because of OUT parameters");
       }
@@ -519,7 +538,7 @@ public record ObjectBinder(BindContext context) {
       throw SqlErrors.createUnsupported(
           "type record for a parameter, or for a result without OUT parameters,");
     }
-    return type.withoutModifiers();
+    return type.withoutWrittenModifiers();
   }
 
   private VariableTypeResolver createTypeResolver() {

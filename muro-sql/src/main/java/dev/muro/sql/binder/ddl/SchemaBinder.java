@@ -15,10 +15,12 @@ import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
 import dev.muro.catalog.TableDefinition.KeyDefinition;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.UserTypes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.ColumnSpecification;
+import dev.muro.sql.ast.DomainStatement;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.SequenceOptions;
@@ -112,6 +114,7 @@ public final class SchemaBinder {
       case Statement.CommentOnExtension comment ->
           new ExtensionBinder(context).bindComment(comment);
       case TriggerStatement change -> new TriggerBinder(context).bindChange(change);
+      case DomainStatement change -> new DomainBinder(context, this).bindChange(change);
       case Statement.CreateComposite(Statement.CreateTable attributes) -> {
         TableDefinition definition = bindTable(attributes);
         CompositeDescriptor type =
@@ -121,7 +124,8 @@ public final class SchemaBinder {
                     definition.columns().stream()
                         .map(column -> new RowType.Field(column.name(), column.type()))
                         .toList()));
-        yield ObjectBinder.createChange("CREATE TYPE", (catalog, _) -> type.addTo(catalog));
+        yield ObjectBinder.createChange(
+            "CREATE TYPE", (catalog, _) -> UserTypes.addType(catalog, type));
       }
       case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
       case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);
@@ -150,7 +154,7 @@ public final class SchemaBinder {
                       .getCatalog()
                       .containsName(targets.resolveRelation(table).name())
               ? bindChange(alteration)
-              : skipAlteration(table);
+              : AlterStepBinder.skipAlteration(table);
       case Statement.SetTableParameters set ->
           new LayoutBinder(context.getNames().resolveUtilityTarget(set.table()), set.parameters())
               .bindStatement();
@@ -479,6 +483,11 @@ public final class SchemaBinder {
         column.type().schema() == null ? SERIAL_TYPES.get(column.type().name()) : null;
     SqlType type = serialType == null ? context.getNames().resolveType(column.type()) : serialType;
     checkColumnType(type);
+    if (column.identity() != null && type.domain() != null) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "identity column \"" + column.name() + "\" cannot have the domain " + type);
+    }
     if (serialType != null || column.identity() != null) {
       if (column.defaultValue() != null || (serialType != null && column.identity() != null)) {
         throw SqlErrors.createSyntaxError(
@@ -581,17 +590,5 @@ public final class SchemaBinder {
 
   private String toSiblingName(String table, String name) {
     return Schemas.toSiblingName(context.getNames().getCatalog(), table, name);
-  }
-
-  private static BoundStatement.SchemaChange skipAlteration(QualifiedName table) {
-    CatalogEdit reportAbsence =
-        (catalog, notices) -> {
-          notices.accept(
-              new BoundStatement.Notice(
-                  SqlState.SUCCESSFUL_COMPLETION,
-                  "relation \"" + table.name() + "\" does not exist, skipping"));
-          return catalog;
-        };
-    return new BoundStatement.ObjectChange("ALTER TABLE", List.of(reportAbsence));
   }
 }

@@ -20,6 +20,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
@@ -62,10 +63,12 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
       if (!keepsStoredValue(value, index)) {
         conversions.put(index, value);
       }
+      Expression oldDefault =
+          old.defaultValue() == null ? null : DomainChecker.removeChecks(old.defaultValue());
       Expression defaultValue =
-          old.defaultValue() instanceof Expression.Cast cast && !cast.explicit()
+          oldDefault instanceof Expression.Cast cast && !cast.explicit()
               ? cast.operand()
-              : old.defaultValue();
+              : oldDefault;
       columns.set(
           index,
           new ColumnDescriptor(
@@ -118,6 +121,13 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
   /** Does not fold a cast that changes a literal, since ALTER COLUMN TYPE converts the literal. */
   static Expression coerceDefault(
       BindContext context, Expression value, SqlType type, String columnName) {
+    if (type.domain() != null) {
+      return DomainChecker.addChecks(
+          value.type().equals(type)
+              ? value
+              : coerceDefault(context, value, type.toBaseType(), columnName),
+          type);
+    }
     Expression coerced = context.getBuilder().coerceForAssignment(value, type, columnName);
     if (!(coerced instanceof Expression.Constant folded)) {
       return coerced;
@@ -149,6 +159,10 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
    * nothing.
    */
   private static boolean keepsStoredValue(Expression value, int index) {
+    if (value instanceof Expression.DomainCheck check
+        && !DomainChecker.hasConstraints(check.type())) {
+      return keepsStoredValue(check.operand(), index);
+    }
     if (!(value instanceof Expression.Cast(Expression operand, SqlType target, var _))) {
       return value instanceof Expression.ColumnReference column && column.index() == index;
     }

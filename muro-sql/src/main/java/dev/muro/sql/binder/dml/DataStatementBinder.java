@@ -24,8 +24,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * Binds a top-level SELECT, INSERT, UPDATE or DELETE with the data-modifying items of its WITH
- * clause.
+ * Binds a top-level SELECT, INSERT, UPDATE, DELETE or MERGE with the data-modifying items of its
+ * WITH clause.
  */
 public final class DataStatementBinder {
   private final BindContext context;
@@ -45,7 +45,7 @@ public final class DataStatementBinder {
             && (!(modification instanceof BoundStatement.Insert) || modification.mayRepeatRows());
     if (context.getRoutineUsage().writesRows() && (replacesRows || !items.isEmpty())) {
       throw SqlErrors.createUnsupported(
-          "a function that writes rows inside UPDATE, DELETE, ON CONFLICT or a data-modifying WITH");
+          "a function that writes rows inside UPDATE, DELETE, MERGE, ON CONFLICT or a data-modifying WITH");
     }
     if (context.getRoutineUsage().writesRows()) {
       WritingCallValidator.validateAction(main.action());
@@ -80,6 +80,7 @@ public final class DataStatementBinder {
       case Statement.Insert insert -> insert.with();
       case Statement.Update update -> update.with();
       case Statement.Delete delete -> delete.with();
+      case Statement.Merge merge -> merge.with();
       default -> ((Statement.Select) statement).query().with();
     };
   }
@@ -91,6 +92,9 @@ public final class DataStatementBinder {
       case Statement.Update update ->
           new ModificationBinder(context).bindUpdate(update, scope, hasOtherSteps);
       case Statement.Delete delete -> new ModificationBinder(context).bindDelete(delete, scope);
+      case Statement.Merge _ when hasOtherSteps ->
+          throw SqlErrors.createUnsupported("MERGE in or beside a data-modifying WITH");
+      case Statement.Merge merge -> new MergeBinder(context, merge).bindMerge(scope);
       default -> bindSelect(((Statement.Select) statement).query(), scope);
     };
   }

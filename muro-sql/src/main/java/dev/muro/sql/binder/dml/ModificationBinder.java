@@ -14,6 +14,7 @@ import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
+import dev.muro.sql.ast.MergeClause;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
@@ -35,6 +36,7 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CatalogFunctions;
@@ -145,6 +147,15 @@ public final class ModificationBinder {
     return queries.planRows(rows);
   }
 
+  /** Returns a value for every column of {@code table}. */
+  List<Expression> bindMergeInsertion(
+      TableDescriptor table, MergeClause.Insert insert, ExpressionBinder binder) {
+    overridesSystemValue = insert.overridesSystemValue();
+    List<Expr> values = binder.createCompositeBinder().replaceStars(insert.values());
+    List<Integer> targets = resolveInsertTargets(table, insert.columns(), values.size());
+    return completeRow(table, targets, bindColumnValues(table, targets, values, binder));
+  }
+
   private static List<Integer> resolveInsertTargets(
       TableDescriptor table, List<String> columns, int valueCount) {
     List<Integer> targets = resolveColumns(table, columns);
@@ -208,7 +219,7 @@ public final class ModificationBinder {
   }
 
   /** Returns the assignments over column ids. */
-  private List<Assignment> bindAssignments(
+  List<Assignment> bindAssignments(
       TableDescriptor table, List<Statement.Assignment> clauses, ExpressionBinder binder) {
     Set<Integer> targets = new LinkedHashSet<>();
     for (Statement.Assignment assignment : clauses) {
@@ -281,7 +292,11 @@ public final class ModificationBinder {
     context.getNames().requireTablePrivilege(table.name(), Privilege.INSERT, targets);
     List<Assignment> defaults =
         IntStream.range(0, table.columns().size())
-            .filter(i -> !targets.contains(i) && table.columns().get(i).defaultValue() != null)
+            .filter(i -> !targets.contains(i))
+            .filter(
+                i ->
+                    table.columns().get(i).defaultValue() != null
+                        || table.columns().get(i).type().isDomain())
             .mapToObj(i -> new Assignment(i, getDefault(table, i)))
             .toList();
     boolean isPlain =
@@ -370,8 +385,8 @@ public final class ModificationBinder {
   private Expression coerceToColumn(TableDescriptor table, int columnIndex, Expression value) {
     checkAssignable(table, columnIndex);
     ColumnDescriptor column = table.columns().get(columnIndex);
-    if (value instanceof Expression.Parameter(int index, SqlType type)
-        && type.equals(SqlType.UNKNOWN)) {
+    if (value instanceof Expression.Parameter(int index, SqlType parameterType)
+        && parameterType.equals(SqlType.UNKNOWN)) {
       // Reading the parameter in another type first could change the stored value.
       TypeKind inferred = context.createParameter(index).type().kind();
       TypeKind kind = column.type().kind();
@@ -384,13 +399,16 @@ public final class ModificationBinder {
                 .formatted(index + 1, inferred.getSqlName(), kind.getSqlName()));
       }
     }
-    return context.getBuilder().coerceForAssignment(value, column.type(), column.name());
+    // Without a check, an addition to the column can be a delta.
+    SqlType type =
+        DomainChecker.hasConstraints(column.type()) ? column.type() : column.type().toBaseType();
+    return context.getBuilder().coerceForAssignment(value, type, column.name());
   }
 
   /**
    * Gives the statement a catalog if a check or default of {@code table} or its shadow needs one.
    */
-  private void recordCatalogLookups(TableDescriptor table) {
+  void recordCatalogLookups(TableDescriptor table) {
     if (Stream.concat(
             table.checks().stream().map(CheckConstraint::condition),
             table.columns().stream().flatMap(column -> Stream.ofNullable(column.defaultValue())))
@@ -413,7 +431,7 @@ public final class ModificationBinder {
     if (defaultValue != null && GatewayFunctions.callsGatewayFunction(defaultValue)) {
       context.getRoutineUsage().recordGatewayCall();
     }
-    return defaultValue != null ? defaultValue : Expression.Constant.of(null, column.type());
+    return column.buildOmittedValue();
   }
 
   /** Returns the indexes of {@code names}, or of all visible columns if it is empty. */

@@ -80,10 +80,8 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
     columns.forEach(column -> column.useListener().run());
     WholeRows rows = context.getWholeRows();
     Expression row = construct(rows.getTypeName(columns), columns);
-    // An outer join leaves no other sign of a missing row.
-    return rows.isNullable(columns)
-        ? Composites.replaceWithNull(row, new Expression.And(testFields(row)))
-        : row;
+    Expression marker = rows.findPresenceMarker(columns);
+    return marker == null ? row : Composites.replaceWithNull(row, new Expression.IsNull(marker));
   }
 
   /**

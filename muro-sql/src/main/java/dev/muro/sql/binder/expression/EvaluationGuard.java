@@ -194,6 +194,7 @@ public record EvaluationGuard(List<Expression> skipConditions) {
               && !type.kind().isDateTime()
               && (type.hasModifiers()
                   || !Casts.canCast(operand.type().kind(), type.kind(), CastContext.IMPLICIT));
+      case Expression.DomainCheck _ -> true;
       default -> context.findDeferredValue(expression) instanceof DeferredValue.Scalar;
     };
   }

@@ -44,6 +44,7 @@ record NameStringBinder(BindContext context) {
   private Expression bindSequenceName(Expr argument, ExpressionBinder binder) {
     if (argument instanceof Expr.StringLiteral literal) {
       String name = context.getNames().resolveSequence(literal.value()).name();
+      context.getNames().requireSchemaUsage(name);
       context.getNamedRelations().add(name);
       context.editViewDefinition(definition -> definition.recordRelationLiteral(literal, name));
       return binder.bind(new Expr.StringLiteral(Identifiers.quoteIfNeeded(name)));

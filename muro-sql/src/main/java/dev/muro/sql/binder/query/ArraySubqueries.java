@@ -56,7 +56,7 @@ public final class ArraySubqueries {
                 builder.buildComparison(
                     ComparisonOperator.LESS, operand, rows.getOutputValues().getFirst()))
             .getLast();
-    SqlType type = value.type().withoutModifiers();
+    SqlType type = value.type().withoutWrittenModifiers();
     SqlType arrayType = type.getArrayType();
     List<AggregateCall> calls =
         List.of(

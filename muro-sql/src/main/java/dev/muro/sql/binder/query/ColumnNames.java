@@ -20,12 +20,9 @@ public final class ColumnNames {
     return switch (expr) {
       case Expr.Cast cast -> {
         SqlType type = context.getNames().resolveType(cast.type().getElementType());
-        if (type.rowType() != null) {
-          yield cast.type().getElementType().name();
-        }
-        yield type.enumType() == null
+        yield type.getUserTypeName().isEmpty()
             ? type.kind().getCatalogName()
-            : context.getNames().removeSchema(type.enumType().name());
+            : context.getNames().removeSchema(type.getUserTypeName());
       }
       case Expr.Case _ -> "case";
       case Expr.Subscript subscript -> deriveName(context, subscript.array(), value);

@@ -19,6 +19,7 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.WholeRows;
 import dev.muro.sql.binder.ddl.ViewBinder;
 import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ExpressionBinder;
@@ -44,6 +45,7 @@ import dev.muro.types.function.LockFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -227,12 +229,12 @@ public final class FromBinder {
     }
     List<ColumnReference> primaryKey =
         table.primaryKey().stream().map(scan.columns()::get).toList();
+    Scope scope = createScope(alias, names, columns, primaryKey);
+    if (!primaryKey.isEmpty()) {
+      context.getWholeRows().recordPresenceMarker(scope.columns(), primaryKey.getFirst());
+    }
     return requireSelectOnUse(
-        new Source(scan, createScope(alias, names, columns, primaryKey)),
-        alias,
-        isOwnName,
-        table.name(),
-        columnIndexes);
+        new Source(scan, scope), alias, isOwnName, table.name(), columnIndexes);
   }
 
   /**
@@ -419,13 +421,11 @@ public final class FromBinder {
           case LEFT, RIGHT -> JoinType.LEFT;
           case FULL -> JoinType.FULL;
         };
-    if (type != JoinType.INNER) {
-      context
-          .getWholeRows()
-          .recordNullableSide(
-              type == JoinType.FULL
-                  ? scope
-                  : (join.kind() == JoinKind.LEFT ? right : left).scope());
+    if (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL) {
+      right = markNullableSide(right);
+    }
+    if (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) {
+      left = markNullableSide(left);
     }
     if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)
         && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
@@ -440,7 +440,20 @@ public final class FromBinder {
         scope);
   }
 
-  private Relation planJoin(
+  /** Adds a column that tells a missing row from a row of NULLs, unless primary keys do. */
+  private Source markNullableSide(Source side) {
+    WholeRows rows = context.getWholeRows();
+    Collection<List<NamedValue>> items = side.scope().tables().values();
+    items.forEach(rows::recordNullable);
+    if (items.stream().allMatch(rows::hasPresenceMarker)) {
+      return side;
+    }
+    ColumnReference marker = context.createColumn(Constant.TRUE.type());
+    items.forEach(columns -> rows.recordPresenceMarker(columns, marker));
+    return new Source(side.relation().append(Constant.TRUE, marker), side.scope());
+  }
+
+  public Relation planJoin(
       JoinType type, Relation first, Relation second, List<Expression> conjuncts) {
     BlockPlanner planner = new BlockPlanner(context);
     if (!first.findColumnsReadBy(second).isEmpty()) {

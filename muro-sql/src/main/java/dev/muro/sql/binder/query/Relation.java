@@ -79,7 +79,7 @@ public record Relation(LogicalPlan plan, List<ColumnReference> columns, int oper
   }
 
   /** Appends {@code value} as the column {@code output}. */
-  Relation append(Expression value, ColumnReference output) {
+  public Relation append(Expression value, ColumnReference output) {
     List<Expression> values = new ArrayList<>(columns);
     values.add(value);
     return project(values, concatenate(columns, List.of(output)));

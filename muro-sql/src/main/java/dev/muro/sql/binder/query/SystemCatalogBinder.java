@@ -315,7 +315,10 @@ public record SystemCatalogBinder(BindContext context) {
     }
     if (type.kind() == TypeKind.REGCLASS && !namesUserRelation(value)) {
       context.getRoutineUsage().recordCatalogRead(BaseTable.RELATIONS);
-    } else if (type.kind().isNamedOid() || type.enumType() != null || type.rowType() != null) {
+    } else if (type.kind().isNamedOid()
+        || type.enumType() != null
+        || type.rowType() != null
+        || type.domain() != null) {
       context.getRoutineUsage().recordCatalogRead();
     }
     TypeKind source = value.type().kind();

@@ -133,7 +133,7 @@ public final class WindowBinder {
                           .filter(index -> index < arguments.size())
                           .mapToObj(index -> arguments.get(index).type())
                           .toList())
-                  .withoutModifiers();
+                  .withoutWrittenModifiers();
         };
     List<SqlType> parameters =
         switch (function) {

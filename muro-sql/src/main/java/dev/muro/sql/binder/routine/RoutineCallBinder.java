@@ -28,6 +28,7 @@ import dev.muro.sql.binder.query.RowSetPlanner;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.ConstraintMode;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -44,6 +45,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,7 +60,19 @@ public record RoutineCallBinder(BindContext context) {
   public record BoundCall(RoutineDescriptor routine, Expression value) {}
 
   /** An overload that accepts the arguments, with these in the order of its parameters. */
-  private record Match(RoutineDescriptor routine, List<Expression> arguments, int score) {}
+  private record Match(RoutineDescriptor routine, List<Expression> arguments, int score) {
+    static final Comparator<Match> ORDER =
+        Comparator.comparingInt(Match::score).thenComparingInt(Match::scoreDomains);
+
+    /** An argument's own domain fits best, and its base type next. */
+    int scoreDomains() {
+      List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+      return IntStream.range(0, arguments.size())
+          .filter(index -> parameters.get(index).type().domain() != null)
+          .map(index -> parameters.get(index).type().equals(arguments.get(index).type()) ? 1 : -1)
+          .sum();
+    }
+  }
 
   /**
    * Returns null if no user-defined routine fits {@code call}, or a built-in function fits better,
@@ -91,7 +105,7 @@ public record RoutineCallBinder(BindContext context) {
     List<Match> matches =
         overloads.stream()
             .flatMap(routine -> Stream.ofNullable(matchArguments(routine, arguments)))
-            .sorted(Comparator.comparingInt(Match::score).reversed())
+            .sorted(Match.ORDER.reversed())
             .toList();
     List<TypeKind> kinds =
         arguments.stream().map(argument -> argument.value().type().kind()).toList();
@@ -107,7 +121,7 @@ public record RoutineCallBinder(BindContext context) {
             && context.getNames().prefersBuiltInFunctions())) {
       return null;
     }
-    if (matches.size() > 1 && matches.get(1).score() == matches.getFirst().score()) {
+    if (matches.size() > 1 && Match.ORDER.compare(matches.get(1), matches.getFirst()) == 0) {
       throw new MuroException(
           SqlState.AMBIGUOUS_FUNCTION, "the call of " + name + " matches several routines");
     }
@@ -225,14 +239,26 @@ public record RoutineCallBinder(BindContext context) {
         catalog.listObjects(TriggerDescriptor.class).stream()
             .filter(trigger -> trigger.deferral() != null)
             .toList();
-    List<String> names = statement.names().stream().map(QualifiedName::name).toList();
-    for (String name : names) {
-      List<Deferral> deferrals = Triggers.listDeferrals(catalog, name);
-      if (deferrals.isEmpty()) {
-        throw ObjectBinder.createUndefinedError(Statement.ObjectKind.CONSTRAINT, name);
-      }
+    SearchPath path = context.getNames().getSearchPath();
+    List<String> names = new ArrayList<>();
+    for (QualifiedName name : statement.names()) {
+      context.getNames().checkSchemaExists(name.schema());
+      Map<String, List<Deferral>> deferrals =
+          (name.schema() == null
+                  ? path.listSearchedSchemas()
+                  : List.of(path.resolveAlias(name.schema())))
+              .stream()
+                  .map(schema -> Triggers.collectDeferrals(catalog, schema, name.name()))
+                  .filter(found -> !found.isEmpty())
+                  .findFirst()
+                  .orElseThrow(
+                      () ->
+                          ObjectBinder.createUndefinedError(
+                              Statement.ObjectKind.CONSTRAINT, name.name()));
+      names.addAll(deferrals.keySet());
       if (statement.mode() == ConstraintMode.DEFERRED
-          && deferrals.contains(Deferral.NOT_DEFERRABLE)) {
+          && deferrals.values().stream()
+              .anyMatch(found -> found.contains(Deferral.NOT_DEFERRABLE))) {
         throw new MuroException(
             SqlState.WRONG_OBJECT_TYPE, "constraint \"" + name + "\" is not deferrable");
       }

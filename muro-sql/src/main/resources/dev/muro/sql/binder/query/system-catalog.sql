@@ -35,17 +35,18 @@ CREATE VIEW pg_catalog.pg_index AS
   FROM muro_catalog.indexes;
 
 CREATE VIEW pg_catalog.pg_constraint AS
-  SELECT oid, conname, (SELECT schema_oid FROM muro_catalog.relations r WHERE r.oid = conrelid) connamespace, contype, condeferrable, condeferred, convalidated, conrelid,
-    0::oid contypid, conindid, 0::oid conparentid, confrelid,
+  SELECT oid, conname, coalesce((SELECT schema_oid FROM muro_catalog.relations r WHERE r.oid = conrelid),
+    (SELECT schema_oid FROM muro_catalog.types t WHERE t.oid = contypid)) connamespace, contype, condeferrable, condeferred, convalidated, conrelid,
+    contypid, conindid, 0::oid conparentid, confrelid,
     confupdtype, confdeltype, confdelsetcols,
     CASE contype WHEN 'f' THEN 's' ELSE ' ' END::"char" confmatchtype, true conislocal, conkey, confkey
   FROM muro_catalog.constraints;
 
 CREATE VIEW pg_catalog.pg_type AS
-  SELECT oid, typname, CASE WHEN is_user_type THEN schema_oid ELSE 11::oid END::oid typnamespace, 10::oid typowner, typlen,
-    CASE typcategory WHEN 'E' THEN 'e' WHEN 'C' THEN 'c' WHEN 'P' THEN 'p' ELSE 'b' END::"char" typtype, typcategory, true typisdefined,
+  SELECT oid, typname, CASE WHEN is_user_type THEN schema_oid ELSE 11::oid END::oid typnamespace, typowner, typlen,
+    CASE WHEN typbasetype <> 0 THEN 'd' WHEN typcategory IN ('E', 'C', 'P') THEN lower(typcategory) ELSE 'b' END::"char" typtype, typcategory, true typisdefined,
     ','::"char" typdelim, CASE typcategory WHEN 'C' THEN oid ELSE 0::oid END typrelid, typelem, typarray, CASE left(typname, 1) WHEN '_' THEN 750 ELSE 0 END::regproc typinput,
-    false typnotnull, 0::oid typbasetype, -1 typtypmod, 0 typndims, 0::oid typcollation, NULL::text typdefault, NULL::text[] typacl,
+    typnotnull, typbasetype, typtypmod, 0 typndims, 0::oid typcollation, typdefault typdefaultbin, typdefault, NULL::text[] typacl,
     CASE typlen WHEN -1 THEN 'x' ELSE 'p' END::"char" typstorage
   FROM muro_catalog.types;
 
@@ -169,18 +170,25 @@ CREATE VIEW information_schema.views AS
 
 CREATE VIEW information_schema.columns AS
   SELECT current_database() table_catalog, r.schema_name table_schema, relname table_name, attname column_name,
-    attnum::int ordinal_position, default_text::varchar column_default, CASE WHEN attnotnull THEN 'NO' ELSE 'YES' END::varchar(3) is_nullable,
-    CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(atttypid, NULL) END::varchar data_type,
-    CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(atttypmod, -1) - 4 END character_maximum_length,
-    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 8 * attlen WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) / 65536
+    attnum::int ordinal_position, default_text::varchar column_default, CASE WHEN attnotnull OR domain_not_null THEN 'NO' ELSE 'YES' END::varchar(3) is_nullable,
+    CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(base_type_oid, NULL) END::varchar data_type,
+    CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(base_type_modifier, -1) - 4 END character_maximum_length,
+    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 8 * attlen WHEN typname = 'numeric' THEN (nullif(base_type_modifier, -1) - 4) / 65536
       WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53 END numeric_precision,
-    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0 WHEN typname = 'numeric' THEN (nullif(atttypmod, -1) - 4) % 65536 END numeric_scale,
-    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(atttypmod, -1), 6) END datetime_precision,
-    CASE WHEN is_user_type THEN t.schema_name ELSE 'pg_catalog' END::name udt_schema, typname udt_name,
+    CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0 WHEN typname = 'numeric' THEN (nullif(base_type_modifier, -1) - 4) % 65536 END numeric_scale,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(base_type_modifier, -1), 6) END datetime_precision,
+    domain_schema, domain_name, CASE WHEN is_user_type THEN t.schema_name ELSE 'pg_catalog' END::name udt_schema, typname udt_name,
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar(3) is_identity,
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation, 'NEVER'::varchar is_generated
-  FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = atttypid
+  FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = base_type_oid
+  LEFT JOIN (SELECT oid, schema_name domain_schema, typname domain_name, typnotnull domain_not_null FROM muro_catalog.types) d ON d.oid = domain_oid
   WHERE relkind IN ('r', 'v');
+
+CREATE VIEW information_schema.domains AS
+  SELECT current_database() domain_catalog, schema_name domain_schema, typname domain_name,
+    CASE WHEN typbasetype >= 16384 THEN 'USER-DEFINED' ELSE format_type(typbasetype, NULL) END::varchar data_type,
+    typdefault::varchar domain_default
+  FROM muro_catalog.types WHERE typbasetype <> 0;
 
 CREATE VIEW information_schema.table_constraints AS
   SELECT current_database() constraint_catalog, schema_name constraint_schema, conname constraint_name,

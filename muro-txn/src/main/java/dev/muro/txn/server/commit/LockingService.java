@@ -1,6 +1,7 @@
 package dev.muro.txn.server.commit;
 
 import dev.muro.common.Bytes;
+import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves the locked reads, validations and reservations of transactions at a leader. */
 public final class LockingService {
+  /** Bounds the work of one admission interval. A hotter key gets none. */
+  private static final int MAX_UNSTORED_DELTA_COUNT = 256;
+
   private final GroupContext group;
   private final LeaderLog log;
   private final LimitAdvancer advancer;
@@ -155,8 +159,8 @@ public final class LockingService {
                 part.reads().isEmpty()
                     ? needed
                     : needed.stream().filter(lock -> lock.mode() != LockMode.FILTERED).toList());
-            reservations.reserveDeltas(holder, part.writes());
             Response answer = describeAdmission(part);
+            reservations.reserveDeltas(holder, part.writes());
             advancer.requestCeiling(request.readTimestamp());
             group
                 .waitList()
@@ -169,22 +173,28 @@ public final class LockingService {
   }
 
   /**
-   * Returns {@code Admitted} if {@code part} is one delta on a key whose latest value is a stored
-   * version.
+   * Returns {@code Admitted} if {@code part} is one delta that applies to its key's stored version,
+   * whichever of the later deltas a timestamp includes.
    */
   private Response describeAdmission(CommitPart part) {
     if (!part.isSingleDelta()) {
       return new Response.Done();
     }
-    Bytes key = part.writes().getFirst().key();
-    if (!log.findOverlay(KeyRange.ofKey(key)).writes().isEmpty()
-        || group.state().getDeltaQueues().countQueued(key) > 0) {
+    Write delta = part.writes().getFirst();
+    List<Bytes> unstoredDeltas = log.findUnstoredDeltas(delta.key(), MAX_UNSTORED_DELTA_COUNT);
+    if (unstoredDeltas == null) {
+      return new Response.Done();
+    }
+    GetResult stored = Mvcc.get(group.replica().getStore(), delta.key(), Mvcc.MAX_TIMESTAMP);
+    Bytes value = stored.value();
+    // Without such deltas, the admission itself has made this test.
+    if (value == null
+        || !(unstoredDeltas.isEmpty()
+            || reservations.holdsAfterAnySubset(value, unstoredDeltas, delta))) {
       return new Response.Done();
     }
     long versionTimestamp =
-        Math.max(
-            group.getLimits().collectionThreshold(),
-            Mvcc.get(group.replica().getStore(), key, Mvcc.MAX_TIMESTAMP).newestTimestamp());
+        Math.max(group.getLimits().collectionThreshold(), stored.newestTimestamp());
     return new Response.Admitted(versionTimestamp, reader.computeValidityEnd(versionTimestamp));
   }
 

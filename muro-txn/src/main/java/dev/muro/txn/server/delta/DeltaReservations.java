@@ -90,6 +90,13 @@ public final class DeltaReservations {
         && pending.getEscrow().admitsDelta(value, delta.getDelta());
   }
 
+  /** See {@link Escrow#holdsAfterAnySubset}. */
+  public boolean holdsAfterAnySubset(Bytes storedValue, List<Bytes> unstoredDeltas, Write delta) {
+    KeyEscrow pending = escrows.get(delta.key());
+    return (pending == null ? emptyEscrow : pending.getEscrow())
+        .holdsAfterAnySubset(storedValue, unstoredDeltas, delta.getDelta());
+  }
+
   /** Returns whether {@code delta} fails on {@code value} whatever the pending deltas do. */
   boolean declinesDelta(Write delta, @Nullable Bytes value) {
     if (value == null) {

@@ -99,7 +99,7 @@ final class MirrorFeed {
     misses = poll.misses();
     if (poll.load() != null) {
       loadRange = poll.load();
-      loads.readLocalChunk(
+      loads.readMirrorChunk(
           loadRange,
           chunk -> {
             load = new MirrorBatch.Load(chunk);

@@ -42,6 +42,12 @@ public final class CacheLoads {
   /** Each chunk waits for a turn of the node loop, so smaller ones stall on a saturated node. */
   private static final int MAX_CHUNK_BYTES = 512 << 10;
 
+  /**
+   * The limit for a mirror's chunk while the source keeps up. The copies of a larger one need new
+   * pages of the heap, and its encoding holds up the node loop.
+   */
+  private static final int MAX_MIRROR_CHUNK_BYTES = 96 << 10;
+
   /** The CPU time of a read. On a saturated node, its duration is mostly a wait for a core. */
   private static final long READ_NANOS_PER_BYTE = 10;
 
@@ -53,9 +59,19 @@ public final class CacheLoads {
   /** A load costs as much as one miss per 2 KiB. It starts earlier, to precede a peak. */
   private static final double MAX_BYTES_PER_READ = 32 << 10;
 
-  /** Weights halve in a minute. */
-  private static final double DECAY_PER_TICK =
-      Math.pow(0.5, Timeouts.TICK_NANOS / (60_000.0 * Timeouts.MILLISECOND));
+  /** While transactions queue, a load must repay its cost within about three minutes. */
+  private static final double MAX_CONSTRAINED_BYTES_PER_READ = 4 << 10;
+
+  private static final double HALF_LIFE_SECONDS = 60;
+  private static final double DECAY_PER_TICK = computeDecayPerTick(HALF_LIFE_SECONDS);
+
+  /** A surge raises a weight with this half-life. See journal/failover-at-the-peak.md. */
+  private static final double RECENT_HALF_LIFE_SECONDS = 2;
+
+  private static final double RECENT_DECAY_PER_TICK = computeDecayPerTick(RECENT_HALF_LIFE_SECONDS);
+
+  /** These recent reads, about 350 a second, are no surge. Their misses cost little. */
+  private static final double MIN_SURGE_READ_COUNT = 1000;
 
   /** A span without resident keys is forgotten below this weight. */
   private static final double MIN_RETAINED_WEIGHT = 0.5;
@@ -66,7 +82,13 @@ public final class CacheLoads {
   private static final double DISPLACEMENT_RATIO = 2;
 
   /** A failover is rare, so a standby prefers its own reads at a similar rate. */
-  private static final double STANDBY_DISCOUNT = 0.25;
+  private static final double MIN_STANDBY_FACTOR = 0.25;
+
+  /** A standby cannot serve a peak from its store, so it then prefers the leader's reads. */
+  private static final double MAX_STANDBY_FACTOR = 4;
+
+  /** The rate of a leader's reads at which that factor is 1. Their misses would take 0.18 cores. */
+  private static final double NEUTRAL_LEADER_READS_PER_SECOND = 12_000;
 
   private static final int SAMPLES_PER_STANDBY_REPORT = 64;
 
@@ -91,6 +113,9 @@ public final class CacheLoads {
 
   private final Set<CacheTarget> loadingTargets = new HashSet<>();
 
+  /** The recent weight of the spans that this node leads. */
+  private double recentLeaderWeight;
+
   private final class LocalTarget implements CacheTarget {
     @Override
     public RowCache getCache() {
@@ -110,7 +135,7 @@ public final class CacheLoads {
 
     @Override
     public void readChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
-      readLocalChunk(range, callback);
+      readLocalChunk(range, MAX_CHUNK_BYTES, callback);
     }
   }
 
@@ -126,6 +151,10 @@ public final class CacheLoads {
     }
   }
 
+  private static double computeDecayPerTick(double halfLifeSeconds) {
+    return Math.pow(0.5, Timeouts.TICK_NANOS / (halfLifeSeconds * 1e9));
+  }
+
   /** Starts to sample the reads of the present cache of {@code target}. */
   public void addTarget(CacheTarget target) {
     target.getCache().getSampler().setReadsPerSample(readsPerSample);
@@ -138,15 +167,16 @@ public final class CacheLoads {
     candidatesByTarget.remove(target);
   }
 
-  /**
-   * Reads a chunk of this node's store in the background. The callback gets null after a failure.
-   */
-  public void readLocalChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
+  /** Reads a chunk for a mirror in the background. The callback gets null after a failure. */
+  public void readMirrorChunk(Span range, Consumer<@Nullable CacheChunk> callback) {
+    boolean hasBacklog = node.getControls().background().isConstrained();
+    readLocalChunk(range, hasBacklog ? MAX_CHUNK_BYTES : MAX_MIRROR_CHUNK_BYTES, callback);
+  }
+
+  private void readLocalChunk(Span range, int limitBytes, Consumer<@Nullable CacheChunk> callback) {
     RowCache cache = store.getRowCache();
     int maxBytes =
-        cache == null
-            ? MAX_CHUNK_BYTES
-            : (int) Math.min(MAX_CHUNK_BYTES, computeEvictionBytes(cache));
+        cache == null ? limitBytes : (int) Math.min(limitBytes, computeEvictionBytes(cache));
     record PacedChunk(CacheChunk chunk, long pauseNanos) {}
     // The view keeps the store open.
     node.offloadRead(
@@ -180,12 +210,13 @@ public final class CacheLoads {
             ? null
             : findOrAddCandidate(localTarget, request.key());
     if (candidate != null) {
-      candidate.standbyWeight = request.weight() * STANDBY_DISCOUNT;
+      candidate.standbyWeight = request.weight();
       continueLoad(candidate.target);
     }
   }
 
   public void runTick() {
+    recentLeaderWeight *= RECENT_DECAY_PER_TICK;
     candidatesByTarget.forEach(
         (target, candidates) -> {
           candidates.values().forEach(this::ageCandidate);
@@ -202,7 +233,11 @@ public final class CacheLoads {
   }
 
   private void ageCandidate(ResidencyCandidate candidate) {
-    candidate.sampleWeight *= DECAY_PER_TICK;
+    double surgeWeight =
+        (candidate.recentWeight - MIN_SURGE_READ_COUNT / readsPerSample)
+            * (HALF_LIFE_SECONDS / RECENT_HALF_LIFE_SECONDS);
+    candidate.sampleWeight = Math.max(candidate.sampleWeight * DECAY_PER_TICK, surgeWeight);
+    candidate.recentWeight *= RECENT_DECAY_PER_TICK;
     candidate.standbyWeight *= DECAY_PER_TICK;
     long sizeBytes = candidate.span.getSizeBytes();
     boolean isUnused = sizeBytes == 0 && candidate.getWeight() < MIN_RETAINED_WEIGHT;
@@ -221,12 +256,29 @@ public final class CacheLoads {
     if (candidate == null) {
       return;
     }
-    candidate.sampleWeight += sample.isScan() ? SCAN_WEIGHT : 1;
-    if (target.equals(localTarget)
-        && ++candidate.unreportedSampleCount >= SAMPLES_PER_STANDBY_REPORT) {
-      candidate.unreportedSampleCount = 0;
-      notifyStandby(key, candidate.sampleWeight);
+    int weight = sample.isScan() ? SCAN_WEIGHT : 1;
+    candidate.sampleWeight += weight;
+    candidate.recentWeight += weight;
+    if (!target.equals(localTarget)) {
+      return;
     }
+    GroupRoute route = node.getLayout().locateKey(key);
+    if (node.getSelf().equals(route.leader()) && route.descriptor().readLeaseHolders().isEmpty()) {
+      recentLeaderWeight += weight;
+      if (++candidate.unreportedSampleCount >= SAMPLES_PER_STANDBY_REPORT) {
+        candidate.unreportedSampleCount = 0;
+        notifyStandby(route, key, candidate.sampleWeight * computeStandbyFactor());
+      }
+    }
+  }
+
+  private double computeStandbyFactor() {
+    double readsPerSecond =
+        recentLeaderWeight * readsPerSample * Math.log(2) / RECENT_HALF_LIFE_SECONDS;
+    return Math.clamp(
+        Math.pow(readsPerSecond / NEUTRAL_LEADER_READS_PER_SECOND, 2),
+        MIN_STANDBY_FACTOR,
+        MAX_STANDBY_FACTOR);
   }
 
   private @Nullable ResidencyCandidate findOrAddCandidate(CacheTarget target, Bytes key) {
@@ -255,12 +307,7 @@ public final class CacheLoads {
     return candidates.computeIfAbsent(span.start(), _ -> new ResidencyCandidate(target, span));
   }
 
-  private void notifyStandby(Bytes key, double weight) {
-    GroupRoute route = node.getLayout().locateKey(key);
-    if (!node.getSelf().equals(route.leader())
-        || !route.descriptor().readLeaseHolders().isEmpty()) {
-      return;
-    }
+  private void notifyStandby(GroupRoute route, Bytes key, double weight) {
     Map<NodeId, Long> roundTripNanos = new TreeMap<>();
     for (NodeId voter : route.descriptor().voters()) {
       if (!voter.equals(node.getSelf()) && node.isReachable(voter)) {
@@ -291,10 +338,17 @@ public final class CacheLoads {
 
   private boolean isWorthLoading(ResidencyCandidate candidate) {
     return candidate.getWeight() >= MIN_LOAD_WEIGHT
-        && candidate.getWeightPerByte() * readsPerSample * MAX_BYTES_PER_READ >= 1
+        && hasEnoughReads(candidate)
         && !candidate.span.isRemoved()
         && !candidate.span.getRemainder().isEmpty()
         && node.getMonotonicNanos() >= candidate.retryNanos;
+  }
+
+  /** A node with a backlog loads nothing ahead of a peak or a failover. */
+  private boolean hasEnoughReads(ResidencyCandidate candidate) {
+    return node.getControls().background().isConstrained()
+        ? candidate.getSampleWeightPerByte() * readsPerSample * MAX_CONSTRAINED_BYTES_PER_READ >= 1
+        : candidate.getWeightPerByte() * readsPerSample * MAX_BYTES_PER_READ >= 1;
   }
 
   /**

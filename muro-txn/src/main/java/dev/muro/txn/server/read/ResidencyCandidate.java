@@ -16,7 +16,10 @@ final class ResidencyCandidate {
   /** The sampled point reads, with scans as several. It decays. */
   double sampleWeight;
 
-  /** The discounted weight that the leader has reported to its standby. It decays. */
+  /** The same samples with a half-life of seconds. */
+  double recentWeight;
+
+  /** The weight that the leader has reported to its standby. It decays. */
   double standbyWeight;
 
   int unreportedSampleCount;
@@ -42,7 +45,16 @@ final class ResidencyCandidate {
   }
 
   double getWeightPerByte() {
-    return getWeight() * target.getMissCost() / Math.max(1, span.getSizeBytes() + remainingBytes);
+    return scalePerByte(getWeight());
+  }
+
+  /** Like {@link #getWeightPerByte}, without {@link #standbyWeight}. */
+  double getSampleWeightPerByte() {
+    return scalePerByte(sampleWeight);
+  }
+
+  private double scalePerByte(double weight) {
+    return weight * target.getMissCost() / Math.max(1, span.getSizeBytes() + remainingBytes);
   }
 
   void appendChunk(CacheChunk chunk) {

@@ -76,7 +76,10 @@ public final class SiteReads implements DirectReader {
       return null;
     }
     read.readStore(null);
-    read.reportToMirrors();
+    // The caller repeats a miss in readOnCaller, and the mirror would fetch its rows twice.
+    if (!read.needsDisk()) {
+      read.reportToMirrors();
+    }
     return read.validateResults();
   }
 

@@ -1,0 +1,112 @@
+package dev.muro.allocator.search;
+
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.common.SiteId;
+import dev.muro.cost.Cost;
+import dev.muro.cost.Objective;
+import dev.muro.cost.Placement;
+import dev.muro.cost.PlacementCosts;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.ToIntFunction;
+
+/**
+ * The two follower sites for the rows of each site, if all sites have equal data and traffic. The
+ * first is the standby site, for which commits wait. The second has the lowest price per commit,
+ * including the cache misses at a site that follows more than its share.
+ *
+ * <p>The result depends only on the topology, so no move changes it and it cannot oscillate. See
+ * journal/follower-sites.md.
+ */
+final class FollowerSites {
+  private static final double TYPICAL_WRITE_BYTES = 500;
+
+  /** Each change lowers the sum of all prices, so the passes end; this only bounds their time. */
+  private static final int MAX_PASS_COUNT = 4;
+
+  private static final int CANDIDATE_COUNT = 5;
+
+  private final PlacementCosts costs;
+  private final Objective objective;
+  private final Map<SiteId, List<SiteId>> followersByLeader = new HashMap<>();
+
+  /** By site: how many further sites it can follow within its share. Negative above the share. */
+  private final Map<SiteId, Double> unusedShares = new HashMap<>();
+
+  FollowerSites(
+      PlacementCosts costs,
+      Objective objective,
+      List<SiteId> sites,
+      Function<SiteId, List<SiteId>> othersByDistance,
+      ToIntFunction<SiteId> nodeCounts) {
+    this.costs = costs;
+    this.objective = objective;
+    double meanNodeCount = sites.stream().mapToInt(nodeCounts).average().orElse(1);
+    sites.forEach(site -> unusedShares.put(site, 2 * nodeCounts.applyAsInt(site) / meanNodeCount));
+    for (SiteId leader : sites) {
+      List<SiteId> nearest = othersByDistance.apply(leader).stream().limit(2).toList();
+      followersByLeader.put(leader, new ArrayList<>(nearest));
+      nearest.forEach(site -> unusedShares.merge(site, -1.0, Double::sum));
+    }
+    boolean hasChanged = sites.size() > 3;
+    for (int pass = 0; hasChanged && pass < MAX_PASS_COUNT; pass++) {
+      hasChanged = false;
+      for (SiteId leader : sites) {
+        hasChanged |= improveSecondFollower(leader, othersByDistance.apply(leader));
+      }
+    }
+  }
+
+  /** Returns the standby site of {@code leader}, and then its second follower. */
+  List<SiteId> getFollowers(SiteId leader) {
+    return followersByLeader.getOrDefault(leader, List.of());
+  }
+
+  /**
+   * Returns by how many sites' rows the followers of {@code placement} exceed their shares. The
+   * standby site, which has a copy in any case, and {@code ignoredSites} do not count.
+   */
+  double countExcessSites(Placement placement, List<SiteId> ignoredSites) {
+    List<SiteId> planned = getFollowers(placement.leader());
+    double count = 0;
+    for (SiteId site : placement.copies()) {
+      int index = planned.indexOf(site);
+      if (index != 0 && !site.equals(placement.leader()) && !ignoredSites.contains(site)) {
+        count += Math.max(0, (index < 0 ? 1 : 0) - unusedShares.getOrDefault(site, 1.0));
+      }
+    }
+    return count;
+  }
+
+  /** Returns whether another of {@code others} has become the second follower of {@code leader}. */
+  private boolean improveSecondFollower(SiteId leader, List<SiteId> others) {
+    List<SiteId> followers = requireNonNull(followersByLeader.get(leader));
+    SiteId previous = followers.getLast();
+    SiteId best = previous;
+    for (SiteId site : others.subList(1, Math.min(others.size(), 1 + CANDIDATE_COUNT))) {
+      if (computeCommitScore(leader, site) < computeCommitScore(leader, best)) {
+        best = site;
+      }
+    }
+    followers.set(1, best);
+    unusedShares.merge(previous, 1.0, Double::sum);
+    unusedShares.merge(best, -1.0, Double::sum);
+    return !best.equals(previous);
+  }
+
+  private double computeCommitScore(SiteId leader, SiteId secondFollower) {
+    SiteId standby = getFollowers(leader).getFirst();
+    Placement placement =
+        new Placement(leader, List.of(leader, standby, secondFollower), List.of());
+    Cost commit =
+        costs
+            .estimateReplication(placement, TYPICAL_WRITE_BYTES)
+            .then(costs.estimateFailoverDelay(standby, secondFollower))
+            .then(costs.estimateApplyMisses(countExcessSites(placement, List.of())));
+    return objective.computeScore(commit);
+  }
+}
