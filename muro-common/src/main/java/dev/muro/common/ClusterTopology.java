@@ -57,7 +57,7 @@ public final class ClusterTopology {
 
   /** Creates the topology of a cluster without an identity, as in a simulation. */
   public ClusterTopology(Collection<NodeInfo> nodes) {
-    this(Membership.createInitial(0, 0, nodes));
+    this(Membership.createInitial(0, Membership.NEWEST_VERSION, nodes));
   }
 
   public ClusterTopology(Membership membership) {
@@ -87,6 +87,21 @@ public final class ClusterTopology {
 
   public Membership getMembership() {
     return index.membership;
+  }
+
+  /** Returns whether all members can read the messages and formats of protocol {@code version}. */
+  public boolean isVersionActive(int version) {
+    return getMembership().activeVersion() >= version;
+  }
+
+  /** Fails with 55000 unless {@code version} is active, which {@code feature} needs. */
+  public void requireActiveVersion(int version, String feature) {
+    if (!isVersionActive(version)) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "%s needs protocol version %d, but the cluster uses %d; run muro cluster upgrade --finalize"
+              .formatted(feature, version, getMembership().activeVersion()));
+    }
   }
 
   /** Returns a topology that never changes. It is the same object until this one changes. */

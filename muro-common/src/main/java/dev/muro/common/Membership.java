@@ -40,6 +40,9 @@ public record Membership(
   /** Current members have different identifiers modulo this, which session identifiers contain. */
   public static final int MAX_MEMBER_COUNT = 2000;
 
+  /** The newest protocol version of this release. {@code FormatTest} pins its messages. */
+  public static final int NEWEST_VERSION = 9;
+
   public Membership {
     predecessorIds = List.copyOf(predecessorIds);
     members = members.stream().sorted(Comparator.comparing(Member::id)).toList();

@@ -10,7 +10,8 @@ import java.util.Random;
 import org.junit.jupiter.api.Test;
 
 class MembershipTest {
-  private static final Membership INITIAL = ClusterTopology.createUniform(3, 2).getMembership();
+  private static final Membership INITIAL =
+      Membership.createInitial(0, 0, ClusterTopology.createUniform(3, 2).getNodes());
   private static final NodeId FIRST = new NodeId(1);
 
   @Test

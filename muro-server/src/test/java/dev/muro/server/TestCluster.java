@@ -58,6 +58,16 @@ final class TestCluster implements AutoCloseable {
     return IntStream.range(0, siteCount).mapToObj(index -> "s" + index).toList();
   }
 
+  /** Starts a cluster whose upgrade from the protocol {@code activeVersion} is not finalized. */
+  static TestCluster createAtVersion(Path directory, int nodeCount, int activeVersion)
+      throws Exception {
+    TestCluster cluster = new TestCluster(directory, findFreePorts(3 * nodeCount));
+    cluster.openNodes();
+    new ClusterCreation(cluster.openSession(), activeVersion).initializeCluster();
+    cluster.startOpenNodes();
+    return cluster;
+  }
+
   static TestCluster upgradeRelease(Path directory, int nodeCount) throws Exception {
     return upgradeRelease(directory, generateSiteNames(nodeCount));
   }

@@ -31,8 +31,7 @@ import org.slf4j.LoggerFactory;
 final class PeerConnection extends ChannelInboundHandlerAdapter {
   private static final Logger LOG = LoggerFactory.getLogger(PeerConnection.class);
 
-  /** The newest version of this release. {@code FormatTest} pins each version's messages. */
-  static final int PROTOCOL_VERSION = 8;
+  static final int PROTOCOL_VERSION = Membership.NEWEST_VERSION;
 
   /** The oldest {@link Membership#activeVersion} that this release can run with. */
   static final int MIN_PROTOCOL_VERSION = 8;

@@ -1,6 +1,7 @@
 package dev.muro.schema.store;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
@@ -190,6 +191,9 @@ public final class CatalogStore {
   }
 
   public void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
+    if (!changed.catalog().listObjects(DomainDescriptor.class).isEmpty()) {
+      topology.requireActiveVersion(9, "a domain");
+    }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);
     transaction.put(SystemKeys.CATALOG, value);

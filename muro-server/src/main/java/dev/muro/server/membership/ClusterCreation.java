@@ -39,9 +39,16 @@ public final class ClusterCreation {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterCreation.class);
 
   private final OperatorSession session;
+  private final int activeVersion;
 
   public ClusterCreation(OperatorSession session) {
+    this(session, NettyTransport.VERSIONS.max());
+  }
+
+  /** The cluster will use the protocol {@code activeVersion}, as before a finalized upgrade. */
+  public ClusterCreation(OperatorSession session, int activeVersion) {
     this.session = session;
+    this.activeVersion = activeVersion;
   }
 
   /**
@@ -228,8 +235,7 @@ public final class ClusterCreation {
     }
     requireOneConfiguration(origins, founders);
     Membership initial =
-        Membership.createInitial(
-            Membership.drawClusterId(), NettyTransport.VERSIONS.max(), founders);
+        Membership.createInitial(Membership.drawClusterId(), activeVersion, founders);
     List<Member> members = new ArrayList<>();
     for (Member member : initial.members()) {
       NodeDescription node = nodes.responses().get(member.name());
