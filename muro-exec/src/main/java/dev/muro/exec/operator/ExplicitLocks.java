@@ -20,6 +20,7 @@ import dev.muro.types.RowCodec;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -62,31 +63,59 @@ public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
               (requests, isExclusive) ->
                   CompletableFuture.completedFuture(readWithoutWaiting(requests, isExclusive))));
     }
-    if (snapshot == null) {
-      snapshot = snapshotOpener.get();
-    }
-    ReadMode mode = new ReadMode.Unvalidated(snapshot);
+    ReadMode mode = new ReadMode.Unvalidated(requireSnapshot());
     return readerFactory.apply(
         LockingReader.of((requests, _) -> statementReader.read(requests, false, mode)));
   }
 
   @Override
-  public boolean tryLockRow(int tableId, boolean isExclusive, @Nullable Object[] row) {
-    TableReader reader =
-        readerFactory.apply(
-            LockingReader.of(
-                (requests, _) -> transaction.read(requests, isExclusive, ReadMode.NO_WAIT)));
+  public boolean tryLockRow(
+      int tableId,
+      boolean isExclusive,
+      @Nullable Object[] row,
+      Predicate<@Nullable Object[]> filter) {
+    TableScan scan = TableScan.ofWholeRows(catalog.getTable(tableId), isExclusive);
+    @Nullable Object[] locked;
     try {
-      @Nullable Object[] locked =
-          TableScan.ofWholeRows(catalog.getTable(tableId), isExclusive).rereadRow(reader, row);
-      // A row that has changed was locked at some time during the statement.
-      return locked != null && RowCodec.encode(locked).equals(RowCodec.encode(row));
+      locked = rereadRow(scan, row, ReadMode.NO_WAIT);
     } catch (MuroException error) {
       if (error.getSqlState() != SqlState.LOCK_NOT_AVAILABLE) {
         throw error;
       }
       return false;
     }
+    if (isSameRow(row, locked)) {
+      return true;
+    }
+    // As in PostgreSQL, a row that the transaction itself has changed since the read is omitted.
+    if (locked != null
+        && filter.test(locked)
+        && isSameRow(row, rereadRow(scan, row, new ReadMode.Unvalidated(requireSnapshot())))) {
+      throw new MuroException(
+          SqlState.SERIALIZATION_FAILURE,
+          "could not serialize access: a candidate of SKIP LOCKED was updated concurrently");
+    }
+    return false;
+  }
+
+  private @Nullable Object @Nullable [] rereadRow(
+      TableScan scan, @Nullable Object[] row, ReadMode mode) {
+    boolean isExclusive = scan.forUpdate() && mode instanceof ReadMode.NoWait;
+    return scan.rereadRow(
+        readerFactory.apply(
+            LockingReader.of((requests, _) -> transaction.read(requests, isExclusive, mode))),
+        row);
+  }
+
+  private static boolean isSameRow(@Nullable Object[] row, @Nullable Object @Nullable [] other) {
+    return other != null && RowCodec.encode(other).equals(RowCodec.encode(row));
+  }
+
+  private KvSnapshot requireSnapshot() {
+    if (snapshot == null) {
+      snapshot = snapshotOpener.get();
+    }
+    return snapshot;
   }
 
   @Override

@@ -6,6 +6,9 @@ import static dev.muro.types.TypeKind.INT8;
 import static dev.muro.types.TypeKind.VOID;
 import static java.util.Objects.requireNonNull;
 
+import dev.muro.common.Bytes;
+import dev.muro.common.Codec;
+import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.AdvisoryLock;
 import dev.muro.types.AdvisoryLockAccess;
@@ -16,6 +19,7 @@ import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -92,10 +96,14 @@ public final class LockFunctions {
         || name.equals(PlanFunctions.PREFIX + TABLE_LOCK);
   }
 
-  /** Returns a call of {@link ExplicitLockAccess#tryLockRow}. */
+  /**
+   * Returns a call of {@link ExplicitLockAccess#tryLockRow}. The columns of {@code filter} are
+   * indexes of {@code row}. It is passed encoded, since it is evaluated on another version.
+   */
   public static Expression buildRowLock(
-      int tableId, boolean isExclusive, List<? extends Expression> row) {
+      int tableId, boolean isExclusive, List<? extends Expression> row, Expression filter) {
     List<Expression> arguments = listTargetArguments(tableId, isExclusive);
+    arguments.add(Expression.Constant.of(Codec.of(Expression.class).encode(filter), SqlType.BYTEA));
     arguments.addAll(row);
     return PlanFunctions.call(ROW_LOCK, arguments, SqlType.BOOLEAN);
   }
@@ -120,14 +128,24 @@ public final class LockFunctions {
   }
 
   private static Object tryLockRow(@Nullable Object[] values, EvaluationContext context) {
-    // The storage key is NULL if an outer join has found no row.
-    return values[values.length - 1] == null
-        || context
-            .getAttachment(ExplicitLockAccess.class)
-            .tryLockRow(
-                IntegerFunctions.toInt(requireNonNull(values[0])),
-                Objects.equals(values[1], true),
-                Arrays.copyOfRange(values, 2, values.length));
+    // The storage key is NULL if an outer join has found no row. Nothing validates that absence.
+    if (values[values.length - 1] == null) {
+      throw new MuroException(
+          SqlState.FEATURE_NOT_SUPPORTED,
+          "SKIP LOCKED cannot be applied to the nullable side of an outer join; name the other tables with OF");
+    }
+    return context
+        .getAttachment(ExplicitLockAccess.class)
+        .tryLockRow(
+            IntegerFunctions.toInt(requireNonNull(values[0])),
+            Objects.equals(values[1], true),
+            Arrays.copyOfRange(values, 3, values.length),
+            row -> {
+              Expression filter =
+                  Codec.of(Expression.class).decode((Bytes) requireNonNull(values[2]));
+              return Objects.equals(
+                  ExpressionCompiler.compile(filter).evaluate(row, context), true);
+            });
   }
 
   private static Object lockTable(Object[] values, EvaluationContext context) {

@@ -41,7 +41,6 @@ import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CastContext;
-import dev.muro.types.function.LockFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
@@ -61,6 +60,9 @@ public final class FromBinder {
   private final ExpressionBuilder builder;
   private final Scope outer;
   private final Query.@Nullable Locking locking;
+
+  /** Whether the item being bound is on the nullable side of an outer join. */
+  private boolean isNullable;
 
   /** A relation and the names of its columns. */
   public record Source(Relation relation, Scope scope) {}
@@ -184,9 +186,7 @@ public final class FromBinder {
     if (lock != null && lock.waitPolicy() == LockWaitPolicy.SKIP_LOCKED) {
       context
           .getLockedRows()
-          .addLockCall(
-              LockFunctions.buildRowLock(
-                  table.id(), lock.exclusive(), source.relation().columns()));
+          .addCandidates(table.id(), lock.exclusive(), source.relation().columns());
     } else if (lock != null) {
       context
           .getLockedRows()
@@ -278,7 +278,12 @@ public final class FromBinder {
     Query query = item.query();
     Query.Locking lock = findLocking(alias);
     if (lock != null) {
-      Query.Locking inherited = new Query.Locking(lock.exclusive(), List.of(), lock.waitPolicy());
+      // The join would take a row that its subquery has skipped for a missing one.
+      LockWaitPolicy waitPolicy =
+          isNullable && lock.waitPolicy() == LockWaitPolicy.SKIP_LOCKED
+              ? LockWaitPolicy.WAIT
+              : lock.waitPolicy();
+      Query.Locking inherited = new Query.Locking(lock.exclusive(), List.of(), waitPolicy);
       query =
           new Query(
               query.with(),
@@ -409,8 +414,11 @@ public final class FromBinder {
   }
 
   private Source bindJoin(FromItem.Join join, Scope lateralScope) {
-    Source left = bindItem(join.left(), lateralScope);
-    Source right = bindItem(join.right(), left.scope().withParent(lateralScope));
+    boolean isLeftNullable = join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL;
+    boolean isRightNullable = join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL;
+    Source left = bindJoinInput(join.left(), lateralScope, isLeftNullable);
+    Source right =
+        bindJoinInput(join.right(), left.scope().withParent(lateralScope), isRightNullable);
     List<Expression> conjuncts = new ArrayList<>();
     Scope scope = bindUsing(join, left.scope(), right.scope(), conjuncts);
     conjuncts.addAll(
@@ -421,14 +429,13 @@ public final class FromBinder {
           case LEFT, RIGHT -> JoinType.LEFT;
           case FULL -> JoinType.FULL;
         };
-    if (join.kind() == JoinKind.LEFT || join.kind() == JoinKind.FULL) {
+    if (isRightNullable) {
       right = markNullableSide(right);
     }
-    if (join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL) {
+    if (isLeftNullable) {
       left = markNullableSide(left);
     }
-    if ((join.kind() == JoinKind.RIGHT || join.kind() == JoinKind.FULL)
-        && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
+    if (isLeftNullable && !left.relation().findColumnsReadBy(right.relation()).isEmpty()) {
       throw new MuroException(
           SqlState.INVALID_COLUMN_REFERENCE,
           "the combining JOIN type must be INNER or LEFT for a LATERAL reference");
@@ -438,6 +445,14 @@ public final class FromBinder {
             ? planJoin(type, right.relation(), left.relation(), conjuncts)
             : planJoin(type, left.relation(), right.relation(), conjuncts),
         scope);
+  }
+
+  private Source bindJoinInput(FromItem item, Scope lateralScope, boolean isNullableSide) {
+    boolean wasNullable = isNullable;
+    isNullable |= isNullableSide;
+    Source source = bindItem(item, lateralScope);
+    isNullable = wasNullable;
+    return source;
   }
 
   /** Adds a column that tells a missing row from a row of NULLs, unless primary keys do. */

@@ -5,7 +5,9 @@ import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.routine.RoutineUsage;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.LockFunctions;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -13,10 +15,31 @@ import java.util.List;
 public final class LockedRows {
   private record Key(int tableId, List<ColumnReference> columns) {}
 
+  private record Candidates(int tableId, boolean isExclusive, List<ColumnReference> columns) {
+    /** The call tests a changed row with those {@code conjuncts} that need nothing else. */
+    Expression buildLockCall(List<Expression> conjuncts) {
+      List<Expression> filters =
+          conjuncts.stream()
+              .filter(
+                  conjunct ->
+                      columns.containsAll(BindContext.collectColumns(List.of(conjunct)))
+                          && !Expressions.isVolatile(conjunct)
+                          && !GatewayFunctions.callsGatewayFunction(conjunct))
+              .toList();
+      return LockFunctions.buildRowLock(
+          tableId,
+          isExclusive,
+          columns,
+          Expressions.replaceColumns(
+              Expressions.combineConjuncts(filters),
+              column -> new ColumnReference(columns.indexOf(column), column.type())));
+    }
+  }
+
   private final List<Key> keys = new ArrayList<>(0);
 
-  /** The conditions of SKIP LOCKED that no query block has taken yet. */
-  private final List<Expression> lockCalls = new ArrayList<>(0);
+  /** The tables of SKIP LOCKED that no query block has taken yet. */
+  private final List<Candidates> candidates = new ArrayList<>(0);
 
   private final RoutineUsage usage;
 
@@ -59,20 +82,21 @@ public final class LockedRows {
     return rows;
   }
 
-  void addLockCall(Expression call) {
-    usage.recordGatewayCall(call);
-    lockCalls.add(call);
+  /** Adds a table of SKIP LOCKED, whose {@code columns} end with its storage key. */
+  void addCandidates(int tableId, boolean isExclusive, List<ColumnReference> columns) {
+    candidates.add(new Candidates(tableId, isExclusive, columns));
   }
 
   /** Returns {@code block}, which with SKIP LOCKED locks its rows between ORDER BY and LIMIT. */
   QueryBlock applyLockCalls(QueryBlock block, BlockPlanner planner) {
-    List<Expression> calls =
-        lockCalls.stream()
-            .filter(
-                call ->
-                    block.from().columns().containsAll(BindContext.collectColumns(List.of(call))))
+    List<Candidates> tables =
+        candidates.stream()
+            .filter(table -> block.from().columns().containsAll(table.columns()))
             .toList();
-    lockCalls.removeAll(calls);
+    candidates.removeAll(tables);
+    List<Expression> calls =
+        tables.stream().map(table -> table.buildLockCall(block.where())).toList();
+    calls.forEach(usage::recordGatewayCall);
     return calls.isEmpty()
         ? block
         : QueryBinder.selectAll(
