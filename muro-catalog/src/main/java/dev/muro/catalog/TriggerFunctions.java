@@ -35,10 +35,15 @@ public final class TriggerFunctions {
     return routineKey.indexOf(KEY_SEPARATOR) >= 0;
   }
 
+  /** Returns the signature under which the catalog has the routine of {@code routineKey}. */
+  public static String getDeclaredSignature(String routineKey) {
+    return routineKey.substring(routineKey.indexOf(KEY_SEPARATOR) + 1);
+  }
+
   static RoutineDescriptor resolveKey(Catalog catalog, String key) {
     int separator = key.indexOf(KEY_SEPARATOR);
     return specializeFor(
-        RoutineDescriptor.resolveKey(catalog, key.substring(separator + 1)),
+        RoutineDescriptor.resolveKey(catalog, getDeclaredSignature(key)),
         RowTypes.describeRow(catalog.getTable(key.substring(0, separator))));
   }
 

@@ -1,6 +1,7 @@
 package dev.muro.catalog;
 
 import dev.muro.catalog.TriggerDescriptor.Event;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -33,6 +34,16 @@ public record TriggeredActions(
       ForeignKey key,
       ReferentialAction action,
       List<Integer> assignedColumns) {
+    /** Returns the routines that the action calls for the defaults that it assigns. */
+    public List<RoutineDescriptor> listDefaultRoutines(Catalog catalog) {
+      return assignedColumns.stream()
+          .filter(_ -> action == ReferentialAction.SET_DEFAULT)
+          .flatMap(column -> Stream.ofNullable(source.columns().get(column).defaultValue()))
+          .flatMap(value -> GatewayFunctions.listRoutineKeys(value).stream())
+          .map(routineKey -> RoutineDescriptor.resolveKey(catalog, routineKey))
+          .toList();
+    }
+
     /** Returns what the action sets off in turn. */
     public TriggeredActions findActions(Catalog catalog) {
       return find(

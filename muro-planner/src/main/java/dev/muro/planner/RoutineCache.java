@@ -2,6 +2,9 @@ package dev.muro.planner;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TriggerFunctions;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.exec.routine.CompiledRoutine;
 import dev.muro.exec.routine.EmbeddedStatement;
 import dev.muro.sql.plan.SystemView;
@@ -11,20 +14,29 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** The routines of one catalog, and the plans of their statements. Thread-safe. */
 final class RoutineCache {
-  /** Each DO statement adds a routine, so the cache is emptied at this size. */
-  private static final int MAX_TEXT_LENGTH = 1 << 20;
+  /** Each DO statement adds a header and a routine, so the cache is emptied at this size. */
+  private static final int MAX_TEXT_LENGTH = 2 << 20;
 
   /** The same for the plans, which views can make far larger than their text. */
   private static final long MAX_PLAN_BYTES = 32 << 20;
 
   private static final long PLAN_OVERHEAD_BYTES = 8 << 10;
 
-  private record Key(String routineKey, SearchPath callerPath) {}
+  private record Key(String routineKey, SearchPath initialPath) {}
+
+  /**
+   * What a call must know of a routine before it can choose the search path.
+   *
+   * @param definerId the owner of a SECURITY DEFINER routine
+   */
+  record Header(RoutineDescriptor descriptor, @Nullable Integer definerId) {}
 
   private final Catalog catalog;
+  private final Map<String, Header> headers = new ConcurrentHashMap<>();
   private final Map<Key, CompiledRoutine> routines = new ConcurrentHashMap<>();
   private final Map<EmbeddedStatement, StatementPlan> plans = new ConcurrentHashMap<>();
   private final AtomicLong textLength = new AtomicLong();
@@ -44,23 +56,45 @@ final class RoutineCache {
     return catalog;
   }
 
+  Header getHeader(String routineKey) {
+    Header header = headers.get(routineKey);
+    if (header == null) {
+      RoutineDescriptor descriptor = RoutineDescriptor.resolveKey(catalog, routineKey);
+      reserveText(descriptor);
+      SecuredObject declared =
+          new SecuredObject(
+              SecuredObject.Kind.FUNCTION, TriggerFunctions.getDeclaredSignature(routineKey));
+      header =
+          new Header(
+              descriptor,
+              descriptor.isSecurityDefiner() ? AccessControl.getOwnerId(catalog, declared) : null);
+      headers.put(routineKey, header);
+    }
+    return header;
+  }
+
   CompiledRoutine getRoutine(
-      String routineKey, List<SystemView> systemViews, SearchPath callerPath) {
-    Key key = new Key(routineKey, callerPath);
+      String routineKey, List<SystemView> systemViews, SearchPath initialPath) {
+    Key key = new Key(routineKey, initialPath);
     CompiledRoutine routine = routines.get(key);
     if (routine == null) {
-      RoutineDescriptor descriptor = RoutineDescriptor.resolveKey(catalog, routineKey);
-      if (textLength.addAndGet(descriptor.body().length()) > MAX_TEXT_LENGTH
-          || planBytes.get() > MAX_PLAN_BYTES) {
-        planBytes.set(0);
-        textLength.set(descriptor.body().length());
-        routines.clear();
-        plans.clear();
-      }
-      routine = new CompiledRoutine(descriptor, catalog, systemViews, callerPath);
+      RoutineDescriptor descriptor = getHeader(routineKey).descriptor();
+      reserveText(descriptor);
+      routine = new CompiledRoutine(descriptor, catalog, systemViews, initialPath);
       routines.put(key, routine);
     }
     return routine;
+  }
+
+  private void reserveText(RoutineDescriptor descriptor) {
+    if (textLength.addAndGet(descriptor.body().length()) > MAX_TEXT_LENGTH
+        || planBytes.get() > MAX_PLAN_BYTES) {
+      planBytes.set(0);
+      textLength.set(descriptor.body().length());
+      headers.clear();
+      routines.clear();
+      plans.clear();
+    }
   }
 
   StatementPlan getPlan(

@@ -7,9 +7,11 @@ import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.modify.DeferredConstraints;
+import dev.muro.exec.modify.ReferentialActionHost;
 import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.memory.MemoryAccount;
@@ -45,7 +47,7 @@ import org.jspecify.annotations.Nullable;
  * transaction and defer checks if it does, so a call that is a transaction of its own commits in
  * one round.
  */
-final class RoutineExecution implements RoutineAccess, RoutineHost {
+final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialActionHost {
   private static final int MAX_CALL_DEPTH = 64;
 
   /** Bounds the blocks, iterations and calls that run on an assumption before it is verified. */
@@ -142,6 +144,12 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
 
   @Override
   public @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments) {
+    return callRoutine(routineKey, arguments, attachRoutineState());
+  }
+
+  @Override
+  public @Nullable Object callRoutine(
+      String routineKey, @Nullable Object[] arguments, EvaluationContext context) {
     boolean wasVolatile = isVolatile;
     RoutineSearchPath callerPath = searchPath;
     RoutineCache callerCache = cache;
@@ -153,21 +161,16 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
         throw SqlErrors.createTooComplex(
             "calls are nested more than " + MAX_CALL_DEPTH + " levels deep");
       }
-      CompiledRoutine routine =
-          cache.getRoutine(routineKey, caller.getEffects().systemViews(), getSearchPath());
+      CompiledRoutine routine = enterRoutine(routineKey, context);
       Catalog latest = findOwnCatalog();
       if (routine.isVolatile() && latest != null && !cache.belongsTo(latest)) {
         // Its writes must maintain the indexes and constraints that are newer than its cursor.
         cache = engine.getRoutineCache(latest);
-        CompiledRoutine replacement =
-            cache.getRoutine(routineKey, caller.getEffects().systemViews(), getSearchPath());
+        CompiledRoutine replacement = enterRoutine(routineKey, context);
         routine.checkReplacement(replacement);
         routine = replacement;
       }
       isVolatile = routine.isVolatile();
-      RoutineSearchPath ownPath = routine.createSearchPath();
-      searchPath = ownPath == null ? callerPath : ownPath;
-      definer = routine.findDefiner(evaluation).orElse(callerDefiner);
       return routine.call(arguments, this);
     } catch (StackOverflowError _) {
       // The limits on calls and on the nesting within each of them multiply.
@@ -182,23 +185,47 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
     }
   }
 
+  /** Applies the SET clause and SECURITY DEFINER of a routine, and returns it for that path. */
+  private CompiledRoutine enterRoutine(String routineKey, EvaluationContext context) {
+    RoutineCache.Header header = cache.getHeader(routineKey);
+    definer =
+        header.definerId() == null
+            ? context.findAttachment(CurrentRole.class)
+            : describeRole(header.definerId());
+    String pathText = header.descriptor().searchPath();
+    searchPath =
+        pathText == null
+            ? context.findAttachment(RoutineSearchPath.class)
+            : new RoutineSearchPath(pathText);
+    return cache.getRoutine(routineKey, caller.getEffects().systemViews(), getSearchPath());
+  }
+
+  private CurrentRole describeRole(int roleId) {
+    return new CurrentRole(
+        roleId, AccessControl.of(cache.getCatalog()).getRoleName(roleId, evaluation.getSettings()));
+  }
+
   @Override
-  public @Nullable Object callTrigger(
-      String routineKey, @Nullable Object[] arguments, @Nullable Integer roleId) {
-    CurrentRole callerDefiner = definer;
-    if (roleId != null) {
-      definer =
-          new CurrentRole(
-              roleId,
-              AccessControl.of(caller.getCatalog()).getRoleName(roleId, evaluation.getSettings()));
-    }
+  public List<Span> getStableReadSpans() {
+    return caller.getEffects().stableReadSpans();
+  }
 
-    try {
-      return callRoutine(routineKey, arguments);
-    } finally {
-
-      definer = callerDefiner;
-    }
+  @Override
+  public EvaluationContext createActionEvaluation(
+      int ownerId, @Nullable StatementSnapshot actionSnapshot) {
+    RoutineExecution action =
+        new RoutineExecution(
+            engine,
+            caller,
+            source,
+            actionSnapshot,
+            pendingChanges,
+            deferChecks,
+            memory,
+            cancellationCheck,
+            evaluation.attach(describeRole(ownerId)));
+    action.triggerDepth++;
+    return action.evaluation;
   }
 
   @Override
@@ -251,16 +278,18 @@ final class RoutineExecution implements RoutineAccess, RoutineHost {
 
   @Override
   public SearchPath getSearchPath() {
-    return searchPath == null
-        ? SearchPath.of(evaluation)
-        : SearchPath.of(evaluation.attach(searchPath));
+    return SearchPath.of(attachRoutineState());
+  }
+
+  private EvaluationContext attachRoutineState() {
+    EvaluationContext context = searchPath == null ? evaluation : evaluation.attach(searchPath);
+    return definer == null ? context : context.attach(definer);
   }
 
   @Override
   public EvaluationContext createEvaluation(@Nullable Object[] values) {
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
-    EvaluationContext context = searchPath == null ? evaluation : evaluation.attach(searchPath);
-    context = definer == null ? context : context.attach(definer);
+    EvaluationContext context = attachRoutineState();
     return (session == null ? context : session.refreshSettings(context))
         .attach(FetchMode.ON_DEMAND)
         .withParameters(values)

@@ -55,7 +55,7 @@ class LedgerSchemaTest extends ClusterTestBase {
     return Stream.of(
         System.getProperty(
                 "muro.scripts",
-                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas")
+                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners")
             .split(","));
   }
 

@@ -12,14 +12,13 @@ public interface RoutineAccess {
   @Nullable Object callRoutine(String routineKey, @Nullable Object[] arguments);
 
   /**
-   * As {@link #callRoutine}, for a trigger function.
-   *
-   * @param roleId the role that runs it, or null for the current one
+   * As above, with the role and search path of {@code caller}. A statement may evaluate one of its
+   * expressions while one of its routines is running.
    */
-  @Nullable Object callTrigger(
-      String routineKey, @Nullable Object[] arguments, @Nullable Integer roleId);
+  @Nullable Object callRoutine(
+      String routineKey, @Nullable Object[] arguments, EvaluationContext caller);
 
-  /** Returns the number of trigger functions that are running. */
+  /** Returns the number of trigger functions and referential actions that are running. */
   int getTriggerDepth();
 
   /** Executes SET CONSTRAINTS. Empty {@code constraintNames} stand for ALL. */

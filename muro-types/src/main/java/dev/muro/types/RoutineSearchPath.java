@@ -1,26 +1,35 @@
 package dev.muro.types;
 
+import org.jspecify.annotations.Nullable;
+
 /** The {@code search_path} of one call of a routine with that SET clause. Not thread-safe. */
 public final class RoutineSearchPath {
   private String text;
-  private SearchPath path;
 
-  /** Creates the value {@code text}, whose parsed form is {@code path}. */
-  public RoutineSearchPath(String text, SearchPath path) {
+  /** The last result of {@link #getPath}, which is valid for {@link #roleName}. */
+  private @Nullable SearchPath path;
+
+  private String roleName = "";
+
+  public RoutineSearchPath(String text) {
     this.text = text;
-    this.path = path;
   }
 
   public String getText() {
     return text;
   }
 
-  public SearchPath getPath() {
+  /** Returns the parsed text, in which {@code $user} denotes {@code currentRoleName}. */
+  SearchPath getPath(String currentRoleName) {
+    if (path == null || !roleName.equals(currentRoleName)) {
+      path = SearchPath.parse(text, currentRoleName);
+      roleName = currentRoleName;
+    }
     return path;
   }
 
   public void setText(String newText) {
-    path = SearchPath.parse(newText);
+    path = SearchPath.parse(newText, roleName);
     text = newText;
   }
 

@@ -44,6 +44,11 @@ public record SearchPath(List<String> schemas, @Nullable String temporarySchema)
 
   /** As above. {@code $user} denotes the current role in {@code settings}. */
   public static SearchPath parse(String text, Map<String, String> settings) {
+    return parse(text, CurrentRole.getSessionRoleName(settings));
+  }
+
+  /** As above. {@code $user} denotes {@code userName}. */
+  public static SearchPath parse(String text, String userName) {
     List<String> names = Identifiers.trySplitList(text, ',');
     if (names == null) {
       throw new MuroException(
@@ -51,9 +56,6 @@ public record SearchPath(List<String> schemas, @Nullable String temporarySchema)
           "invalid value for parameter \"%s\": \"%s\"".formatted(SETTING_NAME, text));
     }
     Set<String> schemas = new LinkedHashSet<>();
-    String role = settings.getOrDefault(SessionValues.ROLE, SessionValues.NO_ROLE);
-    String userName =
-        role.equals(SessionValues.NO_ROLE) ? settings.getOrDefault(SessionValues.USER, "") : role;
     for (String name : names) {
       if (!name.equals("$user")) {
         schemas.add(name);
@@ -86,20 +88,26 @@ public record SearchPath(List<String> schemas, @Nullable String temporarySchema)
     return temporarySchema != null && schema.equals(TEMPORARY_SCHEMA) ? temporarySchema : schema;
   }
 
-  /** Returns the path in effect in {@code context}: that of a running routine, or the session's. */
+  /**
+   * Returns the path in effect in {@code context}: that of a running routine, or the session's. In
+   * both, {@code $user} denotes {@code current_user}.
+   */
   public static SearchPath of(EvaluationContext context) {
     RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
     SessionAccess session = context.findAttachment(SessionAccess.class);
-    if (routinePath != null) {
-      String temporary = session == null ? null : session.getSearchPath().temporarySchema;
-      return temporary == null
-          ? routinePath.getPath()
-          : new SearchPath(routinePath.getPath().schemas, temporary);
+    CurrentRole definer = context.findAttachment(CurrentRole.class);
+    if (session != null && routinePath == null && definer == null) {
+      return session.getSearchPath();
     }
-    return session == null
-        ? parse(
-            context.getSettings().getOrDefault(SETTING_NAME, USER_SCHEMA), context.getSettings())
-        : session.getSearchPath();
+    Map<String, String> settings =
+        (session == null ? context : session.refreshSettings(context)).getSettings();
+    String roleName = definer == null ? CurrentRole.getSessionRoleName(settings) : definer.name();
+    SearchPath path =
+        routinePath == null
+            ? parse(settings.getOrDefault(SETTING_NAME, USER_SCHEMA), roleName)
+            : routinePath.getPath(roleName);
+    String temporary = session == null ? null : session.getSearchPath().temporarySchema;
+    return temporary == null ? path : new SearchPath(path.schemas, temporary);
   }
 
   /**

@@ -168,6 +168,19 @@ public record AccessControl(
                 id -> requireNonNull(roles.get(id)).memberships().getOrDefault(groupId, false));
   }
 
+  /**
+   * Returns the owner of the table, view or routine {@code object} in {@code catalog}, for code
+   * that runs with its privileges. Fails with 42501 if there is no such object, since {@link
+   * #getAcl} would name the bootstrap user.
+   */
+  public static int getOwnerId(Catalog catalog, SecuredObject object) {
+    if (!object.isTableOrRoutineOf(catalog)) {
+      throw createDenial(object);
+    }
+    return of(catalog).getAcl(object).ownerId();
+  }
+
+  /** Returns the owner and grants of {@code object}, which must exist. */
   public Acl getAcl(SecuredObject object) {
     Acl acl = acls.get(object);
     return acl != null ? acl : Acl.createDefault(object.kind(), CurrentRole.BOOTSTRAP_ID);

@@ -36,8 +36,19 @@ final class ObjectHistory {
         .map(current -> current.isMet(roleId, access, access))
         .orElseGet(
             () ->
-                entry.isMet(roleId, access, access)
+                isMetByNewestGrants(entry, roleId)
                     && entry.isMet(roleId, access, AccessControl.of(bound)));
+  }
+
+  /** The owner that a dropped view had goes on needing its privileges. */
+  private boolean isMetByNewestGrants(Requirement entry, int roleId) {
+    AccessControl access = AccessControl.of(newest);
+    String viewName = entry.viewName();
+    return (viewName == null || newest.views().containsKey(viewName))
+        ? entry.isMet(roleId, access, access)
+        : new Requirement(null, entry.object(), entry.privilege(), entry.columnIndex())
+            .isMet(
+                AccessControl.getOwnerId(bound, SecuredObject.ofTable(viewName)), access, access);
   }
 
   private Optional<Requirement> findRequirement(Requirement entry) {

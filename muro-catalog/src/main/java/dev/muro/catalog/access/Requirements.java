@@ -1,8 +1,11 @@
 package dev.muro.catalog.access;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TriggeredActions;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Set;
@@ -37,6 +40,42 @@ public final class Requirements {
                 name ->
                     boundAccess.getAcl(SecuredObject.ofTable(name)).ownerId()
                         == CurrentRole.BOOTSTRAP_ID);
+  }
+
+  /** Returns what the owner of its table needs for the referential action {@code reference}. */
+  public static Requirements ofAction(Catalog catalog, TriggeredActions.Reference reference) {
+    String tableName = reference.source().name();
+    SecuredObject table = SecuredObject.ofTable(tableName);
+    List<Requirement> entries = new ArrayList<>();
+    if (!Schemas.isTemporary(catalog, tableName)) {
+      entries.add(
+          new Requirement(
+              null,
+              SecuredObject.ofSchema(Schemas.getSchema(catalog, tableName)),
+              Privilege.USAGE,
+              Requirement.ANY_COLUMN));
+    }
+    reference
+        .key()
+        .columns()
+        .forEach(column -> entries.add(new Requirement(null, table, Privilege.SELECT, column)));
+    reference
+        .assignedColumns()
+        .forEach(column -> entries.add(new Requirement(null, table, Privilege.UPDATE, column)));
+    if (reference.assignedColumns().isEmpty()) {
+      entries.add(new Requirement(null, table, Privilege.DELETE, Requirement.ANY_COLUMN));
+    }
+    reference
+        .listDefaultRoutines(catalog)
+        .forEach(
+            routine ->
+                entries.add(
+                    new Requirement(
+                        null,
+                        SecuredObject.of(routine),
+                        Privilege.EXECUTE,
+                        Requirement.ANY_COLUMN)));
+    return new Requirements(catalog, entries);
   }
 
   /**

@@ -99,6 +99,13 @@ public record SecuredObject(Kind kind, String name) {
     return objects;
   }
 
+  boolean isTableOrRoutineOf(Catalog catalog) {
+    return kind == Kind.FUNCTION
+        ? catalog.findRoutine(name).isPresent()
+        : kind == Kind.TABLE
+            && (catalog.views().containsKey(name) || catalog.findTable(name).isPresent());
+  }
+
   /** Returns the index of a column of this table or view, or fails with 42703. */
   public int getColumnIndex(Catalog catalog, String columnName) {
     ViewDescriptor view = catalog.views().get(name);

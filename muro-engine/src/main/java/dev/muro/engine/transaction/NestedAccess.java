@@ -55,7 +55,7 @@ record NestedAccess(
     BoundStatement.SchemaChange change = binder.apply(changes.getSchema());
     TransactionTriggers triggers = owner.getTriggers();
     if (change instanceof BoundStatement.Truncate truncate) {
-      triggers.truncateTables(truncate, changes, () -> changes.applyChange(change, context));
+      triggers.truncateTables(this, truncate, changes, () -> changes.applyChange(change, context));
     } else {
       changes.applyChange(change, context);
     }

@@ -74,9 +74,15 @@ final class TransactionTriggers {
         });
   }
 
-  /** Runs {@code truncation} between the triggers of the tables that {@code truncate} empties. */
+  /**
+   * Runs {@code truncation} between the triggers of the tables that {@code truncate} empties. They
+   * have the role and path of {@code access}.
+   */
   void truncateTables(
-      BoundStatement.Truncate truncate, SchemaTransaction changes, Runnable truncation) {
+      NestedAccess access,
+      BoundStatement.Truncate truncate,
+      SchemaTransaction changes,
+      Runnable truncation) {
     Catalog catalog = changes.getSchema().catalog();
     Catalog result = catalog.truncateTables(truncate.tableNames(), truncate.cascade());
     List<TriggerDescriptor> triggers =
@@ -97,7 +103,9 @@ final class TransactionTriggers {
           triggers.stream().filter(trigger -> trigger.isBefore() == isBefore).toList();
       if (!due.isEmpty()) {
         executeCalls(
-            resolver -> Binder.bindTruncateTriggers(due, resolver), changes.getSchema().catalog());
+            access,
+            resolver -> Binder.bindTruncateTriggers(due, resolver),
+            changes.getSchema().catalog());
       }
       if (isBefore) {
         truncation.run();
@@ -128,6 +136,7 @@ final class TransactionTriggers {
     Statement statement = new Statement.SetConstraints(List.of(), ConstraintMode.COMMIT);
     try {
       executeCalls(
+          owner.resumeStatement(),
           resolver -> Binder.bind(statement, resolver, List.of(), false),
           owner.catalog.getSchema().catalog());
     } catch (MuroException e) {
@@ -144,8 +153,8 @@ final class TransactionTriggers {
     memory.close();
   }
 
-  private void executeCalls(Function<NameResolver, BoundStatement> binder, Catalog catalog) {
-    NestedAccess access = owner.resumeStatement();
+  private void executeCalls(
+      NestedAccess access, Function<NameResolver, BoundStatement> binder, Catalog catalog) {
     SearchPath path = SearchPath.of(access.context().getEvaluationContext());
     var _ =
         access.executeStatement(

@@ -35,15 +35,12 @@ final class CompiledTrigger {
     return condition == null || condition.isTrue(conditionRow.get(), evaluation);
   }
 
-  /** Calls the function as the role {@code roleId}, or the current one, and returns its record. */
+  /** Calls the function, and returns its record. */
   @Nullable SqlArray callFunction(
-      @Nullable Object oldRecord,
-      @Nullable Object newRecord,
-      RoutineAccess routines,
-      @Nullable Integer roleId) {
+      @Nullable Object oldRecord, @Nullable Object newRecord, RoutineAccess routines) {
     @Nullable Object[] values = arguments.clone();
     values[0] = newRecord;
     values[1] = oldRecord;
-    return (SqlArray) routines.callTrigger(routineKey, values, roleId);
+    return (SqlArray) routines.callRoutine(routineKey, values);
   }
 }

@@ -104,7 +104,7 @@ public final class DeferredConstraints {
             descriptor.tableName(),
             Triggers.formatModeKey(descriptor.tableName(), descriptor.name()),
             requireNonNull(descriptor.deferral()),
-            routines -> trigger.callFunction(oldRecord, newRecord, routines, null));
+            routines -> trigger.callFunction(oldRecord, newRecord, routines));
     if (!isDeferred(check)) {
       return false;
     }

@@ -6,8 +6,7 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggeredActions;
-import dev.muro.catalog.access.AccessControl;
-import dev.muro.catalog.access.SecuredObject;
+import dev.muro.catalog.access.Requirements;
 import dev.muro.common.Bytes;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.Rows;
@@ -39,17 +38,16 @@ record ReferentialActionRunner(
     Catalog catalog = pipeline.getCatalog();
     TableDescriptor source = reference.source();
     CompiledActions actions = new CompiledActions(catalog, reference.findActions(catalog));
-    TableWriter writer = pipeline.openWriter(WriteStrategy.Shape.GENERAL, actions);
+    Requirements.ofAction(catalog, reference).checkRole(context.evaluation());
+    TableWriter writer =
+        pipeline.openWriter(WriteStrategy.Shape.GENERAL, actions, context.evaluation());
     RowSpool matches = readMatches(writer, keyChanges);
     TriggerQueue triggers = pipeline.getTriggerQueue(context);
     boolean mayBeDisturbed = !actions.beforeStatement.isEmpty() || !actions.beforeRow.isEmpty();
     if (mayBeDisturbed) {
       triggers.watchRows(Set.of(source.id()));
     }
-    RowEvents events =
-        triggers.beginModification(
-            actions,
-            AccessControl.of(catalog).getAcl(SecuredObject.ofTable(source.name())).ownerId());
+    RowEvents events = triggers.beginModification(actions, context);
     RowChanges changes =
         new RowChanges(
             source,

@@ -19,22 +19,22 @@ final class RowEvents {
   private final TriggerQueue queue;
   private final EvaluationContext evaluation;
 
-  /** Present in a referential action, whose BEFORE triggers run as the table's owner. */
-  private final @Nullable Integer roleId;
-
   /** Each old row that loses a key with a referential action, followed by its new row, if any. */
   private final List<RowSpool> keyChanges;
 
-  RowEvents(
-      CompiledActions actions, TriggerQueue queue, TaskContext context, @Nullable Integer roleId) {
+  RowEvents(CompiledActions actions, TriggerQueue queue, TaskContext context) {
     this.actions = actions;
     this.queue = queue;
     this.evaluation = context.evaluation();
-    this.roleId = roleId;
+
     this.keyChanges =
         actions.definition.references().stream()
             .map(_ -> new RowSpool(context, RowChanges.GROUP_HEAP_BYTES))
             .toList();
+  }
+
+  EvaluationContext getEvaluation() {
+    return evaluation;
   }
 
   CompiledActions getActions() {
@@ -60,8 +60,7 @@ final class RowEvents {
             trigger.callFunction(
                 actions.toRecord(oldRow),
                 actions.toRecord(newRow),
-                evaluation.getAttachment(RoutineAccess.class),
-                roleId);
+                evaluation.getAttachment(RoutineAccess.class));
         if (result == null) {
           return false;
         }

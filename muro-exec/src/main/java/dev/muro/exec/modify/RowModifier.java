@@ -326,7 +326,7 @@ public final class RowModifier {
       @Nullable CompiledActions actions, WritePipeline pipeline, TaskContext context) {
     return actions == null
         ? null
-        : pipeline.getTriggerQueue(context).beginModification(actions, null);
+        : pipeline.getTriggerQueue(context).beginModification(actions, context);
   }
 
   private static void addProposals(

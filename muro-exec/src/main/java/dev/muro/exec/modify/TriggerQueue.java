@@ -67,22 +67,23 @@ final class TriggerQueue implements AutoCloseable {
   }
 
   /** Fires the BEFORE STATEMENT triggers of {@code actions}, unless the statement already has. */
-  RowEvents beginModification(CompiledActions actions, @Nullable Integer roleId) {
+  RowEvents beginModification(CompiledActions actions, TaskContext modificationContext) {
     if (lastModifications.put(
             List.of(actions.definition.table().id(), actions.definition.event()), actions)
         == null) {
-      for (CompiledTrigger trigger : selectFiring(actions.beforeStatement)) {
+      for (CompiledTrigger trigger :
+          selectFiring(actions.beforeStatement, modificationContext.evaluation())) {
         var _ =
             trigger.callFunction(
-                null, null, context.evaluation().getAttachment(RoutineAccess.class), roleId);
+                null, null, modificationContext.evaluation().getAttachment(RoutineAccess.class));
       }
     }
-    return new RowEvents(actions, this, context, roleId);
+    return new RowEvents(actions, this, modificationContext);
   }
 
   /** Queues the AFTER STATEMENT triggers of a modification whose rows are complete. */
   void finishModification(RowEvents events) {
-    selectFiring(events.getActions().afterStatement)
+    selectFiring(events.getActions().afterStatement, events.getEvaluation())
         .forEach(trigger -> addCall(trigger, null, null));
   }
 
@@ -109,8 +110,7 @@ final class TriggerQueue implements AutoCloseable {
                     .tryDeferCall(trigger, call[1], call[2]);
         if (!isDeferred && !isSuperseded(trigger)) {
           var _ =
-              trigger.callFunction(
-                  call[1], call[2], evaluation.getAttachment(RoutineAccess.class), null);
+              trigger.callFunction(call[1], call[2], evaluation.getAttachment(RoutineAccess.class));
         }
       }
     }
@@ -130,9 +130,10 @@ final class TriggerQueue implements AutoCloseable {
             .noneMatch(actions -> actions.afterStatement.contains(trigger));
   }
 
-  private List<CompiledTrigger> selectFiring(List<CompiledTrigger> statementTriggers) {
+  private static List<CompiledTrigger> selectFiring(
+      List<CompiledTrigger> statementTriggers, EvaluationContext evaluation) {
     return statementTriggers.stream()
-        .filter(trigger -> trigger.isConditionTrue(() -> Rows.EMPTY, context.evaluation()))
+        .filter(trigger -> trigger.isConditionTrue(() -> Rows.EMPTY, evaluation))
         .toList();
   }
 }

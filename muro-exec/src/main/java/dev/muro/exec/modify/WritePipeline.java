@@ -9,6 +9,8 @@ import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.exec.modify.WriteStrategy.LateFailure;
 import dev.muro.exec.modify.WriteStrategy.Shape;
 import dev.muro.exec.operator.TaskContext;
@@ -19,6 +21,7 @@ import dev.muro.table.hint.KeyHints;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -103,25 +106,30 @@ public final class WritePipeline implements AutoCloseable {
 
   /** Returns the writer that checks and stores the rows of one modification. */
   public TableWriter openWriter(Shape shape) {
-    TableWriter writer =
-        new TableWriter(
-            catalog,
-            transaction,
-            hints,
-            evaluation,
-            WriteStrategy.choose(shape, lateFailure).getDeferredChecks());
-    writer.setPostponedChecks(queue);
-    if (allowsOrphans) {
-      writer.allowOrphans();
-    }
-    return writer;
+    return openWriter(shape, null, evaluation);
   }
 
   /**
    * As above, without the checks that the referential actions of {@code actions} make redundant.
    */
   TableWriter openWriter(Shape shape, @Nullable CompiledActions actions) {
-    TableWriter writer = openWriter(shape);
+    return openWriter(shape, actions, evaluation);
+  }
+
+  /** As above, for checks that run in {@code writerEvaluation}. */
+  TableWriter openWriter(
+      Shape shape, @Nullable CompiledActions actions, EvaluationContext writerEvaluation) {
+    TableWriter writer =
+        new TableWriter(
+            catalog,
+            transaction,
+            hints,
+            writerEvaluation,
+            WriteStrategy.choose(shape, lateFailure).getDeferredChecks());
+    writer.setPostponedChecks(queue);
+    if (allowsOrphans) {
+      writer.allowOrphans();
+    }
     if (actions != null && allowsOrphans) {
       for (TriggeredActions.Reference reference : actions.definition.references()) {
         // A default or a trigger can keep the removed key.
@@ -216,10 +224,29 @@ public final class WritePipeline implements AutoCloseable {
               SqlErrors.createUnsupported(
                   "a referential action during the rewrite of a clustering path"));
         }
-        new ReferentialActionRunner(
-                this, state.context(), actions.table(), actions.references().get(index))
-            .runAction(keyChanges);
+        runAction(state.context(), actions.table(), actions.references().get(index), keyChanges);
       }
+    }
+  }
+
+  private void runAction(
+      TaskContext context,
+      TableDescriptor target,
+      TriggeredActions.Reference reference,
+      RowSpool keyChanges) {
+    ReferentialActionHost host = evaluation.getAttachment(ReferentialActionHost.class);
+    int ownerId =
+        AccessControl.getOwnerId(catalog, SecuredObject.ofTable(reference.source().name()));
+    try (StatementSnapshot snapshot =
+        host.getStableReadSpans().isEmpty()
+            ? null
+            : transaction.openStatementSnapshot(host.getStableReadSpans())) {
+      new ReferentialActionRunner(
+              this,
+              context.withEvaluation(host.createActionEvaluation(ownerId, snapshot)),
+              target,
+              reference)
+          .runAction(keyChanges);
     }
   }
 }

@@ -2,8 +2,6 @@ package dev.muro.exec.routine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
-import dev.muro.catalog.access.AccessControl;
-import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -18,9 +16,6 @@ import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
-import dev.muro.types.CurrentRole;
-import dev.muro.types.EvaluationContext;
-import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -33,14 +28,13 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A parsed routine for one catalog version and one search path of its callers. As in PostgreSQL,
- * each statement is bound when it first runs. Thread-safe.
+ * A parsed routine for one catalog version and one initial search path. As in PostgreSQL, each
+ * statement is bound when it first runs. Thread-safe.
  */
 public final class CompiledRoutine {
   final RoutineDescriptor descriptor;
@@ -58,19 +52,17 @@ public final class CompiledRoutine {
   private final Catalog catalog;
   private final List<SystemView> systemViews;
 
-  /** The path at the start of a call, which resolves the types of the variables. */
-  private final SearchPath initialPath;
-
   /** By {@link RoutineBody.Sql#index}. */
   private final Map<Integer, List<EmbeddedStatement>> statements = new ConcurrentHashMap<>();
 
+  /**
+   * {@code initialPath} is the path at the start of a call, which resolves the variables' types.
+   */
   public CompiledRoutine(
       RoutineDescriptor descriptor,
       Catalog catalog,
       List<SystemView> systemViews,
-      SearchPath callerPath) {
-    this.initialPath =
-        descriptor.searchPath() == null ? callerPath : SearchPath.parse(descriptor.searchPath());
+      SearchPath initialPath) {
     this.descriptor = descriptor;
     this.catalog = catalog;
     this.systemViews = systemViews;
@@ -94,23 +86,6 @@ public final class CompiledRoutine {
         outputSlots.add(index);
       }
     }
-  }
-
-  /** Returns the path for one call, or null if the routine has no SET clause. */
-  public @Nullable RoutineSearchPath createSearchPath() {
-    String text = descriptor.searchPath();
-    return text == null ? null : new RoutineSearchPath(text, initialPath);
-  }
-
-  /** Returns the owner of a SECURITY DEFINER routine. */
-  public Optional<CurrentRole> findDefiner(EvaluationContext context) {
-    if (!descriptor.isSecurityDefiner()) {
-      return Optional.empty();
-    }
-    AccessControl access = AccessControl.of(catalog);
-    int ownerId = access.getAcl(SecuredObject.of(descriptor)).ownerId();
-    return Optional.of(
-        new CurrentRole(ownerId, access.getRoleName(ownerId, context.getSettings())));
   }
 
   public boolean isVolatile() {

@@ -71,7 +71,7 @@ class ReaderCatalogTest {
 
     @Override
     public EvaluationContext getEvaluationContext() {
-      return EvaluationContext.EMPTY;
+      return SqlSession.BOOTSTRAP_EVALUATION;
     }
 
     @Override

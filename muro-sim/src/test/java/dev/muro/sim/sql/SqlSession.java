@@ -15,17 +15,24 @@ import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.sql.parser.SqlParser;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import java.time.Duration;
 import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** Runs whole transactions on a node's engine and replays them, as a PostgreSQL session does. */
 final class SqlSession implements StatementContext {
+  static final EvaluationContext BOOTSTRAP_EVALUATION =
+      EvaluationContext.EMPTY.withSettings(
+          ZoneOffset.UTC, CurrentRole.addBootstrapIdentity(Map.of()));
+
   private static final int MAX_ATTEMPTS = 20;
 
   /**
@@ -223,7 +230,7 @@ final class SqlSession implements StatementContext {
 
   @Override
   public EvaluationContext getEvaluationContext() {
-    return EvaluationContext.EMPTY;
+    return BOOTSTRAP_EVALUATION;
   }
 
   @Override

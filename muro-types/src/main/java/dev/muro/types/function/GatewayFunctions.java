@@ -175,7 +175,8 @@ public final class GatewayFunctions {
                 .getAttachment(RoutineAccess.class)
                 .callRoutine(
                     (String) requireNonNull(values[0]),
-                    Arrays.copyOfRange(values, 1, values.length));
+                    Arrays.copyOfRange(values, 1, values.length),
+                    context);
     for (String name : List.of(STABLE_CALL, VOLATILE_CALL, WRITING_CALL)) {
       functions.add(
           new FunctionDefinition(

@@ -96,7 +96,7 @@ final class SystemFunctions {
   }
 
   private static SearchPath getSearchPath(EvaluationContext context) {
-    return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context), context.getSettings());
+    return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context), getCurrentUser(context));
   }
 
   static @Nullable String findSetting(String name, EvaluationContext context) {

@@ -114,6 +114,9 @@ public final class RoutineUsage {
         hasSideEffects = true;
         writesRows = true;
       }
+      reached.references().stream()
+          .flatMap(reference -> reference.listDefaultRoutines(catalog).stream())
+          .forEach(routine -> recordRoutineCall(routine, false));
       for (TriggerDescriptor trigger : reached.triggers()) {
         RoutineDescriptor function =
             RoutineDescriptor.resolveKey(catalog, trigger.getFunctionSignature());
