@@ -1,19 +1,46 @@
 package dev.muro.server;
 
 import static dev.muro.server.TestCluster.executeSql;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
 
 import dev.muro.server.membership.MembershipProtocol;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Until an upgrade is finalized, the cluster stores only what the previous release can read. */
 class UnfinalizedUpgradeTest {
   @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource({"8, false", "9, true"})
+  void onlyFinalizedStoreIngestsRuns(int activeVersion, boolean isIngested) throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, activeVersion);
+        Connection connection = cluster.connect(0)) {
+      executeSql(
+          connection,
+          "CREATE TABLE documents (id int PRIMARY KEY, body text)",
+          "INSERT INTO documents SELECT g, repeat(md5(g::text), 64) FROM generate_series(1, 1500) g",
+          "SELECT count(*) FROM documents");
+    }
+
+    boolean hasIngestedFile = false;
+    try (Stream<Path> files = Files.walk(directory)) {
+      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
+        // The name of a table property, without the prefix that it shares with others.
+        hasIngestedFile |= Files.readString(file, ISO_8859_1).contains("ternal_sst_file");
+      }
+    }
+    assertThat(hasIngestedFile).isEqualTo(isIngested);
+  }
 
   @Test
   void domainNeedsFinalizedUpgrade() throws Exception {

@@ -75,6 +75,8 @@ final class RunIngester {
   /** Held from the check of a run's range to the deletion of its undo record, or by an import. */
   private final ReentrantLock ingestionLock = new ReentrantLock();
 
+  private volatile boolean isEnabled = true;
+
   /** Whether a crash may leave an undo record. Guarded by {@link #ingestionLock}. */
   private boolean hasUnflushedRun;
 
@@ -95,6 +97,11 @@ final class RunIngester {
     this.options = options;
     this.file = directory.resolve("run");
     this.memtable = memtable;
+  }
+
+  /** Thread-safe. */
+  void setEnabled(boolean newValue) {
+    isEnabled = newValue;
   }
 
   /** Removes the runs of the batches that a crash has lost. It precedes every other write. */
@@ -120,7 +127,7 @@ final class RunIngester {
    * a time.
    */
   int writeBatch(NetWrites writes) throws RocksDBException {
-    SortedRun run = findIngestibleRun(writes);
+    SortedRun run = isEnabled ? findIngestibleRun(writes) : null;
     int lastLevelBytes = 0;
     if (run != null && ingestionLock.tryLock()) {
       try {
