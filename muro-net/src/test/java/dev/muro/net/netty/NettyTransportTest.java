@@ -303,6 +303,16 @@ class NettyTransportTest {
           () -> callListener(dialer, poller, Bytes.of(1)).join().length() > 0;
       waitUntil(isAnswered);
 
+      // The dialer's ticks would decline the calls if building them took over 250 ms.
+      CompletableFuture<Void> tickPause = new CompletableFuture<>();
+      CompletableFuture<Void> tickResumption = new CompletableFuture<>();
+      dialer.loop.execute(
+          () -> {
+            tickPause.complete(null);
+            tickResumption.join();
+          });
+      tickPause.join();
+
       // The requests fill the socket while the peer's loop is blocked.
       CompletableFuture<Void> release = new CompletableFuture<>();
       listener.loop.execute(release::join);
@@ -317,6 +327,8 @@ class NettyTransportTest {
         Bytes response = responses.get(index).join();
         assertThat(response.length() == 0 ? index : response.get(0)).isEqualTo(index);
       }
+      tickResumption.complete(null);
+      waitUntil(isAnswered);
 
       CompletableFuture<Void> resumption = new CompletableFuture<>();
       listener.loop.execute(resumption::join);
