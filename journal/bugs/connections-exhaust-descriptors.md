@@ -7,4 +7,6 @@
   The peer port closes its oldest unfinished handshake, since refusing the newest would let idle connections keep peers out.
 - **Rejected:** counting the open descriptors at each `accept`, which reads all of `/proc/self/fd`. A spare descriptor for the log
   would not help RocksDB, which opens its own files.
-- **Test:** `DescriptorLimitTest` floods all three ports.
+- **A second form,** found by CI as an intermittent failure: a node whose limit was lowered to 1,024 while it ran had 971 descriptors open, and more on a machine with more loops. The HTTP server
+  kept the 256 connections of its start, and each rejected SQL client held a descriptor until a loop closed it. The SQL share now makes up for the HTTP server's excess, and the acceptor closes a rejected socket itself.
+- **Test:** `DescriptorLimitTest` floods all three ports, and counts the open descriptors.

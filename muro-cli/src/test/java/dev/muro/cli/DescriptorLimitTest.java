@@ -15,6 +15,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -58,12 +59,18 @@ class DescriptorLimitTest {
       for (int port : List.of(config.sqlPort(), config.httpPort(), config.peerPort())) {
         openIdleConnections(port);
       }
+      long maxDescriptorCount = 0;
       // The rows fill several log segments and memtables.
       for (int firstId = 0; firstId < 40_000; firstId += 500) {
         statement.execute(
             "INSERT INTO entries SELECT i, repeat(md5(i::text), 60) FROM generate_series(%d, %d) i"
                 .formatted(firstId, firstId + 499));
+        try (Stream<Path> descriptors = Files.list(Path.of("/proc", pid, "fd"))) {
+          maxDescriptorCount = Math.max(maxDescriptorCount, descriptors.count());
+        }
       }
+      // Table and spill files have used little of their 21%.
+      assertThat(maxDescriptorCount).isLessThan(DESCRIPTOR_LIMIT * 9 / 10);
 
       ResultSet result = statement.executeQuery("SELECT count(*) FROM entries");
       assertThat(result.next()).isTrue();

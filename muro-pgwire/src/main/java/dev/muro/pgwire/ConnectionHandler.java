@@ -6,6 +6,7 @@ import dev.muro.pgwire.auth.LoginHandler;
 import dev.muro.pgwire.auth.ScramAuthenticator;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.pgwire.protocol.ClientConnection;
+import dev.muro.pgwire.protocol.ClientOutput;
 import dev.muro.pgwire.protocol.ConnectionClosedException;
 import dev.muro.pgwire.protocol.MessageBody;
 import dev.muro.pgwire.protocol.MessageReader;
@@ -88,7 +89,7 @@ final class ConnectionHandler {
   }
 
   /** Sends only {@code error}: a session's buffered output may be of an aborted transaction. */
-  static void sendFatalError(ClientConnection connection, MuroException error) {
+  static void sendFatalError(ClientOutput connection, MuroException error) {
     sendFatalError(new MessageWriter(connection), error);
   }
 

@@ -18,6 +18,13 @@ public enum DescriptorShare {
   private static final UnixOperatingSystemMXBean OPERATING_SYSTEM =
       (UnixOperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
 
+  /**
+   * The HTTP server's limit is fixed at its start. If {@code RLIMIT_NOFILE} is lowered later, the
+   * SQL connections make up for the excess.
+   */
+  public static final int MAX_HTTP_CONNECTION_COUNT =
+      Math.min(256, HTTP_CONNECTIONS.computeLimit());
+
   private final int percent;
 
   DescriptorShare(int percent) {
@@ -28,7 +35,11 @@ public enum DescriptorShare {
    * Returns this share of the current {@code RLIMIT_NOFILE}, which can change while a node runs.
    */
   public int computeLimit() {
-    return Math.clamp(
-        OPERATING_SYSTEM.getMaxFileDescriptorCount() / 100 * percent, 1, Integer.MAX_VALUE);
+    long onePercent = OPERATING_SYSTEM.getMaxFileDescriptorCount() / 100;
+    long excessCount =
+        this == SQL_CONNECTIONS
+            ? Math.max(0, MAX_HTTP_CONNECTION_COUNT - onePercent * HTTP_CONNECTIONS.percent)
+            : 0;
+    return Math.clamp(onePercent * percent - excessCount, 1, Integer.MAX_VALUE);
   }
 }

@@ -6,7 +6,7 @@ import java.net.InetAddress;
  * A blocking byte stream to one client. Only {@link #shutdownInput} and {@link #close} are
  * thread-safe.
  */
-public interface ClientConnection {
+public interface ClientConnection extends ClientOutput {
   /** The timeout that never expires. */
   int NO_TIMEOUT = 0;
 
@@ -18,13 +18,6 @@ public interface ClientConnection {
    * @throws ConnectionClosedException at the end of the stream
    */
   int read(byte[] destination, int offset, int length, int timeoutMillis);
-
-  /**
-   * Sends the first {@code length} bytes of {@code source}; blocks while the client is not reading.
-   *
-   * @throws ConnectionClosedException if the connection is closed
-   */
-  void write(byte[] source, int length);
 
   /**
    * Calls {@code handler} whenever input may have arrived, until it throws, and rethrows that. The

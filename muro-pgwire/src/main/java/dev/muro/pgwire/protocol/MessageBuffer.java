@@ -84,7 +84,7 @@ final class MessageBuffer {
   }
 
   /** Sends the complete messages in one write, and empties the buffer. */
-  void sendTo(ClientConnection connection, boolean releasesMemory) {
+  void sendTo(ClientOutput connection, boolean releasesMemory) {
     int length = completeLength;
     completeLength = 0;
     if (length > 0) {

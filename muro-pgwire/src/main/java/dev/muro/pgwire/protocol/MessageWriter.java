@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Encodes backend messages into a buffer. Nothing reaches the client before a flush. */
 public final class MessageWriter {
-  private final ClientConnection connection;
+  private final ClientOutput connection;
   private final MessageBuffer buffer = new MessageBuffer();
 
   /** The backend messages that have no body. */
@@ -36,7 +36,7 @@ public final class MessageWriter {
     }
   }
 
-  public MessageWriter(ClientConnection connection) {
+  public MessageWriter(ClientOutput connection) {
     this.connection = connection;
   }
 

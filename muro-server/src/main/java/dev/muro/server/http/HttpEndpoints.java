@@ -35,8 +35,7 @@ import java.util.function.Supplier;
  * console.
  */
 public final class HttpEndpoints implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT =
-      Math.min(256, DescriptorShare.HTTP_CONNECTIONS.computeLimit());
+  private static final int MAX_CONNECTION_COUNT = DescriptorShare.MAX_HTTP_CONNECTION_COUNT;
 
   // The port needs no login. The JDK's server takes its limits only from system properties.
   static {
