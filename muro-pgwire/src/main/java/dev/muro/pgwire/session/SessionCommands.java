@@ -198,8 +198,9 @@ final class SessionCommands {
               .getState()
               .withSettings(
                   settings -> initialSettings.withNamesOf(settings).withRoleOf(settings), false));
-    } else if (!name.equals(SessionValues.USER)) {
-      setVariable(name, null, false);
+    } else {
+      // The session's user never changes, but resetting it also resets the role.
+      setVariable(name.equals(SessionValues.USER) ? SessionValues.ROLE : name, null, false);
     }
   }
 
@@ -271,6 +272,7 @@ final class SessionCommands {
       objects.closeAllCursors();
       objects.getLocks().releaseSessionLocks();
       objects.getStatements().clear();
+      notifier.clearReadTimestamp();
       transactions.setState(
           transactions.getState().withSettings(initialSettings::withNamesOf, false));
     }
@@ -282,7 +284,11 @@ final class SessionCommands {
       if (isInBlock() || transactions.hasEngineTransaction()) {
         throw SqlErrors.createUnsupported("DISCARD TEMP inside a transaction");
       }
-      objects.discardTemporarySchema();
+      objects.getTemporarySchema().discardSchema();
+    }
+    if (target.equals("ALL")) {
+      // As in PostgreSQL, no later error of the batch can undo it.
+      transactions.commit();
     }
     return "DISCARD " + target;
   }

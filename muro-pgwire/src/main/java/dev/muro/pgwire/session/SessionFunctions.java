@@ -129,6 +129,6 @@ final class SessionFunctions implements SessionAccess, AdvisoryLockAccess {
 
   @Override
   public void createTemporarySchema() {
-    transactions.getObjects().createTemporarySchema();
+    transactions.getObjects().getTemporarySchema().createSchema();
   }
 }

@@ -46,8 +46,7 @@ final class SessionObjects {
   private long boundPortalCount;
   private final HeldCursors heldCursors = new HeldCursors();
   private final SessionLocks locks;
-  private final Engine engine;
-  private @Nullable String temporarySchema;
+  private final TemporarySchema temporarySchema;
 
   /** The only statement whose text may be in a file. */
   private @Nullable ParsedStatement spilledStatement;
@@ -58,37 +57,26 @@ final class SessionObjects {
       int portalChangeCount,
       SequenceValues sequenceValues,
       Map<String, HeldCursors.Position> cursorPositions,
-      SessionLocks.Version locks) {}
+      SessionLocks.Version locks,
+      boolean hasDiscardedSchema) {}
 
   SessionObjects(Engine engine, Supplier<AdvisoryLockHolder> holderFactory) {
-    this.engine = engine;
+    temporarySchema = new TemporarySchema(engine);
     locks = new SessionLocks(holderFactory);
   }
 
   SearchPath getSearchPath(SessionState state) {
     SearchPath path = state.settings().getSearchPath();
-    return temporarySchema == null ? path : new SearchPath(path.schemas(), temporarySchema);
+    String name = temporarySchema.findName();
+    return name == null ? path : new SearchPath(path.schemas(), name);
   }
 
-  void createTemporarySchema() {
-    if (temporarySchema == null) {
-      temporarySchema = engine.allocateTemporarySchema();
-    }
-  }
-
-  void discardTemporarySchema() {
-    if (temporarySchema != null) {
-      engine.discardTemporarySchema(temporarySchema);
-      temporarySchema = null;
-    }
+  TemporarySchema getTemporarySchema() {
+    return temporarySchema;
   }
 
   SessionLocks getLocks() {
     return locks;
-  }
-
-  HeldCursors getHeldCursors() {
-    return heldCursors;
   }
 
   /** Returns the statement that {@code execute} names, or fails with 26000 or 0A000. */
@@ -149,7 +137,7 @@ final class SessionObjects {
 
   /** Releases what outlasts a transaction, at the end of the session. */
   void close() {
-    discardTemporarySchema();
+    temporarySchema.close();
     locks.releaseAllLocks();
     heldCursors.closeUncommitted();
     closeAllCursors();
@@ -203,7 +191,13 @@ final class SessionObjects {
     removeAllPortals();
   }
 
+  void recordCommit() {
+    heldCursors.recordCommit();
+    temporarySchema.commitDiscard();
+  }
+
   void endTransaction() {
+    temporarySchema.undoDiscard();
     heldCursors.closeUncommitted();
     locks.releaseTransactionLocks(0);
   }
@@ -253,7 +247,8 @@ final class SessionObjects {
         portals.getChangeCount(),
         sequenceValues,
         heldCursors.savePositions(),
-        locks.saveVersion());
+        locks.saveVersion(),
+        temporarySchema.isDiscardPending());
   }
 
   /** Restores the objects of {@code version}. Its portals lose their cursors. */
@@ -263,6 +258,9 @@ final class SessionObjects {
     portals.undoChanges(version.portalChangeCount());
     heldCursors.restorePositions(version.cursorPositions());
     locks.restoreVersion(version.locks());
+    if (!version.hasDiscardedSchema()) {
+      temporarySchema.undoDiscard();
+    }
     sequenceValues = version.sequenceValues();
     areSequenceValuesShared = true;
   }

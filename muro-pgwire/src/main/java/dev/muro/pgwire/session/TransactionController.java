@@ -413,7 +413,7 @@ final class TransactionController {
     if (committing != null) {
       attempt.commitTransaction(committing);
     }
-    objects.getHeldCursors().recordCommit();
+    objects.recordCommit();
     endTransaction(state.settingsAfterCommit());
   }
 
