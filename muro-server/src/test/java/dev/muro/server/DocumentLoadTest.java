@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.IOException;
 import java.io.StringReader;
+import java.nio.charset.StandardCharsets;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -14,7 +15,10 @@ import java.util.concurrent.Future;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.postgresql.PGConnection;
+import org.postgresql.copy.CopyIn;
 
 /** The first COPY of wide rows into an empty table. */
 class DocumentLoadTest extends ClusterTestBase {
@@ -68,6 +72,55 @@ class DocumentLoadTest extends ClusterTestBase {
     assertThat(listRewrites("bonds")).isEmpty();
   }
 
+  /** The load begins again for its new layout, after the change has committed. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      textBlock =
+          """
+          40001 | CREATE TRIGGER reject_row BEFORE INSERT ON draft.files FOR EACH ROW EXECUTE FUNCTION draft.reject_row()
+          40001 | ALTER SEQUENCE draft.files_number_seq RESTART 5000
+          40001 | ALTER TABLE draft.files ADD FOREIGN KEY (number) REFERENCES draft.files
+          42501 | REVOKE INSERT ON draft.files FROM clerk
+          00000 | CREATE TABLE draft.others (id serial PRIMARY KEY)
+          00000 | GRANT SELECT ON draft.files TO clerk
+          """)
+  void schemaChangeDuringALoadAppliesToItsRows(String expectedState, String change)
+      throws Exception {
+    executeSql(
+        "CREATE SCHEMA draft; CREATE ROLE clerk; GRANT USAGE ON SCHEMA draft TO clerk",
+        "CREATE FUNCTION draft.reject_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RAISE ''rejected''; END'",
+        "CREATE TABLE draft.files (id int PRIMARY KEY, body text, number serial)",
+        "GRANT INSERT ON draft.files TO clerk; GRANT USAGE ON draft.files_number_seq TO clerk");
+    String state = "00000";
+    try (Connection loader = cluster.connect(1)) {
+      TestCluster.executeSql(loader, "SET ROLE clerk");
+      CopyIn load =
+          loader
+              .unwrap(PGConnection.class)
+              .getCopyAPI()
+              .copyIn("COPY draft.files (id, body) FROM STDIN");
+      executeSql("BEGIN", change, "COMMIT");
+      byte[] lines = formatLines(0).getBytes(StandardCharsets.UTF_8);
+      load.writeToCopy(lines, 0, lines.length);
+      load.endCopy();
+    } catch (SQLException e) {
+      state = e.getSQLState();
+    }
+    List<String> rowCount = executeSql("SELECT count(*) FROM draft.files");
+    executeSql("DROP SCHEMA draft CASCADE; DROP ROLE clerk");
+
+    assertThat(state).isEqualTo(expectedState);
+    assertThat(rowCount).containsExactly(expectedState.equals("00000") ? "2000" : "0");
+  }
+
+  private static String formatLines(int firstId) {
+    return IntStream.range(firstId, firstId + ROW_COUNT)
+        .mapToObj(id -> id + "\t" + DOCUMENT + "\n")
+        .collect(Collectors.joining());
+  }
+
   private List<String> listRewrites(String table) throws SQLException {
     return executeSql(
         "SELECT phase, bytes_copied FROM muro.rewrites WHERE reason LIKE '%load' AND table_name = '"
@@ -77,10 +130,7 @@ class DocumentLoadTest extends ClusterTestBase {
 
   private static long copyRows(int site, String table, int firstId, String lastLine)
       throws SQLException, IOException {
-    String lines =
-        IntStream.range(firstId, firstId + ROW_COUNT)
-            .mapToObj(id -> id + "\t" + DOCUMENT + "\n")
-            .collect(Collectors.joining());
+    String lines = formatLines(firstId);
     try (Connection loader = cluster.connect(site)) {
       return loader
           .unwrap(PGConnection.class)

@@ -2,6 +2,7 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.MuroException;
@@ -107,12 +108,29 @@ final class CopyExecutor {
     }
     Access restarted = restarter.apply(() -> documents.applyLayout(change));
     TableDescriptor table = restarted.getCopy().table();
-    // The loader goes on parsing, completing and checking rows for the original table.
-    if (!table.columns().equals(original.columns()) || !table.checks().equals(original.checks())) {
+    if (!hasSameDefinition(access, restarted)) {
       throw TransactionCatalog.createOutdatedError();
     }
     TableWriter writer = createWriter(restarted, session);
     return rows -> writer.insertCheckedRows(table, rows);
+  }
+
+  /**
+   * Returns whether a loader for {@code original} may go on parsing, completing and checking rows.
+   * The transaction of {@code restarted} passes the fences of all changes in between, so only a
+   * change of the layout may have set one.
+   */
+  private static boolean hasSameDefinition(Access original, Access restarted) {
+    Catalog before = original.statement().getSchema().catalog();
+    Catalog after = restarted.statement().getSchema().catalog();
+    TableDescriptor table = original.getCopy().table();
+    return restarted.getCopy().insertion() == null
+        && restarted.getCopy().table().name().equals(table.name())
+        && restarted.getCopy().table().columns().equals(table.columns())
+        && restarted.getCopy().table().isSelfReferencing() == table.isSelfReferencing()
+        && restarted.getCopy().table().checks().equals(table.checks())
+        && restarted.getCopy().table().primaryKey().equals(table.primaryKey())
+        && !SchemaObjects.listAffectedTables(before, after).contains(table);
   }
 
   /** Returns the error 23505 for {@code failure}, or null if no COPY has deferred that check. */
