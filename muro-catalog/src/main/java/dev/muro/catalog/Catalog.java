@@ -4,6 +4,7 @@ import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.types.SearchPath;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -322,7 +323,10 @@ public record Catalog(
     return putTable(remainder);
   }
 
-  /** Removes {@code dropped}, and with {@code cascade} the foreign keys that reference them. */
+  /**
+   * Removes {@code dropped}, and with {@code cascade} the foreign keys that reference them. The
+   * result is invalid if a remaining table is clustered under one of them.
+   */
   public Catalog dropTables(List<TableDescriptor> dropped, boolean cascade) {
     Map<Integer, TableDescriptor> remaining = new LinkedHashMap<>(tables);
     dropped.forEach(table -> remaining.remove(table.id()));
@@ -336,11 +340,6 @@ public record Catalog(
           throw new MuroException(
               SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
               "cannot drop table " + target + " because other objects depend on it");
-        } else if (key.equals(table.parentKey())) {
-          throw new MuroException(
-              SqlState.FEATURE_NOT_SUPPORTED,
-              "dropping table %s without table %s, which is clustered under it, is not supported"
-                  .formatted(target, table.name()));
         }
       }
       remaining.put(table.id(), table.withConstraints(List.copyOf(keptKeys), table.checks()));
@@ -500,7 +499,7 @@ public record Catalog(
 
   /**
    * Returns whether {@code columns} can hold the primary key of {@code parent}, which is not below
-   * {@code table}.
+   * {@code table}. A temporary table shares a path only with those of its session.
    */
   public boolean canInferPath(
       TableDescriptor table, List<Integer> columns, TableDescriptor parent) {
@@ -518,6 +517,13 @@ public record Catalog(
                         .hasSameRepresentation(
                             parent.columns().get(parent.primaryKey().get(index)).type().kind()))
         && Stream.iterate(parent, Objects::nonNull, this::findParent)
-            .noneMatch(ancestor -> ancestor.id() == table.id());
+            .noneMatch(ancestor -> ancestor.id() == table.id())
+        && findTemporarySchema(table).equals(findTemporarySchema(parent));
+  }
+
+  private Optional<String> findTemporarySchema(TableDescriptor table) {
+    return Optional.of(table.name())
+        .filter(SearchPath::isTemporarySchema)
+        .map(name -> Schemas.getSchema(this, name));
   }
 }

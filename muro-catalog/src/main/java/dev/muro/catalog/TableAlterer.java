@@ -90,7 +90,7 @@ final class TableAlterer {
     if (!catalog.canInferPath(table, columns, parent)) {
       throw LayoutFactory.createInvalidLayoutError(
           table,
-          "the columns must match the primary key of table \"%s\", which must not be the table or one of its descendants"
+          "the columns must match the primary key of table \"%s\", which must not be the table or one of its descendants, and must be temporary exactly if the table is"
               .formatted(parent.name()));
     }
     // A rewrite compares paths by the names of their keys, so a name is never used again.

@@ -1,7 +1,12 @@
 package dev.muro.engine;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.LostParents;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.engine.batch.BackgroundSession;
 import dev.muro.pgwire.engine.EngineTransaction;
@@ -13,10 +18,12 @@ import dev.muro.types.Identifiers;
 import dev.muro.types.SearchPath;
 import java.security.SecureRandom;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Names the temporary schemas of this node's sessions, and drops those of ended ones. Thread-safe.
@@ -42,10 +49,12 @@ public final class TemporarySchemas {
   }
 
   /**
-   * Drops this node's unused schemas. The first member also drops those of removed nodes. Blocks.
+   * Drops this node's unused schemas. The first member also drops those of removed nodes. Throws
+   * the first failure after it has tried them all. Blocks.
    */
   public void dropUnusedSchemas(EngineServices services) {
     List<NodeId> members = topology.getNodeIds();
+    RuntimeException firstFailure = null;
     for (String schema :
         Schemas.listTemporaryNames(services.catalogStore().getCache().getCatalog())) {
       NodeId owner =
@@ -53,10 +62,52 @@ public final class TemporarySchemas {
               .filter(node -> schema.startsWith(formatPrefix(node)))
               .findFirst()
               .orElse(members.getFirst());
-      if (owner.equals(self) && !usedNames.contains(schema)) {
-        dropSchema(schema, services);
+      try {
+        if (owner.equals(self)
+            && !usedNames.contains(schema)
+            && !detachForeignChildren(schema, services)) {
+          dropSchema(schema, services);
+        }
+      } catch (RuntimeException failure) {
+        firstFailure = firstFailure == null ? failure : firstFailure;
       }
     }
+    if (firstFailure != null) {
+      throw firstFailure;
+    }
+  }
+
+  /**
+   * Returns whether an earlier release has clustered another schema's table under one of {@code
+   * schema}, and starts to cluster it by its own key. That rewrite is online, since the table can
+   * exceed the size of a transaction.
+   */
+  private static boolean detachForeignChildren(String schema, EngineServices services) {
+    Catalog catalog = services.catalogStore().getCache().getCatalog();
+    Predicate<TableDescriptor> isMember =
+        table -> Schemas.getSchema(catalog, table.name()).equals(schema);
+    List<TableDescriptor> children = new ArrayList<>();
+    for (TableDescriptor table : catalog.tables().values()) {
+      TableDescriptor parent = catalog.findParent(table);
+      TableDescriptor root = catalog.findRoot(table);
+      // A descendant that kept its path would have to look up its parent's rows.
+      if (parent != null
+          && (isMember.test(parent)
+              || (isMember.test(root) && LostParents.hasUnknownSuffixes(root)))
+          && !isMember.test(table)) {
+        children.add(table);
+      }
+    }
+    if (!children.isEmpty() && children.stream().noneMatch(TableDescriptor::isBeingRewritten)) {
+      LayoutChange change =
+          new LayoutChange.ReclusterTables(
+              children.stream()
+                  .map(table -> new LayoutChange.Recluster(table.name(), null, List.of()))
+                  .toList());
+      var _ =
+          Futures.await(services.rewrites().startRewrite(change, "its parent table is dropped"));
+    }
+    return !children.isEmpty();
   }
 
   private static void dropSchema(String schema, EngineServices services) {

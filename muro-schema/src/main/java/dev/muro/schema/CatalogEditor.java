@@ -127,15 +127,12 @@ record CatalogEditor(
     };
   }
 
-  /** Drops {@code tableNames} with CASCADE. */
-  Catalog dropTables(List<String> tableNames) {
-    return editCatalog(
-        new BoundStatement.DropTable(
-            tableNames.stream()
-                .map(name -> new QualifiedName(SearchPath.USER_SCHEMA, name))
-                .toList(),
-            false,
-            true));
+  /** Returns the change that drops {@code tableNames} with CASCADE. */
+  static BoundStatement.DropTable createDrop(List<String> tableNames) {
+    return new BoundStatement.DropTable(
+        tableNames.stream().map(name -> new QualifiedName(SearchPath.USER_SCHEMA, name)).toList(),
+        false,
+        true);
   }
 
   private Catalog dropSchemas(BoundStatement.DropSchemas drop) {
@@ -163,7 +160,9 @@ record CatalogEditor(
     }
     Catalog result =
         Views.dropDefinitions(
-            dropTables(names.stream().filter(name -> catalog.findTable(name).isPresent()).toList()),
+            editCatalog(
+                createDrop(
+                    names.stream().filter(name -> catalog.findTable(name).isPresent()).toList())),
             names,
             true);
     for (SequenceDescriptor sequence : result.listObjects(SequenceDescriptor.class)) {

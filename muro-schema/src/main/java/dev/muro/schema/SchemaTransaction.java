@@ -176,9 +176,7 @@ public final class SchemaTransaction {
           context);
       return;
     }
-    if (change instanceof BoundStatement.DropTable || change instanceof BoundStatement.Truncate) {
-      detachInferredChildren(change, context);
-    }
+    detachChildren(change, context);
     RewriteTarget target =
         new CatalogEditor(
                 current.catalog(),
@@ -218,10 +216,14 @@ public final class SchemaTransaction {
 
   /**
    * Clusters by their own keys the tables that {@code change} keeps while it removes the rows of
-   * their inferred parent.
+   * their parent. {@link #applyChange} includes this step.
    */
-  private void detachInferredChildren(
-      BoundStatement.SchemaChange change, StatementContext context) {
+  public void detachChildren(BoundStatement.SchemaChange change, StatementContext context) {
+    if (!(change instanceof BoundStatement.DropTable
+        || change instanceof BoundStatement.DropSchemas
+        || change instanceof BoundStatement.Truncate)) {
+      return;
+    }
     Catalog catalog = current.catalog();
     Set<Integer> keptIds =
         new CatalogEditor(catalog, tableSizes, _ -> {})
@@ -231,7 +233,7 @@ public final class SchemaTransaction {
             .keySet();
     List<LayoutChange.Recluster> changes =
         catalog.tables().values().stream()
-            .filter(table -> table.hasInferredParent() && keptIds.contains(table.id()))
+            .filter(table -> table.parentKey() != null && keptIds.contains(table.id()))
             .filter(
                 table ->
                     !keptIds.contains(
@@ -294,17 +296,22 @@ public final class SchemaTransaction {
     return page != null;
   }
 
-  /** Fences the affected tables, commits the transaction, and starts to delete dropped data. */
-  public void commit() {
+  /** Drops the tables with ON COMMIT DROP. It must precede {@link #commit}. */
+  public void dropTablesAtCommit(StatementContext context) {
     List<String> droppedNames =
         current.catalog().listObjects(SchemaObject.DroppedAtCommit.class).stream()
             .map(SchemaObject.DroppedAtCommit::tableName)
             .toList();
     if (!droppedNames.isEmpty()) {
-      setCatalog(
-          SchemaObjects.removeOrphans(
-              new CatalogEditor(current.catalog(), tableSizes, _ -> {}).dropTables(droppedNames)));
+      editSchema(CatalogEditor.createDrop(droppedNames), context);
     }
+  }
+
+  /**
+   * Fences the affected tables, commits the transaction, and starts to delete dropped data. After a
+   * failure the caller must roll back.
+   */
+  public void commit() {
     Catalog before = original.catalog();
     Catalog after = current.catalog();
     if (after.nextKeySpaceId() == before.nextKeySpaceId()
@@ -325,24 +332,19 @@ public final class SchemaTransaction {
     List<Span> fencedSpans = listFencedSpans(before, after);
     usedSpans.removeAll(after.selectUsedSpans(usedSpans));
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
-    try {
-
-      // Precedes the lock on the version, which the readers of the views need for their commits.
-      ViewLocks.recordChange(transaction, listChangedViews(before, after), version);
-      store.writeCatalog(transaction, result);
-      if (!usedSpans.isEmpty()) {
-        dropped.checkUnused(after);
-        DroppedSpanCollector.recordSpans(transaction, dropped);
-      }
-      if (!fencedSpans.isEmpty()) {
-        rewrites.fenceBeforeCommit(fencedSpans, version, transaction);
-      }
-      transaction.setSchemaVersion(version);
-      loadedSpans = List.of();
-      store.announceCatalog(result, Futures.await(transaction.commit()));
-    } finally {
-      transaction.rollback();
+    // Precedes the lock on the version, which the readers of the views need for their commits.
+    ViewLocks.recordChange(transaction, listChangedViews(before, after), version);
+    store.writeCatalog(transaction, result);
+    if (!usedSpans.isEmpty()) {
+      dropped.checkUnused(after);
+      DroppedSpanCollector.recordSpans(transaction, dropped);
     }
+    if (!fencedSpans.isEmpty()) {
+      rewrites.fenceBeforeCommit(fencedSpans, version, transaction);
+    }
+    transaction.setSchemaVersion(version);
+    loadedSpans = List.of();
+    store.announceCatalog(result, Futures.await(transaction.commit()));
     if (!usedSpans.isEmpty()) {
       rewrites.startClearing(dropped);
     }

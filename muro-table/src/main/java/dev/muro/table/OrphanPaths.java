@@ -2,6 +2,7 @@ package dev.muro.table;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.LostParents;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -26,6 +27,7 @@ public final class OrphanPaths {
    * Returns the orphan suffix of {@code keyValues}, in the order of {@code parent}'s primary key.
    */
   public static Bytes encodeSuffix(Catalog catalog, TableDescriptor parent, List<?> keyValues) {
+    LostParents.checkKnownSuffixes(parent);
     @Nullable Object[] row = new Object[parent.columns().size()];
     for (int index = 0; index < keyValues.size(); index++) {
       row[parent.primaryKey().get(index)] = keyValues.get(index);

@@ -8,7 +8,6 @@ import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.common.resource.Timing;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.ResultCursor;
@@ -180,8 +179,12 @@ public final class ReadWriteTransaction extends AbstractTransaction
       current.setChecksOnly(plan.isBlindInsert());
       // A function can report what it has read before its statement ends.
       retainedReadCount = statement.needsGateway() ? -1 : current.getReadCount();
-      ResultCursor cursor = executePlan(statement, plan, current, deferChecks, context);
-      current.setChecksOnly(false);
+      ResultCursor cursor;
+      try {
+        cursor = executePlan(statement, plan, current, deferChecks, context);
+      } finally {
+        current.setChecksOnly(false);
+      }
 
       return createResult(statement, startedAtNanos, cursor);
     } catch (MuroException e) {
@@ -506,38 +509,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void commit() {
-    runCommitCheck(this::runDeferredTriggers);
-    releaseMemory();
-    long startNanos = services.clock().getMonotonicNanos();
-    SchemaTransaction schemaChanges = catalog.findChanges();
-    try {
-      if (schemaChanges != null) {
-        schemaChanges.commit();
-      } else if (transaction != null) {
-        if (isLocking) {
-          runCommitCheck(() -> catalog.validateReads(requireNonNull(transaction)));
-        }
-        Futures.await(transaction.commit());
-      }
-      audit.recordOutcome("commit");
-    } catch (MuroException e) {
-      throw translateError(e);
-    } finally {
-      catalog.close();
-      services
-          .controls()
-          .metrics()
-          .recordDuration(Timing.COMMIT, services.clock().getMonotonicNanos() - startNanos);
-    }
-  }
-
-  private void runCommitCheck(Runnable check) {
-    try {
-      check.run();
-    } catch (RuntimeException | StackOverflowError e) {
-      rollback();
-      throw e;
-    }
+    new CommitExecutor(this, transaction).commitTransaction();
   }
 
   @Override
@@ -553,13 +525,21 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void rollback() {
     isRolledBack = true;
-    audit.recordOutcome("rollback");
-    releaseMemory();
-    catalog.close();
-    Optional.ofNullable(catalog.findChanges()).ifPresent(SchemaTransaction::discardLoadedRows);
+    try {
+      audit.recordOutcome("rollback");
+    } finally {
+      releaseResources();
+    }
+  }
+
+  /** Releases all that the transaction holds, and undoes it unless its commit was sent. */
+  void releaseResources() {
     if (transaction != null) {
       transaction.rollback();
     }
+    catalog.close();
+    Optional.ofNullable(catalog.findChanges()).ifPresent(SchemaTransaction::discardLoadedRows);
+    releaseMemory();
   }
 
   @Override
@@ -587,7 +567,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     return super.translateError(error);
   }
 
-  private void releaseMemory() {
+  void releaseMemory() {
     if (triggers != null) {
       triggers.releaseMemory();
     }

@@ -1,7 +1,7 @@
 package dev.muro.schema.store;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.DomainDescriptor;
+import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
@@ -190,10 +190,11 @@ public final class CatalogStore {
     transaction.put(SystemKeys.CATALOG_VERSION, new BytesWriter().writeLong(version).toBytes());
   }
 
+  /**
+   * Replaces the catalog that {@code transaction} has locked, unless {@code changed} is invalid.
+   */
   public void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
-    if (!changed.catalog().listObjects(DomainDescriptor.class).isEmpty()) {
-      topology.requireActiveVersion(9, "a domain");
-    }
+    CatalogValidator.checkChange(() -> lockCatalog(transaction).catalog(), changed.catalog());
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);
     transaction.put(SystemKeys.CATALOG, value);

@@ -3,6 +3,7 @@ package dev.muro.schema.store;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.InvalidIndexes;
+import dev.muro.catalog.LostParents;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
@@ -73,7 +74,7 @@ public record StoredCatalog(
           ReturnBodyBinder.bindStoredBodies(
               InvalidIndexes.invalidateIndexesOfChangedFunctions(catalog));
     }
-    return stored.withCatalog(catalog);
+    return stored.withCatalog(LostParents.addPlaceholders(catalog));
   }
 
   Bytes encode() {

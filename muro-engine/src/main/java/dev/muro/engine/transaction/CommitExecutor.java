@@ -1,0 +1,57 @@
+package dev.muro.engine.transaction;
+
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
+import dev.muro.common.resource.Timing;
+import dev.muro.engine.EngineServices;
+import dev.muro.schema.SchemaTransaction;
+import dev.muro.txn.api.KvTransaction;
+import org.jspecify.annotations.Nullable;
+
+/** Commits {@code owner}. Whatever the outcome, it holds nothing afterwards. */
+record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transaction) {
+  void commitTransaction() {
+    boolean isRolledBack = false;
+    try {
+      owner.runDeferredTriggers();
+      owner.releaseMemory();
+      commitWrites();
+      owner.audit.recordOutcome("commit");
+    } catch (MuroException e) {
+      isRolledBack = e.getSqlState() != SqlState.STATEMENT_COMPLETION_UNKNOWN;
+      throw e;
+    } finally {
+      owner.releaseResources();
+      if (isRolledBack) {
+        owner.audit.recordOutcome("rollback");
+      }
+    }
+  }
+
+  private void commitWrites() {
+    EngineServices services = owner.services;
+    long startNanos = services.clock().getMonotonicNanos();
+    SchemaTransaction schemaChanges = owner.catalog.findChanges();
+    try {
+      if (schemaChanges != null) {
+        schemaChanges.dropTablesAtCommit(owner.resumeStatement().context());
+        schemaChanges.commit();
+      } else if (transaction != null) {
+        if (owner.isLocking()) {
+          owner.catalog.validateReads(transaction);
+        }
+        Futures.await(transaction.commit());
+      }
+    } catch (MuroException e) {
+      // The translation can wait for a schema change that needs this transaction's locks.
+      owner.releaseResources();
+      throw owner.translateError(e);
+    } finally {
+      services
+          .controls()
+          .metrics()
+          .recordDuration(Timing.COMMIT, services.clock().getMonotonicNanos() - startNanos);
+    }
+  }
+}
