@@ -24,7 +24,7 @@ public record ColumnDescriptor(
   }
 
   /** Returns whether it counts for PostgreSQL's column numbers, as a dropped column does. */
-  boolean hasColumnNumber() {
+  public boolean hasColumnNumber() {
     return !hidden || !(name.isEmpty() || equals(GENERATED_KEY));
   }
 

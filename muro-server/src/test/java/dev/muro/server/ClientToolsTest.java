@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DatabaseMetaData;
@@ -14,8 +12,6 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -139,36 +135,11 @@ class ClientToolsTest extends ClusterTestBase {
   }
 
   private static String runPsql(int port, String input, String option) throws Exception {
-    return runProgram("psql", port, input, "--no-psqlrc", option);
+    return new PostgresPrograms(directory).runPsql(port, input, option);
   }
 
   private static String runProgram(String name, int port, String input, String... options)
       throws Exception {
-    ProcessBuilder builder =
-        new ProcessBuilder(
-                Stream.concat(
-                        Stream.of(PostgresServer.locateProgram(name).toString()),
-                        Stream.of(options))
-                    .toList())
-            .redirectErrorStream(true)
-            .redirectInput(Files.writeString(directory.resolve("input"), input).toFile());
-    builder
-        .environment()
-        .putAll(
-            Map.of(
-                "PGHOST",
-                "127.0.0.1",
-                "PGPORT",
-                Integer.toString(port),
-                "PGUSER",
-                "muro",
-                "PGPASSWORD",
-                "secret",
-                "PGDATABASE",
-                "muro"));
-    Process process = builder.start();
-    String output = new String(process.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-    assertThat(process.waitFor()).as(output).isZero();
-    return output;
+    return new PostgresPrograms(directory).runProgram(name, port, input, options);
   }
 }

@@ -131,6 +131,12 @@ final class CatalogRows {
     return routineOids.computeIfAbsent(signature, oids::assignOid);
   }
 
+  long getConstraintOid(TableDescriptor table, String name) {
+    return constraintOids.computeIfAbsent(
+        List.of(table.name(), name),
+        _ -> oids.assignOid(getRelationOid(table.name()) + " " + name));
+  }
+
   Definitions getDefinitions() {
     return definitions;
   }
@@ -184,6 +190,8 @@ final class CatalogRows {
                 ? SequenceDescriptor.Identity.NONE
                 : catalog.getIdentity(table.name(), index),
             access.formatAcl(SecuredObject.ofTable(table.name()), index));
+      } else if (column.hasColumnNumber()) {
+        addDroppedColumn(oid, table.computeColumnNumber(index));
       }
     }
     indexes.forEach(index -> addIndex(table, index));
@@ -247,6 +255,26 @@ final class CatalogRows {
         type.isDomain() ? type.getOid() : type.getCatalogOid(),
         type.getTypeModifier(),
         type.isDomain() ? type.getCatalogOid() : 0);
+  }
+
+  /** A dropped column has the type 0. pg_dump fails on a gap in the column numbers. */
+  private void addDroppedColumn(long relationOid, int columnNumber) {
+    String name = "........pg.dropped." + columnNumber + "........";
+    addRow(
+        BaseTable.COLUMNS,
+        relationOid,
+        columnNumber,
+        name,
+        0,
+        -1,
+        -1,
+        false,
+        "",
+        null,
+        null,
+        0,
+        -1,
+        0);
   }
 
   private void addPlainColumn(
@@ -322,9 +350,7 @@ final class CatalogRows {
     List<Integer> deleteColumns = key == null ? List.of() : key.getRules().deleteColumns();
     addRow(
         BaseTable.CONSTRAINTS,
-        constraintOids.computeIfAbsent(
-            List.of(table.name(), name),
-            _ -> oids.assignOid(getRelationOid(table.name()) + " " + name)),
+        getConstraintOid(table, name),
         List.of("p", "u").contains(type) ? Schemas.splitName(catalog, name).name() : name,
         type,
         getRelationOid(table.name()),
@@ -427,7 +453,9 @@ final class CatalogRows {
     List<RoutineDescriptor.Parameter> parameters = routine.parameters();
     Function<RoutineDescriptor.Parameter, Object> toTypeOid =
         parameter -> (long) parameter.type().getCatalogOid();
-    String outputMode = routine.returnsSet() ? "t" : "o";
+    String outputMode = Definitions.returnsTable(routine) ? "t" : "o";
+    boolean hasModes =
+        parameters.stream().anyMatch(parameter -> parameter.isOutput() || parameter.isVariadic());
     addRow(
         BaseTable.ROUTINES,
         getRoutineOid(routine.getSignature()),
@@ -441,11 +469,14 @@ final class CatalogRows {
         routine.isSecurityDefiner(),
         toArray(
             parameters.stream().filter(RoutineDescriptor.Parameter::isInput).toList(), toTypeOid),
-        routine.hasOutputParameters() ? toArray(parameters, toTypeOid) : null,
-        routine.hasOutputParameters()
+        hasModes ? toArray(parameters, toTypeOid) : null,
+        hasModes
             ? toArray(
                 parameters,
-                parameter -> !parameter.isOutput() ? "i" : parameter.isInput() ? "b" : outputMode)
+                parameter ->
+                    parameter.isVariadic()
+                        ? "v"
+                        : !parameter.isOutput() ? "i" : parameter.isInput() ? "b" : outputMode)
             : null,
         parameters.stream().allMatch(parameter -> parameter.name().isEmpty())
             ? null

@@ -13,6 +13,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.UserType;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
+import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
@@ -23,6 +24,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CatalogFunctions;
+import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.SystemRelations;
 import java.util.ArrayList;
@@ -61,7 +63,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
         : name.toSql();
   }
 
-  private String formatType(SqlType type) {
+  public String formatType(SqlType type) {
     String userName = type.getUserTypeName();
     if (userName.isEmpty()) {
       // The name "character" alone means one character.
@@ -96,7 +98,8 @@ public record Definitions(Catalog catalog, SearchPath path) {
           .mapToObj(
               index ->
                   (routine.listCallParameters().get(index - 1).isVariadic() ? "VARIADIC " : "")
-                      + printer.apply(arguments.get(index)))
+                      // An overload that is created later must not fit the argument better.
+                      + printer.apply(makeCastExplicit(arguments.get(index))))
           .collect(
               Collectors.joining(
                   ", ",
@@ -107,6 +110,12 @@ public record Definitions(Catalog catalog, SearchPath path) {
         && cast.operand().type().equals(SqlType.RECORD)
         && GatewayFunctions.findRoutineKey(cast.operand()) != null) {
       return printer.apply(cast.operand());
+    }
+    if (node instanceof Expression.Cast cast && !cast.explicit()) {
+      return printer.apply(cast.operand());
+    }
+    if (node instanceof Expression.DomainCheck check && !check.explicit()) {
+      return printer.apply(check.operand());
     }
     if (Composites.findConstructorArguments(node) != null) {
       return Composites.expandFields(node).stream()
@@ -126,20 +135,90 @@ public record Definitions(Catalog catalog, SearchPath path) {
               ? literal.get()
               : Stream.concat(literal.stream(), call.arguments().stream().skip(1).map(printer))
                   .collect(Collectors.joining(", ", call.getName() + "(", ")"));
-      case Expression.Call call ->
-          CallSyntax.formatCall(call, call.arguments().stream().map(printer).toList(), path);
+      case Expression.Call call when CatalogFunctions.findLiteralName(call).isPresent() ->
+          formatObjectLiteral(call);
+      case Expression.Call call -> CallSyntax.formatCall(call, printer, path);
       case Expression.Cast cast ->
           "(" + printer.apply(cast.operand()) + ")::" + formatType(cast.type());
       case Expression.DomainCheck check ->
           "(" + printer.apply(check.operand()) + ")::" + formatType(check.type());
       case Expression.Constant constant
-          when constant.type().kind() != TypeKind.UNKNOWN
-              && ExpressionPrinter.printLiteral(constant.getValue()).startsWith("'") ->
-          ExpressionPrinter.printLiteral(constant.getValue())
-              + "::"
-              + formatType(constant.type().withoutModifiers());
+          when constant.getValue() instanceof NamedOid value
+              && constant.type().kind() == TypeKind.REGTYPE ->
+          ExpressionPrinter.printLiteral(formatTypeName(value)) + "::regtype";
+      case Expression.Constant constant ->
+          ConstantSyntax.formatConstant(constant, this::formatType);
+      // Only nested constructors compare as values, in which NULL equals NULL.
+      case Expression.Comparison(var operator, var left, var right)
+          when isAnonymousRecord(left) && isAnonymousRecord(right) ->
+          "(ROW(%s) %s ROW(%s))"
+              .formatted(printer.apply(left), operator.getSymbol(), printer.apply(right));
+      case Expression.InList(var operand, var elements) when isAnonymousRecord(operand) ->
+          elements.stream()
+              .map(printer)
+              .collect(
+                  Collectors.joining(", ", "(" + printer.apply(operand) + " = ANY (ARRAY[", "]))"));
+      // IS NULL would test the fields.
+      case Expression.IsNull(var operand) when operand.type().kind() == TypeKind.COMPOSITE ->
+          "(" + printer.apply(operand) + " IS NOT DISTINCT FROM NULL)";
+      case Expression.Not(Expression.IsNull(var operand))
+          when operand.type().kind() == TypeKind.COMPOSITE ->
+          "(" + printer.apply(operand) + " IS DISTINCT FROM NULL)";
       default -> null;
     };
+  }
+
+  private static boolean isAnonymousRecord(Expression value) {
+    SqlType type = value.type();
+    return type.equals(SqlType.RECORD)
+        || (type.kind() == TypeKind.COMPOSITE && type.getUserTypeName().isEmpty());
+  }
+
+  private String formatTypeName(NamedOid type) {
+    for (UserType candidate : UserType.listTypes(catalog)) {
+      SqlType found = candidate.toSqlType();
+      if (found.getCatalogOid() == (type.oid() & ~1)) {
+        return formatType(found) + (found.getCatalogOid() == type.oid() ? "" : "[]");
+      }
+    }
+    return type.name();
+  }
+
+  private String formatObjectLiteral(Expression.Call literal) {
+    String name = CatalogFunctions.findLiteralName(literal).orElseThrow();
+    return ExpressionPrinter.printLiteral(
+            qualifyObjectName(
+                literal.type().kind(), name, CatalogFunctions.getLiteralPath(literal)))
+        + "::"
+        + literal.type();
+  }
+
+  /**
+   * Returns a text for the regtype or regproc that {@code text} denotes under {@code inputPath}.
+   * Any other text is returned as it is.
+   */
+  public String qualifyObjectName(TypeKind kind, String text, SearchPath inputPath) {
+    String elementText = text.replaceFirst("(\\[[0-9 ]*+])++$", "");
+    NameString name = NameString.tryParse(elementText);
+    if (name == null
+        || name.schema() != null
+        || (kind == TypeKind.REGTYPE
+            ? SqlType.isBuiltInName(name.name())
+            : kind != TypeKind.REGPROC)) {
+      return text;
+    }
+    Predicate<String> exists =
+        storedName ->
+            kind == TypeKind.REGTYPE
+                ? UserType.findType(catalog, storedName).isPresent()
+                    || catalog.containsName(storedName)
+                : !catalog.listRoutines(storedName).isEmpty();
+    String schema =
+        inputPath.findSchema(candidate -> exists.test(StoredNames.join(candidate, name.name())));
+    return schema == null
+        ? text
+        : formatName(StoredNames.join(schema, name.name()), exists)
+            + text.substring(elementText.length());
   }
 
   /** Returns the keys of {@code index} that the user declared. */
@@ -205,7 +284,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
 
   private String formatIndexKey(TableDescriptor table, Expression key) {
     String text = formatExpression(table, key);
-    Expression value = removeImplicitCasts(key);
+    Expression value = removeImplicitCast(key);
     return value instanceof Expression.ColumnReference
             || (value instanceof Expression.Call && text.endsWith(")"))
         ? text
@@ -224,18 +303,51 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   String formatExpression(Expression expression, IntFunction<String> columnNames) {
-    return ExpressionPrinter.print(removeImplicitCasts(expression), columnNames, this::formatNode);
+    return ExpressionPrinter.print(expression, columnNames, this::formatNode);
+  }
+
+  /**
+   * Formats {@code expression} with its implicit casts, which other column types would no longer
+   * imply. PostgreSQL keeps them in the same way.
+   */
+  public String formatWithCasts(TableDescriptor table, Expression expression) {
+    return formatExpression(
+        table,
+        Expressions.rewrite(
+            expression,
+            node ->
+                Expressions.mapChildren(
+                    node, operand -> makeCastExplicit(addTextCast(node, operand)))));
+  }
+
+  /** Adds the cast of a varchar to text, which bound expressions omit. */
+  private static Expression addTextCast(Expression parent, Expression operand) {
+    boolean expectsText =
+        parent instanceof Expression.Comparison
+            || parent instanceof Expression.InList
+            || (parent instanceof Expression.Call call
+                && FunctionRegistry.getFunction(call.signature())
+                        .getParameterKind(call.arguments().indexOf(operand))
+                    == TypeKind.TEXT);
+    return expectsText
+            && operand instanceof Expression.ColumnReference
+            && operand.type().kind() == TypeKind.VARCHAR
+        ? new Expression.Cast(operand, SqlType.TEXT, true)
+        : operand;
   }
 
   /** Tools recognize serial columns and string defaults by PostgreSQL's exact text. */
   String formatDefault(Expression defaultValue) {
-    return ExpressionPrinter.print(removeImplicitCasts(defaultValue), _ -> "", this::formatNode);
+    Expression value = removeImplicitCast(defaultValue);
+    return value instanceof Expression.Constant constant
+        ? ConstantSyntax.formatAssigned(constant, this::formatType)
+        : formatExpression(value, _ -> "");
   }
 
   String formatArguments(RoutineDescriptor routine, boolean hasDefaults) {
     List<String> arguments = new ArrayList<>();
     for (RoutineDescriptor.Parameter parameter :
-        routine.returnsSet() ? routine.listCallParameters() : routine.parameters()) {
+        returnsTable(routine) ? routine.listCallParameters() : routine.parameters()) {
       String mode = (parameter.isInput() ? "IN" : "") + (parameter.isOutput() ? "OUT " : " ");
       arguments.add(
           (parameter.isVariadic()
@@ -253,14 +365,25 @@ public record Definitions(Catalog catalog, SearchPath path) {
     if (routine.resultTableName() != null) {
       return (routine.returnsSet() ? "SETOF " : "") + formatRelationName(routine.resultTableName());
     }
-    if (routine.returnsSet()
-        && routine.resultTableName() == null
-        && (routine.hasOutputParameters() || routine.resultColumns().size() > 1)) {
+    if (returnsTable(routine)) {
       return routine.resultColumns().stream()
           .map(column -> formatField(column.name(), column.type()))
           .collect(Collectors.joining(", ", "TABLE(", ")"));
     }
     return (routine.returnsSet() ? "SETOF " : "") + formatField("", getResultType(routine));
+  }
+
+  /**
+   * Returns whether RETURNS TABLE gives each parameter of {@code routine} its position and name.
+   */
+  static boolean returnsTable(RoutineDescriptor routine) {
+    List<RoutineDescriptor.Parameter> parameters = routine.parameters();
+    return routine.returnsSet()
+        && routine.resultTableName() == null
+        && (routine.hasOutputParameters() || routine.resultColumns().size() > 1)
+        && parameters.stream()
+            .dropWhile(parameter -> !parameter.isOutput())
+            .noneMatch(parameter -> parameter.isInput() || parameter.name().isEmpty());
   }
 
   static SqlType getResultType(RoutineDescriptor routine) {
@@ -278,12 +401,19 @@ public record Definitions(Catalog catalog, SearchPath path) {
         + (type.getUserTypeName().isEmpty() ? type : formatType(type));
   }
 
-  private static Expression removeImplicitCasts(Expression expression) {
-    return Expressions.rewrite(
-        expression,
-        node ->
-            node instanceof Expression.Cast cast && !cast.explicit()
-                ? cast.operand()
-                : DomainChecker.removeChecks(node));
+  private static Expression removeImplicitCast(Expression expression) {
+    Expression value = DomainChecker.removeChecks(expression);
+    return value instanceof Expression.Cast cast && !cast.explicit()
+        ? removeImplicitCast(cast.operand())
+        : value;
+  }
+
+  private static Expression makeCastExplicit(Expression node) {
+    return switch (node) {
+      case Expression.Cast cast -> new Expression.Cast(cast.operand(), cast.type(), true);
+      case Expression.DomainCheck check ->
+          new Expression.DomainCheck(check.operand(), check.type(), true);
+      default -> node;
+    };
   }
 }

@@ -1,6 +1,7 @@
 package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.DomainDescriptor;
@@ -18,9 +19,13 @@ import dev.muro.catalog.access.SecuredObject;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CatalogFunctions;
+import dev.muro.types.function.GatewayFunctions;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -38,6 +43,7 @@ record DumpRows(
     rows.getSchemaOids().forEach(this::addSchema);
     AccessControl.of(catalog).defaults().forEach(this::addDefaultGrants);
     catalog.tables().values().forEach(this::addDefaults);
+    catalog.tables().values().forEach(this::addChecks);
     catalog
         .views()
         .values()
@@ -122,18 +128,31 @@ record DumpRows(
       if (column.defaultValue() != null && !column.hidden()) {
         long oid = oids.assignOid(tableOid + " default " + index);
         rows.addRow(BaseTable.DEFAULTS, oid, tableOid, table.computeColumnNumber(index));
-        Expressions.visit(
-            column.defaultValue(),
-            node ->
-                addDependencies(
-                    "pg_attrdef",
-                    oid,
-                    Definitions.findSequenceName(node)
-                        .or(() -> CatalogFunctions.findLiteralRelation(node))
-                        .stream()
-                        .toList()));
+        addDependencies("pg_attrdef", oid, listUsedNames(column.defaultValue()).toList());
       }
     }
+  }
+
+  private void addChecks(TableDescriptor table) {
+    for (CheckConstraint check : table.checks()) {
+      addDependencies(
+          "pg_constraint",
+          rows.getConstraintOid(table, check.name()),
+          listUsedNames(check.condition()).filter(name -> !name.equals(table.name())).toList());
+    }
+  }
+
+  /** Returns the relations, routine signatures and types that {@code expression} names. */
+  private static Stream<String> listUsedNames(Expression expression) {
+    Set<String> names = new LinkedHashSet<>(GatewayFunctions.listRoutineKeys(expression));
+    Expressions.visit(
+        expression,
+        node -> {
+          Definitions.findSequenceName(node).ifPresent(names::add);
+          CatalogFunctions.findLiteralRelation(node).ifPresent(names::add);
+          names.add(node.type().getUserTypeName());
+        });
+    return names.stream();
   }
 
   private void addRoutine(RoutineDescriptor routine) {
@@ -149,6 +168,13 @@ record DumpRows(
             .distinct()
             .toList());
     addDependencies("pg_proc", oid, body == null ? List.of() : body.dependencies());
+    addDependencies(
+        "pg_proc",
+        oid,
+        routine.parameters().stream()
+            .flatMap(parameter -> Stream.ofNullable(parameter.defaultValue()))
+            .flatMap(DumpRows::listUsedNames)
+            .toList());
     rows.addRow(
         BaseTable.ROUTINE_DETAILS,
         oid,

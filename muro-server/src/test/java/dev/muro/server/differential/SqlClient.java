@@ -41,6 +41,9 @@ public final class SqlClient implements AutoCloseable {
   private static final Pattern PARAMETER = Pattern.compile("(?<!')\\{\\{(.*?)}}");
   private static final int MAX_ROWS_TEXT_LENGTH = 400;
 
+  /** The OIDs from here on differ between servers. */
+  private static final int FIRST_USER_OID = 16_384;
+
   private final BaseConnection connection;
   private String lastErrorMessage = "";
   private boolean showsNoticeText;
@@ -81,7 +84,7 @@ public final class SqlClient implements AutoCloseable {
   }
 
   /** Returns the rows of {@code sql} in text format. */
-  List<List<String>> readRows(String sql) {
+  public List<List<String>> readRows(String sql) {
     AnswerCollector answer = new AnswerCollector(true);
     try {
       executeQuery(sql, answer);
@@ -96,7 +99,7 @@ public final class SqlClient implements AutoCloseable {
     showsNoticeText = true;
   }
 
-  String getLastErrorMessage() {
+  public String getLastErrorMessage() {
     return lastErrorMessage;
   }
 
@@ -170,7 +173,7 @@ public final class SqlClient implements AutoCloseable {
                   field ->
                       field.getColumnLabel()
                           + ":"
-                          + field.getOID()
+                          + (field.getOID() < FIRST_USER_OID ? field.getOID() : "user")
                           + (field.getMod() < 0 ? "" : "/" + field.getMod()))
               .collect(joining(" ", "(", ") " + text)));
     }

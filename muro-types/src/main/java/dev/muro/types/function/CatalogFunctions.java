@@ -169,25 +169,34 @@ public final class CatalogFunctions {
 
   /** Returns the stored name that {@code node} denotes, if it is a regclass literal. */
   public static Optional<String> findLiteralRelation(Expression node) {
-    if (!(node instanceof Expression.Call call
-        && LITERAL_CAST_NAMES.contains(call.getName())
-        && call.type().kind() == REGCLASS
-        && call.arguments().get(1) instanceof Expression.Constant literal
-        && literal.getValue() instanceof String text)) {
-      return Optional.empty();
-    }
-    SearchPath path =
-        (call.arguments().size() > 2
-                && call.arguments().get(2) instanceof Expression.Constant constant
-                && constant.getValue() instanceof String pathText)
-            ? SearchPath.parse(pathText)
-            : SearchPath.USER_SCHEMA_FIRST;
-    return Optional.ofNullable(NameString.tryParse(text))
+    return findLiteralName(node)
+        .filter(_ -> node.type().kind() == REGCLASS)
+        .map(NameString::tryParse)
         .flatMap(
             name ->
-                Optional.ofNullable(findRelationSchema(name, path))
+                Optional.ofNullable(findRelationSchema(name, getLiteralPath(node)))
                     .filter(schema -> !SearchPath.isBuiltInSchema(schema))
                     .map(schema -> StoredNames.join(schema, name.name())));
+  }
+
+  /** Returns the text of {@code node}, if it is a literal of a type such as regclass. */
+  public static Optional<String> findLiteralName(Expression node) {
+    return node instanceof Expression.Call call
+            && LITERAL_CAST_NAMES.contains(call.getName())
+            && call.arguments().get(1) instanceof Expression.Constant literal
+            && literal.getValue() instanceof String text
+        ? Optional.of(text)
+        : Optional.empty();
+  }
+
+  /** Returns the path that resolves the {@link #findLiteralName} of {@code literal}. */
+  public static SearchPath getLiteralPath(Expression literal) {
+    List<Expression> arguments = Expressions.getChildren(literal);
+    return arguments.size() > 2
+            && arguments.get(2) instanceof Expression.Constant constant
+            && constant.getValue() instanceof String pathText
+        ? SearchPath.parse(pathText)
+        : SearchPath.USER_SCHEMA_FIRST;
   }
 
   /** Returns the schema of the relation {@code name}, assuming that {@code public} has one. */

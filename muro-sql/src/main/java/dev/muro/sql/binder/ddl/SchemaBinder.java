@@ -526,10 +526,14 @@ public final class SchemaBinder {
         columns.stream().map(column -> context.createColumn(column.type())).toList();
     List<NamedValue> values =
         IntStream.range(0, ids.size())
+            .filter(i -> !names.get(i).isEmpty())
             .mapToObj(i -> new NamedValue(names.get(i), ids.get(i)))
             .toList();
     Expression value =
-        new ExpressionBinder(context, Scope.EMPTY.createChild(table, values), clauseName)
+        new ExpressionBinder(
+                context,
+                Scope.EMPTY.createChild(context.getNames().removeSchema(table), values),
+                clauseName)
             .bindWithoutSubquery(expr);
     return Relation.resolve(value, ids);
   }

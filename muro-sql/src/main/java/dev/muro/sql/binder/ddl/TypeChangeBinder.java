@@ -7,6 +7,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Triggers;
 import dev.muro.catalog.TypeChange;
 import dev.muro.catalog.postgres.Definitions;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -15,9 +16,11 @@ import dev.muro.sql.ast.SequenceOptions;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.binder.expression.TimeLiterals;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.DomainChecker;
@@ -33,6 +36,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /** Binds the clauses ALTER COLUMN TYPE for {@code table}. */
@@ -208,12 +212,7 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
               .map(key -> rebindInvertedKey(key, columns))
               .toList());
     }
-    Expression value =
-        bindOverRow(
-            SqlParser.parseExpression(
-                new Definitions(context.getNames().getCatalog(), context.getNames().getSearchPath())
-                    .formatExpression(table, old)),
-            columns);
+    Expression value = parseAgain(old, columns);
     if (Expressions.getVolatility(value) != Volatility.IMMUTABLE
         && table.checks().stream().noneMatch(check -> check.condition().equals(old))) {
       throw new MuroException(
@@ -223,6 +222,45 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
     return old.type().equals(SqlType.BOOLEAN)
         ? context.getBuilder().coerceToBoolean(value, "CHECK")
         : value;
+  }
+
+  /** Binds the text of {@code old} over {@code columns}, independently of the session's path. */
+  private Expression parseAgain(Expression old, List<ColumnDescriptor> columns) {
+    NameResolver names = context.getNames();
+    SearchPath path = new SearchPath(List.of(), names.getSearchPath().temporarySchema());
+    Definitions printer = new Definitions(names.getCatalog(), path);
+    SchemaBinder binder =
+        new SchemaBinder(
+            new BindContext(
+                new NameResolver(names.getCatalog(), names.getSystemViews(), path),
+                List.of(),
+                new TimeLiterals(context.getTimeLiterals().getSession())));
+    Function<String, Expression> parser =
+        text ->
+            binder.bindOverColumns(
+                SqlParser.parseExpression(text), table.name(), columns, "ALTER COLUMN TYPE");
+    Expression exact = parser.apply(printer.formatWithCasts(table, old));
+    try {
+      // Where the new types imply the same casts, they stay implicit, so that queries match an
+      // index.
+      Expression plain = parser.apply(printer.formatExpression(table, old));
+      return normalizeCasts(plain).equals(normalizeCasts(exact)) ? plain : exact;
+    } catch (MuroException _) {
+      CancellationScope.checkCancellation();
+      return exact;
+    }
+  }
+
+  /** Removes the casts that change no value, and marks the others as explicit. */
+  private static Expression normalizeCasts(Expression expression) {
+    return Expressions.rewrite(
+        expression,
+        node ->
+            !(node instanceof Expression.Cast(Expression operand, SqlType type, var _))
+                ? node
+                : type.equals(operand.type().withoutModifiers())
+                    ? operand
+                    : new Expression.Cast(operand, type, true));
   }
 
   private Expression rebindInvertedKey(Expression old, List<ColumnDescriptor> columns) {

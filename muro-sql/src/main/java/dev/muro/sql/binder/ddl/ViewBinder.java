@@ -87,10 +87,7 @@ public final class ViewBinder {
 
   /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */
   public Relation bindReference(ViewDescriptor view) {
-    return bindReference(view, parseUserQuery(view.sql(), view.truncatesByBytes()));
-  }
-
-  Relation bindReference(ViewDescriptor view, Query query) {
+    Query query = parseUserQuery(view.sql(), view.truncatesByBytes());
     context.countViewReference();
     Set<String> outerNames = Set.copyOf(context.getNamedRelations());
 

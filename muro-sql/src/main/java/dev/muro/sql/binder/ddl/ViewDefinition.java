@@ -9,6 +9,7 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.postgres.Definitions;
 import dev.muro.common.MuroException;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
@@ -18,7 +19,9 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.query.FromBinder;
+import dev.muro.sql.binder.query.QueryBinder;
 import dev.muro.sql.parser.SourceRanges;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.SystemView;
@@ -97,8 +100,9 @@ public final class ViewDefinition {
     NameResolver reader = new NameResolver(catalog, systemViews, path);
     ViewDefinition definition = new ViewDefinition(view, overloadedNames, reader);
     LongNames longNames = new LongNames(catalog, view.truncatesByBytes());
+    List<String> outputNames;
     try {
-      definition.bindText(longNames);
+      outputNames = definition.bindText(longNames);
     } catch (MuroException _) {
       // One definition that no longer binds must not hide the whole system catalog.
       return view.sql();
@@ -120,24 +124,36 @@ public final class ViewDefinition {
                     replacement.end(),
                     (start < text.length() && text.charAt(start) == '"' ? " " : "")
                         + replacement.text()));
-    return definition.qualifyRoutinesAndTypes(text, longNames);
+    String query = definition.qualifyRoutinesAndTypes(text, longNames);
+    return outputNames.equals(view.columnNames()) ? query : definition.addColumnNames(query);
   }
 
-  private void bindText(LongNames longNames) {
+  /** Names the outputs of {@code query} as the view does. pg_dump writes no column list. */
+  private String addColumnNames(String query) {
+    String columns =
+        view.columnNames().stream()
+            .map(Identifiers::quoteIfNeeded)
+            .collect(Collectors.joining(", "));
+    return "SELECT %s FROM (%s) %s(%s)"
+        .formatted(
+            columns, query, Identifiers.quoteIfNeeded(reader.removeSchema(view.name())), columns);
+  }
+
+  /** Returns the names that the text gives to the columns of the view; none for a RETURN body. */
+  private List<String> bindText(LongNames longNames) {
     RoutineDescriptor routine = reader.getCatalog().findRoutine(view.name()).orElse(null);
     BindContext context =
         new BindContext(
             reader, routine == null ? List.of() : ReturnBodyBinder.listInputTypes(routine), null);
     context.setViewDefinition(this);
     if (routine == null) {
-      new ViewBinder(context)
-          .bindReference(
-              view,
-              ((Statement.Select) SqlParser.parseWithRanges(view.sql(), longNames, ranges))
-                  .query());
-    } else {
-      context.bindRoutineBody(view, () -> ReturnBodyBinder.bindBody(routine, context));
+      Query query =
+          ((Statement.Select) SqlParser.parseWithRanges(view.sql(), longNames, ranges)).query();
+      return context.bindViewText(
+          view, () -> new QueryBinder(context).bindQuery(query, Scope.EMPTY).getOutputNames());
     }
+    context.bindRoutineBody(view, () -> ReturnBodyBinder.bindBody(routine, context));
+    return List.of();
   }
 
   /**
@@ -329,6 +345,18 @@ public final class ViewDefinition {
           literal.startOffset(),
           new Replacement(
               literal.endOffset(), ExpressionPrinter.printLiteral(formatName(storedName))));
+    }
+  }
+
+  /** Declares that {@code literal} is cast to {@code kind}, such as regtype. */
+  public void recordObjectLiteral(Expr.StringLiteral literal, TypeKind kind) {
+    String name =
+        new Definitions(reader.getCatalog(), reader.getSearchPath())
+            .qualifyObjectName(kind, literal.value(), reader.enterView(view).getRelationPath());
+    if (!name.equals(literal.value())) {
+      replacements.put(
+          literal.startOffset(),
+          new Replacement(literal.endOffset(), ExpressionPrinter.printLiteral(name)));
     }
   }
 

@@ -149,6 +149,8 @@ public final class ExpressionBinder {
               IntStream.range(0, left.size())
                   .mapToObj(index -> bind(new Expr.IsDistinct(left.get(index), right.get(index))))
                   .toList());
+      case Expr.IsDistinct(Expr left, Expr.NullLiteral _) ->
+          new Expression.Not(new Expression.IsNull(builder.resolveUnknown(bind(left))));
       case Expr.IsDistinct(Expr left, Expr right) ->
           countNodes(
               new Expression.Not(buildNullSafeEquality(builder, bindOnce(left), bindOnce(right))));

@@ -74,6 +74,7 @@ record NameStringBinder(BindContext context) {
     Expression cast =
         new SystemCatalogBinder(context)
             .castValue(binder.bind(isRelation ? resolveRelationLiteral(literal) : literal), type);
+    context.editViewDefinition(definition -> definition.recordObjectLiteral(literal, type.kind()));
     if (!isRelation && context.isSchemaChange() && !context.isInViewText()) {
       var _ =
           Expressions.evaluate(

@@ -17,7 +17,7 @@ CREATE VIEW pg_catalog.pg_class AS
 CREATE VIEW pg_catalog.pg_attribute AS
   SELECT attrelid, attname, atttypid, -1 attstattarget, attlen, attnum, atttypmod,
     CASE attlen WHEN -1 THEN 'x' ELSE 'p' END::"char" attstorage, ''::"char" attcompression, attnotnull,
-    default_text IS NOT NULL atthasdef, attidentity, ''::"char" attgenerated, false attisdropped, true attislocal,
+    default_text IS NOT NULL atthasdef, attidentity, ''::"char" attgenerated, atttypid = 0 attisdropped, true attislocal,
     0 attinhcount, 0::oid attcollation, attacl, NULL::text[] attoptions, 'i'::"char" attalign, NULL::text[] attfdwoptions,
     false atthasmissing, NULL::text attmissingval
   FROM muro_catalog.columns;
@@ -171,7 +171,8 @@ CREATE VIEW information_schema.views AS
 CREATE VIEW information_schema.columns AS
   SELECT current_database() table_catalog, r.schema_name table_schema, relname table_name, attname column_name,
     attnum::int ordinal_position, default_text::varchar column_default, CASE WHEN attnotnull OR domain_not_null THEN 'NO' ELSE 'YES' END::varchar(3) is_nullable,
-    CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' ELSE format_type(base_type_oid, NULL) END::varchar data_type,
+    CASE typcategory WHEN 'A' THEN 'ARRAY' WHEN 'E' THEN 'USER-DEFINED' WHEN 'C' THEN 'USER-DEFINED'
+         ELSE format_type(base_type_oid, NULL) END::varchar data_type,
     CASE WHEN typname IN ('varchar', 'bpchar') THEN nullif(base_type_modifier, -1) - 4 END character_maximum_length,
     CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 8 * attlen WHEN typname = 'numeric' THEN (nullif(base_type_modifier, -1) - 4) / 65536
       WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53 END numeric_precision,

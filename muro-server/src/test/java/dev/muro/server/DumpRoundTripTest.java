@@ -1,0 +1,96 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.server.differential.SchemaGenerator;
+import dev.muro.server.differential.SqlClient;
+import dev.muro.server.differential.SqlScript;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Schemas keep their rows and answers through the real pg_dump, in Muro and in PostgreSQL. */
+class DumpRoundTripTest extends RoundTripTestBase {
+  private static final String DROP_SCHEMAS = "DROP SCHEMA IF EXISTS north, south CASCADE";
+
+  private static final String COLUMN_TYPES =
+      """
+      SELECT relname, attname, format_type(atttypid, atttypmod), attnotnull, col_description(c.oid, attnum), attacl IS NULL
+      FROM pg_attribute JOIN pg_class c ON c.oid = attrelid JOIN pg_namespace n ON n.oid = relnamespace
+      WHERE nspname IN ('north', 'south') AND relkind = 'r' AND attnum > 0 AND NOT attisdropped""";
+
+  @TempDir private Path directory;
+
+  @AfterEach
+  void dropSchemas() {
+    runOnBoth(DROP_SCHEMAS);
+  }
+
+  @ParameterizedTest
+  @MethodSource("streamSeeds")
+  void randomSchemaSurvivesADump(long seed) throws Exception {
+    SchemaGenerator generator = new SchemaGenerator(seed);
+    assertRoundTrip(generator.getStatements(), generator.getProbes());
+  }
+
+  @Test
+  void writtenSchemaSurvivesADump() throws Exception {
+    List<String> lines =
+        RecordedAnswersTest.readResource("dump-round-trip.sql")
+            .replace("\n  ", " ")
+            .lines()
+            .toList();
+    int probeStart = lines.indexOf("# Probes");
+    assertRoundTrip(lines.subList(0, probeStart), lines.subList(probeStart + 1, lines.size()));
+  }
+
+  private void assertRoundTrip(List<String> statements, List<String> probes) throws Exception {
+    String script = String.join(";\n", statements);
+    assertThat(SqlScript.compareServers(statements, postgres, muro)).as(script).isEmpty();
+    PostgresPrograms programs = new PostgresPrograms(directory);
+    String dump = programs.runProgram("pg_dump", cluster.getSqlPort(0), "");
+    List<String> expected = runProbes(postgres, probes);
+    assertAnswers(runProbes(muro, probes), expected, script);
+    for (SqlClient client : List.of(muro, postgres)) {
+      assertThat(client.runRequest(DROP_SCHEMAS)).doesNotContain("error");
+      programs.runProgram(
+          "psql",
+          client.equals(muro) ? cluster.getSqlPort(0) : server.getPort(),
+          dump,
+          "--no-psqlrc",
+          "--quiet",
+          "--echo-errors",
+          "--set=ON_ERROR_STOP=1");
+      assertAnswers(runProbes(client, probes), expected, dump);
+    }
+  }
+
+  private static void assertAnswers(List<String> actual, List<String> expected, String script) {
+    for (int index = 0; index < expected.size(); index++) {
+      assertThat(actual.get(index)).as(script).isEqualTo(expected.get(index));
+    }
+  }
+
+  private static List<String> runProbes(SqlClient client, List<String> probes) {
+    List<String> answers = new ArrayList<>(List.of(client.runRequest(COLUMN_TYPES)));
+    for (String probe : probes) {
+      client.runRequest("BEGIN");
+      // An array of a domain is sent as one of its base type. A violation's detail names any one
+      // row.
+      answers.add(
+          probe
+              + " -> "
+              + client
+                  .runRequest(probe)
+                  .replaceAll(":(\\d+|user)(/\\d+)?(?=[^\\[]*\\) \\[)", "")
+                  .replaceFirst(" detail=.*", ""));
+      client.runRequest("ROLLBACK");
+    }
+    return answers;
+  }
+}
