@@ -72,6 +72,11 @@ public final class CopyParser {
   /** Ends the input, finishes the sink and returns the number of rows. */
   public long finish() {
     parseInput(splitter::finish);
+    if (isAtFirstRecord && options.header() == CopyOptions.Header.MATCH) {
+      throw new MuroException(
+          SqlState.BAD_COPY_FILE_FORMAT,
+          "HEADER MATCH requires a header line, but the input is empty");
+    }
     isInSink = true;
     sink.finish();
     return rowCount - sink.getSkippedRowCount();

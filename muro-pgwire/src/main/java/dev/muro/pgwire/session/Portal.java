@@ -38,6 +38,9 @@ final class Portal {
 
   private boolean isComplete;
 
+  /** The columns of the last start, whose fields a later Parse of the statement does not change. */
+  private @Nullable List<ResultColumn> startedColumns;
+
   /** Null unless DECLARE has created this portal. */
   private Statement.@Nullable DeclareCursor declaration;
 
@@ -72,7 +75,18 @@ final class Portal {
     return declaration;
   }
 
+  /** Declares that the result that is about to start has the statement's present columns. */
+  void retainResultColumns() {
+    startedColumns = getStatementColumns().orElse(null);
+  }
+
   Optional<List<ResultColumn>> getResultColumns() {
+    return result == null || startedColumns == null
+        ? getStatementColumns()
+        : Optional.of(startedColumns);
+  }
+
+  private Optional<List<ResultColumn>> getStatementColumns() {
     return declaration == null ? statement.getResultColumns() : statement.getQueryColumns();
   }
 

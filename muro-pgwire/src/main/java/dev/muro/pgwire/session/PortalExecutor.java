@@ -192,16 +192,17 @@ final class PortalExecutor {
       Instant statementTime,
       int maxRowCount,
       boolean describesRows) {
-    List<ResultColumn> columns = portal.getResultColumns().orElse(null);
     StatementResult result = portal.getResult();
     if (result == null) {
       result = startStatement(portal, syntax, statementTime, maxRowCount > 0);
       portal.replaceResult(result);
-    } else if (columns == null) {
+    } else if (portal.getResultColumns().isEmpty()) {
       throw FailedResult.createRerunError();
     } else if (portal.mayWrite()) {
       startBoundQueries(portal, statementTime);
     }
+    // Starting may have prepared the statement again, with other fields in its row values.
+    List<ResultColumn> columns = portal.getResultColumns().orElse(null);
     long rowCount = 0;
     if (columns != null) {
       if (describesRows) {
@@ -257,8 +258,10 @@ final class PortalExecutor {
         case Statement.Prepare prepare ->
             new PrepareCommand(services, transactions)
                 .prepareStatement(prepare, () -> createContext(new Object[0], statementTime));
-        case Statement.Execute execute -> startPrepared(portal, execute, statementTime, maySuspend);
-        case Statement.Fetch fetch -> startFetch(fetch, statementTime);
+        case Statement.Execute execute ->
+            completeResult(portal, startPrepared(portal, execute, statementTime), maySuspend);
+        case Statement.Fetch fetch ->
+            completeResult(portal, startFetch(fetch, statementTime), maySuspend);
         default -> commands.execute(sessionStatement);
       };
     }
@@ -269,6 +272,17 @@ final class PortalExecutor {
       requireBlock("LOCK TABLE");
     }
     return startInEngine(portal, syntax, statementTime, maySuspend);
+  }
+
+  /** Reads all of {@code result} at once if the client may stop before its last row. */
+  private StatementResult completeResult(
+      Portal portal, StatementResult result, boolean maySuspend) {
+    if (!maySuspend) {
+      return result;
+    }
+    portal.setMayWrite(false);
+    portal.retainResultColumns();
+    return new StoredResult(result, services.engine().createRowStore());
   }
 
   private void requireBlock(String commandName) {
@@ -330,7 +344,7 @@ final class PortalExecutor {
   }
 
   private StatementResult startPrepared(
-      Portal executing, Statement.Execute execute, Instant statementTime, boolean maySuspend) {
+      Portal executing, Statement.Execute execute, Instant statementTime) {
     ClientStatement target = objects.getExecutedStatement(execute);
     List<SqlType> types = target.listArgumentTypes();
     @Nullable Object[] values = new Object[0];
@@ -350,7 +364,7 @@ final class PortalExecutor {
       }
     }
     Portal portal = new Portal(executing.getNumber(), target, types, values, FormatCodes.ALL_TEXT);
-    StatementResult result = startInEngine(portal, execute, statementTime, maySuspend);
+    StatementResult result = startInEngine(portal, execute, statementTime, false);
     executing.setMayWrite(portal.mayWrite());
     return result;
   }
@@ -383,6 +397,7 @@ final class PortalExecutor {
 
   private StatementContext createStatementContext(
       Portal portal, PreparedStatement prepared, Instant statementTime, boolean maySuspend) {
+    portal.retainResultColumns();
     @Nullable Object[] parameters =
         ParameterCodec.convertValues(portal, prepared.getParameterTypes());
     EvaluationContext evaluation =
