@@ -13,6 +13,7 @@ import java.time.ZoneId;
 import java.util.BitSet;
 import java.util.Objects;
 import java.util.UUID;
+import java.util.stream.IntStream;
 import net.jqwik.api.Arbitraries;
 import net.jqwik.api.Arbitrary;
 import net.jqwik.api.Combinators;
@@ -24,7 +25,7 @@ import net.jqwik.api.Provide;
 class ValueEncodingTest {
   private static final long MAX_TEST_MICROS = 200_000_000_000_000_000L;
 
-  record Pair(TypeKind kind, Object left, Object right) {}
+  record Pair(SqlType type, Object left, Object right) {}
 
   @Property(seed = "1", tries = 5000)
   void keyOrderEqualsValueOrder(@ForAll("createPairs") Pair pair, @ForAll boolean descending) {
@@ -63,31 +64,74 @@ class ValueEncodingTest {
   @Property(seed = "4", tries = 5000)
   void wireFormatsRoundTrip(@ForAll("createPairs") Pair pair) {
     if (pair.left() != null) {
-      byte[] bytes = BinaryFormat.encode(pair.left(), pair.kind());
-      assertThat(BinaryFormat.decode(bytes, 0, bytes.length, pair.kind())).isEqualTo(pair.left());
+      byte[] bytes = BinaryFormat.encodeValue(pair.left(), pair.type());
+      assertThat(BinaryFormat.decodeValue(bytes, pair.type())).isEqualTo(pair.left());
       String text = TextFormat.format(pair.left(), ZoneId.of("Europe/Berlin"));
-      assertThat(TextFormat.parse(text, SqlType.of(pair.kind()), EvaluationContext.EMPTY))
+      assertThat(TextFormat.parse(text, pair.type(), EvaluationContext.EMPTY))
           .isEqualTo(pair.left());
     }
   }
 
   @Provide
   Arbitrary<Pair> createPairs() {
+    return createTypes(2)
+        .flatMap(
+            type ->
+                createValues(type)
+                    .injectNull(0.05)
+                    .tuple2()
+                    .map(values -> new Pair(type, values.get1(), values.get2())));
+  }
+
+  /** Composite types and their arrays nest up to {@code depth} levels. */
+  private static Arbitrary<SqlType> createTypes(int depth) {
     return Arbitraries.of(TypeKind.class)
         .filter(
             kind ->
-                !kind.isPseudoType()
-                    && !kind.hasEnumType()
-                    && kind != TypeKind.COMPOSITE
-                    && kind != TypeKind.COMPOSITE_ARRAY
-                    && kind != TypeKind.VOID
-                    && kind.isComparable())
+                kind.hasRowType()
+                    ? depth > 0
+                    : !kind.isPseudoType()
+                        && !kind.hasEnumType()
+                        && kind != TypeKind.VOID
+                        && kind.isComparable())
         .flatMap(
             kind ->
-                createValues(kind)
-                    .injectNull(0.05)
-                    .tuple2()
-                    .map(values -> new Pair(kind, values.get1(), values.get2())));
+                kind.hasRowType()
+                    ? createRowTypes(depth).map(type -> kind.isArray() ? type.getArrayType() : type)
+                    : Arbitraries.just(SqlType.of(kind)));
+  }
+
+  private static Arbitrary<SqlType> createRowTypes(int depth) {
+    return createTypes(depth - 1)
+        .list()
+        .ofMinSize(1)
+        .ofMaxSize(3)
+        .map(
+            types ->
+                new RowType(
+                        "sample",
+                        IntStream.range(0, types.size())
+                            .mapToObj(index -> new RowType.Field("f" + index, types.get(index)))
+                            .toList())
+                    .toSqlType());
+  }
+
+  private static Arbitrary<Object> createValues(SqlType type) {
+    if (type.rowType() == null) {
+      return createValues(type.kind()).asGeneric();
+    }
+    if (type.kind().isArray()) {
+      return createValues(type.getElementType())
+          .injectNull(0.1)
+          .list()
+          .ofMaxSize(3)
+          .map(SqlArray::of);
+    }
+    return Combinators.combine(
+            type.getFields().stream()
+                .map(field -> createValues(field.type()).injectNull(0.2))
+                .toList())
+        .as(fields -> SqlArray.of(type.rowType().listFieldNames(), fields));
   }
 
   private static Arbitrary<?> createValues(TypeKind kind) {

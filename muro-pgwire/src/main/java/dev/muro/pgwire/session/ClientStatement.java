@@ -126,8 +126,8 @@ final class ClientStatement {
 
   List<SqlType> getParameterTypes() {
     for (SqlType type : parameterTypes) {
-      if (type.enumType() != null) {
-        // The type may have other labels.
+      if (type.enumType() != null || type.rowType() != null) {
+        // The type may have other labels or fields.
         return getCurrentPrepared(getSessionPath()).getParameterTypes();
       }
     }

@@ -60,16 +60,26 @@ final class ParameterCodec {
     for (int index = 0; index < values.length; index++) {
       SqlType type = types.get(index);
       Object value = values[index];
-      if (type.getOid() != portal.getParameterTypes().get(index).getOid()) {
+      SqlType boundType = portal.getParameterTypes().get(index);
+      // Bind has applied the modifiers of the former fields.
+      if (type.getOid() != boundType.getOid()
+          || !describeFields(type).equals(describeFields(boundType))) {
         throw new RetryTransactionException("the type of parameter $" + (index + 1) + " changed");
       }
-      if (value != null && type.enumType() != null) {
+      if (value != null && (type.enumType() != null || type.rowType() != null)) {
         values[index] =
             TextFormat.parse(
                 TextFormat.format(value, ZoneOffset.UTC), type, EvaluationContext.EMPTY);
       }
     }
     return values;
+  }
+
+  private static List<List<Integer>> describeFields(SqlType type) {
+    return type.streamNestedTypes()
+        .skip(1)
+        .map(each -> List.of(each.getOid(), each.getTypeModifier()))
+        .toList();
   }
 
   private static SqlType resolveType(int oid) {

@@ -30,6 +30,7 @@ import dev.muro.sql.plan.SystemView;
 import dev.muro.types.DomainType;
 import dev.muro.types.EnumType;
 import dev.muro.types.NameString;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
@@ -389,9 +390,7 @@ public final class NameResolver {
     return catalog.findTable(resolved.name()).filter(_ -> isUserObject(resolved));
   }
 
-  /**
-   * Returns {@code type} with the catalog's definition of its domain or enum type, if it has one.
-   */
+  /** Returns {@code type} with the catalog's definition of its domain, row type or enum type. */
   SqlType refreshType(SqlType type) {
     DomainType domain = type.domain();
     if (domain != null) {
@@ -405,6 +404,10 @@ public final class NameResolver {
                       ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, domain.name()));
       return type.isDomain() ? current : current.getArrayType();
     }
+    RowType rowType = type.rowType();
+    if (rowType != null) {
+      return type.withRowType(refreshRowType(rowType));
+    }
     EnumType enumType = type.enumType();
     if (enumType == null) {
       return type;
@@ -417,6 +420,21 @@ public final class NameResolver {
     }
     addDependency(Dependency.of(BaseTable.TYPES));
     throw ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, type.toString());
+  }
+
+  private RowType refreshRowType(RowType rowType) {
+    if (rowType.isAnonymous()) {
+      return rowType;
+    }
+    addDependency(new Dependency(Dependency.Kind.TYPE, rowType.name()));
+    addDependency(new Dependency(Dependency.Kind.RELATION, rowType.name()));
+    return catalog
+        .findTable(rowType.name())
+        .map(RowTypes::describeRow)
+        .or(
+            () ->
+                UserType.findType(catalog, rowType.name()).map(type -> type.toSqlType().rowType()))
+        .orElse(rowType);
   }
 
   /** Returns the user's overloads that {@code name} can denote. */

@@ -6,6 +6,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.function.CastContext;
 import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
@@ -76,7 +77,11 @@ public final class Composites {
     RowType target = requireNonNull(type.rowType());
     boolean isRelated =
         source.isAnonymous() || target.isAnonymous() || source.name().equals(target.name());
-    if (isRelated && type.kind().isArray() && haveSameRepresentation(value.type(), type)) {
+    // The cast of a whole value reads it once, and keeps the types of mixed fields.
+    if (isRelated
+        && (type.kind().isArray()
+            || (target.isAnonymous() && findConstructorArguments(value) == null))
+        && CommonRowTypes.isHeldBy(value.type(), type)) {
       return new Expression.Cast(value, type, context == CastContext.EXPLICIT);
     }
     if (!isRelated || type.kind().isArray() || source.fields().size() != target.fields().size()) {
@@ -94,10 +99,12 @@ public final class Composites {
           field instanceof Expression.Parameter && field.type().equals(SqlType.TEXT);
       SqlType fieldType = target.fields().get(converted.size()).type();
       converted.add(
-          builder.coerce(
-              isTextParameter ? builder.cast(field, fieldType.withoutModifiers()) : original,
-              fieldType,
-              context));
+          fieldType.kind() == TypeKind.ANY
+              ? field
+              : builder.coerce(
+                  isTextParameter ? builder.cast(field, fieldType.withoutModifiers()) : original,
+                  fieldType,
+                  context));
     }
     Expression result = construct(target, converted);
     if (findConstructorArguments(value) != null) {

@@ -414,7 +414,7 @@ public final class ExpressionBuilder {
     }
     // A malformed literal is an error at bind time, even if no row ever evaluates it.
     Object value = Expressions.evaluateInAnyDateStyle(cast);
-    boolean isImmutable = TextFormat.isContextIndependent(String.valueOf(literal), type.kind());
+    boolean isImmutable = TextFormat.isContextIndependent(String.valueOf(literal), type);
     return isImmutable ? Constant.of(value, type) : timeLiteralResolver.apply(cast);
   }
 
@@ -422,6 +422,7 @@ public final class ExpressionBuilder {
   public static SqlType findCommonType(String constructName, List<SqlType> types) {
     SqlType common = SqlType.UNKNOWN;
     for (SqlType type : types) {
+      common = CommonRowTypes.findCommonType(common, type);
       if (Casts.canCast(type.kind(), common.kind(), CastContext.IMPLICIT)) {
         continue;
       }
@@ -506,7 +507,12 @@ public final class ExpressionBuilder {
             argument.type().kind().isVector()
                 && kind == TypeKind.ANY_ARRAY
                 && argument.type().getElementType().equals(type.getElementType());
-        converted.add(keepsVector ? argument : coerceOperand(argument, type));
+        converted.add(
+            keepsVector
+                ? argument
+                : type.rowType() == null
+                    ? coerceOperand(argument, type)
+                    : coerce(argument, type, CastContext.IMPLICIT));
       }
     }
     return new Call(

@@ -221,7 +221,7 @@ public final class Expressions {
     return switch (expression) {
       case Parameter _ -> Volatility.STABLE;
       case Call call -> FunctionRegistry.getFunction(call.signature()).volatility();
-      case Cast cast -> Casts.getVolatility(cast.operand().type().kind(), cast.type().kind());
+      case Cast cast -> Casts.getVolatility(cast.operand().type(), cast.type());
       case Expression.DomainCheck check ->
           check
               .type()

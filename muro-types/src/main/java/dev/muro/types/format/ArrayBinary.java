@@ -37,11 +37,14 @@ final class ArrayBinary {
     return output.toByteArray();
   }
 
-  static SqlArray decode(byte[] bytes, int offset, int length, TypeKind kind, int elementOid) {
+  static SqlArray decode(byte[] bytes, int offset, int length, SqlType type) {
+    TypeKind kind = type.kind();
+    SqlType elementType = type.getElementType();
     ByteBuffer buffer = ByteBuffer.wrap(bytes, offset, length);
     int dimensionCount = readInt(buffer, kind);
     readInt(buffer, kind);
-    if (readInt(buffer, kind) != elementOid) {
+    int elementOid = readInt(buffer, kind);
+    if (elementOid != elementType.getOid() && elementOid != elementType.getCatalogOid()) {
       throw new MuroException(
           SqlState.DATATYPE_MISMATCH,
           "binary data has the wrong element type for " + kind.getSqlName());
@@ -55,17 +58,7 @@ final class ArrayBinary {
     SqlArray.checkLength(elementCount);
     List<@Nullable Object> elements = new ArrayList<>();
     while (elements.size() < elementCount) {
-      int elementLength = readInt(buffer, kind);
-      if (elementLength < NULL_LENGTH || elementLength > buffer.remaining()) {
-        throw BinaryFormat.createFormatError(kind);
-      }
-      SqlArray.addElement(
-          elements,
-          elementLength == NULL_LENGTH
-              ? null
-              : BinaryFormat.decode(
-                  bytes, buffer.position(), elementLength, kind.getElementKind()));
-      buffer.position(buffer.position() + Math.max(elementLength, 0));
+      SqlArray.addElement(elements, readValue(buffer, elementType, kind));
     }
     if (elementCount < 0 || buffer.hasRemaining()) {
       throw BinaryFormat.createFormatError(kind);
@@ -75,11 +68,25 @@ final class ArrayBinary {
         : SqlArray.ofLowerBound(lowerBound, elements);
   }
 
+  /** Reads the length and the bytes of an element or field of a value of {@code containerKind}. */
+  static @Nullable Object readValue(ByteBuffer buffer, SqlType type, TypeKind containerKind) {
+    int length = readInt(buffer, containerKind);
+    if (length < NULL_LENGTH || length > buffer.remaining()) {
+      throw BinaryFormat.createFormatError(containerKind);
+    }
+    if (length == NULL_LENGTH) {
+      return null;
+    }
+    byte[] bytes = new byte[length];
+    buffer.get(bytes);
+    return BinaryFormat.decodeValue(bytes, type);
+  }
+
   private static void writeInt(ByteArrayOutputStream output, int value) {
     output.writeBytes(ByteBuffer.allocate(Integer.BYTES).putInt(value).array());
   }
 
-  private static int readInt(ByteBuffer buffer, TypeKind kind) {
+  static int readInt(ByteBuffer buffer, TypeKind kind) {
     if (buffer.remaining() < Integer.BYTES) {
       throw BinaryFormat.createFormatError(kind);
     }

@@ -56,18 +56,12 @@ public final class BinaryFormat {
 
   /** Decodes the result of {@link #encodeValue}, or fails as {@link #decode} does. */
   public static Object decodeValue(byte[] bytes, SqlType type) {
-    if (type.rowType() != null) {
-      throw new MuroException(
-          SqlState.FEATURE_NOT_SUPPORTED,
-          "binary input of the composite type " + type + " is not supported");
+    if (type.kind().isArray()) {
+      return ArrayBinary.decode(bytes, 0, bytes.length, type);
     }
-    return isEnumArray(type)
-        ? ArrayBinary.decode(bytes, 0, bytes.length, type.kind(), type.getElementType().getOid())
+    return type.rowType() != null
+        ? CompositeFormat.decodeBinary(bytes, type.rowType())
         : decode(bytes, 0, bytes.length, type.kind());
-  }
-
-  private static boolean isEnumArray(SqlType type) {
-    return type.enumType() != null && type.kind().isArray();
   }
 
   /** Encodes {@code value}, which has the type {@code kind}. */
@@ -169,7 +163,7 @@ public final class BinaryFormat {
         }
         yield Json.parse(Utf8.decode(bytes, offset + 1, length - 1), true);
       }
-      default -> ArrayBinary.decode(bytes, offset, length, kind, kind.getElementKind().getOid());
+      default -> ArrayBinary.decode(bytes, offset, length, SqlType.of(kind));
     };
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.types.format;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.MuroException;
@@ -8,7 +10,10 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
+import dev.muro.types.TypeModifiers;
 import dev.muro.types.Values;
+import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,13 +59,50 @@ final class CompositeFormat {
     for (int index = 0; index < value.size(); index++) {
       SqlType fieldType = type.getFields().get(index).type();
       Object field = value.get(index);
+      if (fieldType.kind() == TypeKind.ANY) {
+        throw new MuroException(
+            SqlState.FEATURE_NOT_SUPPORTED,
+            "binary output of records whose field "
+                + (index + 1)
+                + " has several types is not supported");
+      }
       byte[] bytes = field == null ? new byte[0] : BinaryFormat.encodeValue(field, fieldType);
       writer
-          .writeInt(fieldType.getOid())
+          .writeInt(
+              requireNonNull(type.rowType()).isAnonymous()
+                  ? fieldType.getOid()
+                  : fieldType.getCatalogOid())
           .writeInt(field == null ? NULL_LENGTH : bytes.length)
           .writeRaw(Bytes.wrap(bytes));
     }
     return writer.toBytes().toByteArray();
+  }
+
+  /** Fails with 42804 if {@code bytes} has other fields than {@code type}, or else with 22P03. */
+  static SqlArray decodeBinary(byte[] bytes, RowType type) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes);
+    int fieldCount = ArrayBinary.readInt(buffer, TypeKind.COMPOSITE);
+    if (fieldCount != type.fields().size()) {
+      throw new MuroException(
+          SqlState.DATATYPE_MISMATCH,
+          "wrong number of columns: %d, expected %d".formatted(fieldCount, type.fields().size()));
+    }
+    List<@Nullable Object> values = new ArrayList<>();
+    for (RowType.Field field : type.fields()) {
+      int oid = ArrayBinary.readInt(buffer, TypeKind.COMPOSITE);
+      if (oid != field.type().getOid() && oid != field.type().getCatalogOid()) {
+        throw new MuroException(
+            SqlState.DATATYPE_MISMATCH,
+            "binary data has type %d instead of %s in field %s"
+                .formatted(oid, field.type(), field.name()));
+      }
+      Object value = ArrayBinary.readValue(buffer, field.type(), TypeKind.COMPOSITE);
+      values.add(value == null ? null : TypeModifiers.apply(value, field.type(), false));
+    }
+    if (buffer.hasRemaining()) {
+      throw BinaryFormat.createFormatError(TypeKind.COMPOSITE);
+    }
+    return SqlArray.of(type.listFieldNames(), values);
   }
 
   private static List<@Nullable String> splitFields(String original) {

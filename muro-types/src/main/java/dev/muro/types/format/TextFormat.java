@@ -15,6 +15,8 @@ import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.TypeModifiers;
 import dev.muro.types.Values;
+import dev.muro.types.function.Casts;
+import dev.muro.types.function.Volatility;
 import dev.muro.types.json.Json;
 import java.io.ByteArrayOutputStream;
 import java.math.BigDecimal;
@@ -110,7 +112,11 @@ public final class TextFormat {
   }
 
   /** Returns whether {@link #parse} gives the same value for {@code text} in every context. */
-  public static boolean isContextIndependent(String text, TypeKind kind) {
+  public static boolean isContextIndependent(String text, SqlType type) {
+    if (type.rowType() != null) {
+      return Casts.getVolatility(SqlType.TEXT, type) == Volatility.IMMUTABLE;
+    }
+    TypeKind kind = type.kind();
     if (kind.isArray()) {
       return !kind.getElementKind().isDateTime() && kind != TypeKind.TIME_ARRAY;
     }

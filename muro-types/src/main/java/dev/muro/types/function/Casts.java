@@ -48,7 +48,27 @@ public final class Casts {
   }
 
   /** Returns STABLE if the cast depends on the session's time zone or the transaction's time. */
-  public static Volatility getVolatility(TypeKind source, TypeKind target) {
+  public static Volatility getVolatility(SqlType source, SqlType target) {
+    if (target.rowType() != null && source.rowType() == null && source.kind() != TypeKind.RECORD) {
+      return target
+          .streamNestedTypes()
+          .map(field -> getVolatility(TypeKind.TEXT, field.kind()))
+          .reduce(Volatility.IMMUTABLE, Volatility::combine);
+    }
+    if (source.rowType() != null && target.rowType() == null) {
+      return source
+          .streamNestedTypes()
+          .map(
+              field ->
+                  field.kind() == TypeKind.ANY
+                      ? Volatility.STABLE
+                      : getVolatility(field.kind(), TypeKind.TEXT))
+          .reduce(Volatility.IMMUTABLE, Volatility::combine);
+    }
+    return getVolatility(source.kind(), target.kind());
+  }
+
+  private static Volatility getVolatility(TypeKind source, TypeKind target) {
     if (source != target && (source.isArray() || target.isArray())) {
       return getVolatility(
           source.isArray() ? source.getElementKind() : source,
@@ -101,6 +121,9 @@ public final class Casts {
     List<@Nullable Object> values = new ArrayList<>(source.size());
     for (RowType.Field field : target.getFields()) {
       Object fieldValue = source.get(values.size());
+      if (fieldValue instanceof Long integer && field.type().kind() == TypeKind.NUMERIC) {
+        fieldValue = BigDecimal.valueOf(integer);
+      }
       values.add(
           fieldValue == null
               ? null

@@ -3,6 +3,7 @@ package dev.muro.sql.binder.expression;
 import dev.muro.sql.ast.Expr;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.format.TextFormat;
 import java.util.Comparator;
@@ -55,7 +56,10 @@ public final class TimeLiterals {
         .descendingMap()
         .forEach(
             (literal, text) ->
-                result.replace(literal.startOffset(), literal.endOffset(), "'" + text + "'"));
+                result.replace(
+                    literal.startOffset(),
+                    literal.endOffset(),
+                    ExpressionPrinter.printLiteral(text)));
     return result.toString();
   }
 }

@@ -9,9 +9,13 @@ import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.expression.OuterReferences;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.types.SqlType;
+import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Binds a query of WITH RECURSIVE that may refer to itself. */
 final class RecursionBinder {
@@ -35,6 +39,13 @@ final class RecursionBinder {
 
   /** Returns the rows of the table, whether or not it refers to itself. */
   QueryBlock bindTable(Query query, Scope outer) {
+    return bindTable(query, outer, null);
+  }
+
+  /**
+   * With {@code widenedTypes}, the recursive term reads those instead of the first term's types.
+   */
+  private QueryBlock bindTable(Query query, Scope outer, @Nullable List<SqlType> widenedTypes) {
     Scope withoutSelf = outer.addCommonTables(Map.of(table.name(), this::rejectReference));
     if (!(query.body() instanceof Query.SetOperation union)
         || union.operator() != Query.SetOperator.UNION) {
@@ -44,9 +55,11 @@ final class RecursionBinder {
     Scope scope = queries.bindWith(query.with(), withoutSelf);
     QueryBlock anchor = queries.bindQuery(union.left(), scope);
     List<SqlType> types =
-        anchor.getOutputValues().stream()
-            .map(value -> context.getBuilder().resolveUnknown(value).type())
-            .toList();
+        widenedTypes != null
+            ? widenedTypes
+            : anchor.getOutputValues().stream()
+                .map(value -> context.getBuilder().resolveUnknown(value).type())
+                .toList();
     ColumnReference previousRows = context.createColumn(SqlType.RECORD);
     CommonTable self =
         new CommonTable(
@@ -81,6 +94,14 @@ final class RecursionBinder {
             "recursive query \"%s\" column %d has type %s in non-recursive term but type %s overall"
                 .formatted(table.name(), index + 1, types.get(index), type));
       }
+    }
+    List<SqlType> overallTypes = terms.getFirst().columns().stream().map(Expression::type).toList();
+    if (IntStream.range(0, types.size())
+        .anyMatch(
+            index ->
+                !Objects.equals(types.get(index).rowType(), overallTypes.get(index).rowType()))) {
+      // The records of the recursive term have wider fields, which it must also read.
+      return context.bindNested(() -> bindTable(query, outer, overallTypes));
     }
     LogicalPlan plan =
         new LogicalPlan.Recursion(
