@@ -20,6 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 class CachedGrantsTest {
   private static final Duration MAX_PRIVILEGE_AGE = Duration.ofSeconds(12);
+  private static final Duration MAX_LEASE_DURATION = Duration.ofSeconds(2);
   private static final Duration LEASE_EXPIRY_DELAY = Duration.ofSeconds(3);
   private static final String QUERY = "SELECT balance FROM accounts WHERE id = 1";
   private static final String UPDATE = "UPDATE accounts SET balance = 5";
@@ -57,7 +58,8 @@ class CachedGrantsTest {
       try (Connection confirmed = logIn(cluster, "rotated")) {
         cluster.stopNode(0);
         cluster.stopNode(1);
-        Instant expiry = Instant.now().plus(MAX_PRIVILEGE_AGE);
+        // While the node has a lease of the system group, its grants are provably current.
+        Instant expiry = Instant.now().plus(MAX_LEASE_DURATION).plus(MAX_PRIVILEGE_AGE);
         Thread.sleep(LEASE_EXPIRY_DELAY);
         try (Connection clerk = logIn(cluster, "clerk");
             Connection rotated = logIn(cluster, "rotated");
