@@ -1,9 +1,9 @@
-# A continuous archive has a gap after an outage of the system group (partly fixed)
+# A continuous archive has a gap after a pause or an outage of the system group
 
 - **Found by:** reading, and then reproduced in the simulator.
-- **Symptom:** The system group has no leader for two minutes while all nodes are reachable. The job then takes a new snapshot, and the times in between cannot be restored.
-- **Cause:** The job's open snapshot pins its versions. A failed round stored its error in the system group. That write failed too, which ended the attempt and closed the snapshot.
-- **Fix:** The attempt continues if the error cannot be stored.
-- **Still open** if the job's node restarts during that outage. An unreachable node's pins last 30 minutes, but a restarted one is reachable, and cannot read its job's checkpoint.
-  A fix must store the pin outside the system group, or stop all collection while that group has no leader.
-- **Test:** `ArchiveOutageTest`, whose case with a restart is an expected failure.
+- **Symptom:** The job is paused for over a minute, or the system group has no leader for that long. The job then takes a new snapshot, and the times in between cannot be restored.
+- **Cause:** Only the job's running attempt pinned its versions. A failed write of its error ended the attempt, a pause has none, and a restarted owner cannot read its checkpoint during the outage.
+- **Fix:** The attempt continues if the error cannot be stored. `VersionPin` also pins each unfinished job's checkpoint at the system group's leader and at former owners. A node that has just started
+  pins all versions until it has read the jobs. Each pin ends after a stall of 15 minutes, like the job.
+- **Cost:** After a node's restart during an outage of the system group, no group collects versions until that ends, or for 15 minutes. A paused job keeps versions for as long.
+- **Test:** `ArchiveOutageTest`, `ArchiveHealthTest.pauseLeavesNoGapAndIsNeverHealthy`.

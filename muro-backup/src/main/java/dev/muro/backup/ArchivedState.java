@@ -5,6 +5,7 @@ import dev.muro.backup.repository.DataFile;
 import dev.muro.backup.repository.Manifest;
 import dev.muro.backup.repository.ManifestName;
 import dev.muro.backup.repository.RestoreChain;
+import dev.muro.backup.repository.RestorePoint;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
@@ -52,9 +53,9 @@ public final class ArchivedState implements KvReader {
   public ArchivedState(BackupRepository repository, @Nullable Instant time, Store store) {
     this.repository = repository;
     this.store = store;
-    List<RestoreChain> chains = repository.listChains();
-    timestamp = RestoreChain.resolveTimestamp(chains, time);
-    RestoreChain chain = RestoreChain.chooseChain(chains, timestamp);
+    RestorePoint point = RestorePoint.choosePoint(repository.readIndex(), time);
+    timestamp = point.timestamp();
+    RestoreChain chain = point.chain();
     manifests.add(repository.readManifest(chain.snapshot()));
     for (ManifestName change : chain.changes()) {
       if (manifests.getLast().timestamp() < timestamp) {

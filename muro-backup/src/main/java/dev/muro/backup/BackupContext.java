@@ -1,5 +1,7 @@
 package dev.muro.backup;
 
+import dev.muro.backup.repository.BackupLocation;
+import dev.muro.backup.repository.BackupRepository;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
@@ -24,13 +26,18 @@ public record BackupContext(
     CatalogStore catalogs,
     GroupDirectory directory,
     GroupAdmin admin,
-    JobService jobs) {
+    JobService jobs,
+    LocationThreads locationThreads) {
   /** The keys that a backup contains. */
   static final List<Span> SPANS =
       SpanSets.union(SpanSets.normalize(SystemKeys.DATABASE_SPANS), List.of(Span.USER));
 
   KvClient getClient() {
     return catalogs.getClient();
+  }
+
+  BackupRepository openRepository(BackupLocation location) {
+    return new BackupRepository(location, locationThreads);
   }
 
   long getClusterId() {

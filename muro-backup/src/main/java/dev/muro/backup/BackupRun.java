@@ -4,6 +4,7 @@ import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
 import dev.muro.backup.repository.Manifest;
+import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
@@ -14,10 +15,14 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobError;
+import dev.muro.jobs.JobFence;
+import dev.muro.jobs.JobState;
 import dev.muro.jobs.Timers;
+import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.SnapshotTooOldException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,9 +36,10 @@ final class BackupRun {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRun.class);
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
   private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  private static final long SAME_HOLD = -1;
 
   /** A stalled archive holds back version collection, so it fails after this long. */
-  private static final Duration MAX_STALL = Duration.ofMinutes(15);
+  static final Duration MAX_STALL = Duration.ofMinutes(15);
 
   /**
    * The progress of a job.
@@ -54,6 +60,8 @@ final class BackupRun {
   private final ExportScheduler scheduler;
   private final BackupLocation location;
   private final boolean isContinuous;
+  private final SnapshotWriter snapshots;
+  private final ArchiveAudit audit;
   private Checkpoint checkpoint;
   private long progressNanos;
 
@@ -61,6 +69,9 @@ final class BackupRun {
   private BackupTask.@Nullable Export round;
 
   private final List<DataFile> roundFiles = new ArrayList<>();
+
+  /** Whether the round is a repetition, whose exports are no progress. */
+  private boolean isRoundRepeated;
 
   BackupRun(
       BackupContext node,
@@ -75,6 +86,8 @@ final class BackupRun {
     this.scheduler = scheduler;
     this.location = location;
     this.isContinuous = isContinuous;
+    snapshots = new SnapshotWriter(node, repository, job.getJob().id());
+    audit = new ArchiveAudit(node, repository);
     progressNanos = node.getNowNanos();
     checkpoint = job.findCheckpoint(Checkpoint.CODEC).orElse(createStart(0));
   }
@@ -98,21 +111,13 @@ final class BackupRun {
 
   private void tryStep() {
     try {
-      if (checkpoint.timestamp() == 0) {
-        beginSnapshot();
-      } else if (checkpoint.hasSnapshot()) {
-        continueRound();
-      } else {
-        continueSnapshot();
-      }
+      runStep();
     } catch (ExportScheduler.VersionsCollectedException e) {
       LOG.error("backup job {}: {}", job.getJob().id(), e.getMessage());
       checkpoint = createStart(0);
       round = null;
     } catch (MuroException e) {
-      // A client waits for the snapshot, and should learn of a wrong location.
-      if (!JobError.isTransient(e)
-          && !(checkpoint.hasSnapshot() && e.getSqlState() == SqlState.IO_ERROR)) {
+      if (!isRetryable(e)) {
         throw e;
       }
       Timers.sleepFor(node.environment(), RETRY_INTERVAL);
@@ -124,6 +129,37 @@ final class BackupRun {
           "the backup to %s has made no progress for %d minutes"
               .formatted(location, MAX_STALL.toMinutes()));
     }
+  }
+
+  private void runStep() {
+    if (checkpoint.timestamp() == 0) {
+      beginFreshSnapshot();
+    } else if (!checkpoint.hasSnapshot()) {
+      continueSnapshot();
+    } else {
+      try {
+        continueRound();
+      } catch (ArchiveAudit.BrokenChainException e) {
+        round = null;
+        job.saveError(e);
+        if (e.getSnapshotTimestamp() == 0) {
+          beginFreshSnapshot();
+        } else {
+          // The versions and the hold of the checkpoint leave no further gap.
+          beginSnapshot(Math.max(checkpoint.timestamp(), e.getSnapshotTimestamp()) + 1);
+        }
+      }
+    }
+  }
+
+  /** A client waits for the first snapshot, and should learn of a wrong location. */
+  private boolean isRetryable(MuroException error) {
+    boolean hasHadSnapshot = isContinuous && job.getJob().progress().fractionCompleted() == 1;
+    return switch (error.getSqlState()) {
+      case IO_ERROR, OBJECT_IN_USE -> hasHadSnapshot;
+      case DATA_CORRUPTED -> checkpoint.hasSnapshot();
+      default -> JobError.isTransient(error);
+    };
   }
 
   /** An outage of the system group must not end the attempt, which would unpin its versions. */
@@ -141,24 +177,54 @@ final class BackupRun {
    * The hold precedes the timestamp, so no key space that the snapshot's catalog uses can be
    * cleared.
    */
-  private void beginSnapshot() {
-    repository.acquireLock(BackupJob.formatLockName(node, job));
-    saveCheckpoint(checkpoint, node.catalogs().getCache().getCatalog().version());
-    saveCheckpoint(createStart(node.findFreshTimestamp()), 0);
+  private void beginFreshSnapshot() {
+    if (job.findCheckpoint(Checkpoint.CODEC).isEmpty() && !isLocationArchived()) {
+      repository.createLocation();
+    }
+    saveCheckpoint(createStart(0), node.catalogs().getCache().getCatalog().version());
+    beginSnapshot(node.findFreshTimestamp());
+  }
+
+  /** The location of a running archive exists, so its absence is an outage. */
+  private boolean isLocationArchived() {
+    return node.jobs().listJobs().stream()
+        .filter(other -> other.kind().equals(BackupService.ARCHIVE_KIND))
+        .filter(other -> other.state() == JobState.RUNNING || other.state() == JobState.PAUSED)
+        .anyMatch(
+            other ->
+                !other.progress().checkpoint().isEmpty()
+                    && BackupJob.PAYLOAD_CODEC
+                        .decode(other.payload())
+                        .path()
+                        .equals(location.path()));
+  }
+
+  private void beginSnapshot(long timestamp) {
+    Bytes catalog = readSystemKey(SystemKeys.CATALOG, timestamp);
+    if (catalog != null
+        && StoredCatalog.decode(catalog).catalog().nextKeySpaceId()
+            == Catalog.RESTORING_KEY_SPACE) {
+      throw BackupService.createRestoreConflict();
+    }
+    snapshots.acquireLock(timestamp);
+    saveCheckpoint(createStart(timestamp), SAME_HOLD);
   }
 
   private void continueSnapshot() {
+    Checkpoint complete = new Checkpoint(checkpoint.timestamp(), true, List.of(), List.of());
+    if (!snapshots.hasLock(checkpoint.timestamp())) {
+      if (repository.containsManifest(
+          snapshots.createLock(checkpoint.timestamp()).getSnapshotName())) {
+        saveCheckpoint(complete, SAME_HOLD);
+      } else {
+        LOG.warn("backup job {} has lost its lock, and takes a new snapshot", job.getJob().id());
+        checkpoint = createStart(0);
+      }
+      return;
+    }
     if (checkpoint.remainingSpans().isEmpty()) {
-      repository.writeManifest(
-          new Manifest(
-              node.getClusterId(),
-              0,
-              checkpoint.timestamp(),
-              List.of(),
-              checkpoint.fileLists(),
-              new GroupPlacer(node).describeGroups()));
-      repository.releaseLock(BackupJob.formatLockName(node, job));
-      saveCheckpoint(new Checkpoint(checkpoint.timestamp(), true, List.of(), List.of()), 0);
+      snapshots.completeSnapshot(checkpoint);
+      saveCheckpoint(complete, SAME_HOLD);
       return;
     }
     List<DataFile> files = new ArrayList<>();
@@ -176,14 +242,20 @@ final class BackupRun {
               Stream.concat(
                       checkpoint.fileLists().stream(), Stream.of(repository.writeFileList(files)))
                   .toList()),
-          0);
+          SAME_HOLD);
     }
   }
 
   private void continueRound() {
     BackupTask.Export current = round;
     if (current == null) {
-      Timers.sleepFor(node.environment(), ROUND_INTERVAL);
+      long startNanos = node.getNowNanos();
+      audit.checkLastManifest(checkpoint.timestamp());
+      audit.continuePass(checkpoint.timestamp());
+      Timers.sleepFor(
+          node.environment(),
+          Duration.ofNanos(
+              Math.max(0, ROUND_INTERVAL.toNanos() - (node.getNowNanos() - startNanos))));
       current =
           new BackupTask.Export(
               location,
@@ -194,47 +266,81 @@ final class BackupRun {
       roundFiles.clear();
       round = current;
     }
-    if (!current.spans().isEmpty()) {
-      round = current.withSpans(scheduler.exportStep(current, roundFiles));
+    audit.checkLastManifest(checkpoint.timestamp());
+    if (current.spans().isEmpty()) {
+      completeRound(current);
       return;
     }
-    repository.writeManifest(
+    round = current.withSpans(scheduler.exportStep(current, roundFiles));
+    if (!isRoundRepeated && !round.equals(current)) {
+      progressNanos = node.getNowNanos();
+    }
+  }
+
+  private void completeRound(BackupTask.Export current) {
+    checkOwnership();
+    Manifest manifest =
         new Manifest(
             node.getClusterId(),
             current.afterTimestamp(),
             current.timestamp(),
             roundFiles,
             List.of(),
-            List.of()));
+            List.of());
+    try {
+      repository.writeManifest(manifest);
+    } catch (MuroException e) {
+      // A node has written to another storage, or an expiry has passed this round.
+      if (e.getSqlState() == SqlState.DATA_CORRUPTED) {
+        round = null;
+        isRoundRepeated = true;
+      }
+      throw e;
+    }
+    audit.appendManifest(manifest.getName());
+    Bytes version = readSystemKey(SystemKeys.CATALOG_VERSION, current.timestamp());
     saveCheckpoint(
         new Checkpoint(current.timestamp(), true, List.of(), List.of()),
-        readCatalogVersion(current.timestamp()));
+        version == null ? 0 : new BytesReader(version).readLong());
     round = null;
+    isRoundRepeated = false;
   }
 
-  private long readCatalogVersion(long timestamp) {
+  /** A later owner advances the hold, after which an export can miss a dropped table's changes. */
+  private void checkOwnership() {
+    JobFence fence = job.getJob().getFence();
+    if (node.jobs()
+        .findJob(fence.jobId())
+        .filter(stored -> stored.getFence().equals(fence))
+        .isEmpty()) {
+      throw new MuroException(SqlState.QUERY_CANCELED, "job " + fence.jobId() + " has a new owner");
+    }
+  }
+
+  private @Nullable Bytes readSystemKey(Bytes key, long timestamp) {
     try (KvSnapshot snapshot = node.openSnapshot(timestamp)) {
-      Bytes version =
-          Futures.await(snapshot.read(List.of(new ReadRequest.Get(SystemKeys.CATALOG_VERSION))))
-              .getFirst()
-              .getValue();
-      return version == null ? 0 : new BytesReader(version).readLong();
+      return Futures.await(snapshot.read(List.of(new ReadRequest.Get(key)))).getFirst().getValue();
+    } catch (SnapshotTooOldException _) {
+      throw new ExportScheduler.VersionsCollectedException();
     }
   }
 
   /**
    * Also keeps the key spaces of {@code heldVersion} and later catalogs from being cleared, unless
-   * that is 0.
+   * that is {@link #SAME_HOLD}.
    */
   private void saveCheckpoint(Checkpoint next, long heldVersion) {
     job.saveCheckpoint(
         Checkpoint.CODEC.encode(next),
         1 - (double) countSegments(next.remainingSpans()) / countSegments(BackupContext.SPANS),
         transaction -> {
-          if (heldVersion > 0) {
+          if (heldVersion != SAME_HOLD) {
             transaction.put(
                 SystemKeys.createHoldKey(job.getJob().id()),
                 new BytesWriter().writeLong(heldVersion).toBytes());
+          }
+          if (isContinuous && next.hasSnapshot()) {
+            transaction.put(RecoveryPoints.LAST_CHECKPOINT_KEY, Checkpoint.CODEC.encode(next));
           }
         });
     checkpoint = next;

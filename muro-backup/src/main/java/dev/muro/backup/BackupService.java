@@ -1,17 +1,20 @@
 package dev.muro.backup;
 
+import dev.muro.backup.repository.BackupIndex;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
-import dev.muro.backup.repository.RestoreChain;
+import dev.muro.backup.repository.RestorePoint;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobService;
+import dev.muro.jobs.JobState;
 import dev.muro.jobs.Timers;
 import dev.muro.schema.lease.CatalogLease;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executor;
@@ -31,17 +34,36 @@ public final class BackupService {
   private static final String RESTORE_KIND = "restore";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
+  /** Among the options of a restore job's location, marks a restore that named no time. */
+  private static final String NEWEST_TIME_OPTION = "restores_newest_time";
+
   private final BackupContext node;
   private final JobService jobs;
+  private final VersionPin pin;
 
   /** Lets this node own the jobs and work for them. {@code tracker} must observe its store. */
   public BackupService(BackupContext node, ChangeTracker tracker, Executor taskExecutor) {
     this.node = node;
     jobs = node.jobs();
+    pin = new VersionPin(node);
     TaskService tasks = new TaskService(node, tracker, taskExecutor);
-    jobs.registerType(SNAPSHOT_KIND, new BackupJob(node, tasks, false));
-    jobs.registerType(ARCHIVE_KIND, new BackupJob(node, tasks, true));
+    jobs.registerType(SNAPSHOT_KIND, new BackupJob(node, tasks, pin, false));
+    jobs.registerType(ARCHIVE_KIND, new BackupJob(node, tasks, pin, true));
     jobs.registerType(RESTORE_KIND, new RestoreJob(node, tasks));
+  }
+
+  static boolean isBackupJob(JobRecord job) {
+    return job.kind().equals(SNAPSHOT_KIND) || job.kind().equals(ARCHIVE_KIND);
+  }
+
+  /** Keeps the versions that interrupted jobs need. Call it every few seconds. */
+  public void refreshPin() {
+    pin.refreshPin();
+  }
+
+  /** Returns all jobs as operators see them; see {@link RecoveryPoints#describeJobs}. */
+  public List<JobRecord> describeJobs() {
+    return RecoveryPoints.describeJobs(node);
   }
 
   /**
@@ -49,42 +71,84 @@ public final class BackupService {
    * this call.
    */
   public void takeSnapshot(BackupLocation location, Set<Bytes> fenceKeys) {
-    findUnfinishedJob(SNAPSHOT_KIND, location.path())
-        .ifPresent(earlier -> jobs.awaitJob(earlier.id()));
-    jobs.awaitJob(
-        jobs.startJob(
-            SNAPSHOT_KIND, location.path(), BackupJob.PAYLOAD_CODEC.encode(location), fenceKeys));
+    checkNoRestore();
+    findUnfinishedJob(SNAPSHOT_KIND, location.path()).ifPresent(earlier -> awaitEnd(earlier.id()));
+    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(location);
+    while (true) {
+      JobRecord job = getJob(jobs.startJob(SNAPSHOT_KIND, location.path(), payload, fenceKeys));
+      // A concurrent call may have started the job with another key.
+      if (job.payload().equals(payload)
+          || (job.state().isFinished() && job.state() != JobState.SUCCEEDED)) {
+        jobs.awaitJob(job.id());
+        return;
+      }
+      awaitEnd(job.id());
+    }
   }
 
-  /** As {@link #takeSnapshot}, and leaves the cluster's one archiving job running. */
+  /**
+   * As {@link #takeSnapshot}, and leaves the cluster's one archiving job running. Fails with 55000
+   * if that is paused.
+   */
   public void startArchive(BackupLocation location, Set<Bytes> fenceKeys) {
+    checkNoRestore();
+    findUnfinishedJob(ARCHIVE_KIND, ARCHIVE_KIND)
+        .filter(earlier -> earlier.state() == JobState.REVERTING)
+        .ifPresent(earlier -> awaitEnd(earlier.id()));
     Optional<JobRecord> running = findUnfinishedJob(ARCHIVE_KIND, ARCHIVE_KIND);
-    if (running.isPresent()) {
-      if (!BackupJob.PAYLOAD_CODEC.decode(running.get().payload()).equals(location)) {
-        throw new MuroException(
-            SqlState.OBJECT_IN_USE,
-            "job "
-                + running.get().id()
-                + " archives with another location or other secrets; cancel it first");
-      }
-      takeSnapshot(location, fenceKeys);
+    if (running.isEmpty()) {
+      awaitArchive(
+          startOwnJob(ARCHIVE_KIND, BackupJob.PAYLOAD_CODEC.encode(location), fenceKeys), 0);
       return;
     }
-    if (findUnfinishedJob(RESTORE_KIND, RESTORE_KIND).isPresent()) {
-      throw new MuroException(SqlState.OBJECT_IN_USE, "archiving cannot start during a restore");
+    if (!BackupJob.PAYLOAD_CODEC.decode(running.get().payload()).equals(location)) {
+      throw new MuroException(
+          SqlState.OBJECT_IN_USE,
+          "job "
+              + running.get().id()
+              + " archives with another location or other secrets; cancel it first");
     }
-    long jobId = startOwnJob(ARCHIVE_KIND, BackupJob.PAYLOAD_CODEC.encode(location), fenceKeys);
-    while (!hasSnapshot(jobs.findJob(jobId).orElseThrow())) {
+    checkNotPaused(running.get());
+    long timestamp = node.findFreshTimestamp();
+    takeSnapshot(location, fenceKeys);
+    awaitArchive(running.get().id(), timestamp);
+  }
+
+  /** Returns once the job runs, and its archive has reached {@code timestamp}. */
+  private void awaitArchive(long jobId, long timestamp) {
+    while (true) {
+      JobRecord job = getJob(jobId);
+      if (job.state().isFinished()) {
+        jobs.awaitJob(jobId);
+      }
+      long archivedTimestamp = RecoveryPoints.getSavedNanos(job);
+      if (archivedTimestamp > 0) {
+        checkNotPaused(job);
+        if (job.state() == JobState.RUNNING && archivedTimestamp >= timestamp) {
+          return;
+        }
+      }
       Timers.sleepFor(node.environment(), POLL_INTERVAL);
     }
   }
 
-  private boolean hasSnapshot(JobRecord job) {
-    if (job.state().isFinished()) {
-      jobs.awaitJob(job.id());
+  private static void checkNotPaused(JobRecord archive) {
+    if (archive.state() == JobState.PAUSED) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "archive job " + archive.id() + " is paused; resume or cancel it first");
     }
-    Bytes checkpoint = job.progress().checkpoint();
-    return !checkpoint.isEmpty() && BackupRun.Checkpoint.CODEC.decode(checkpoint).hasSnapshot();
+  }
+
+  /** {@link BackupRun} refuses a snapshot during a restore that begins after this check. */
+  private void checkNoRestore() {
+    if (findUnfinishedJob(RESTORE_KIND, RESTORE_KIND).isPresent()) {
+      throw createRestoreConflict();
+    }
+  }
+
+  static MuroException createRestoreConflict() {
+    return new MuroException(SqlState.OBJECT_IN_USE, "a backup cannot start during a restore");
   }
 
   /**
@@ -93,18 +157,43 @@ public final class BackupService {
    */
   public Instant restoreBackup(
       BackupLocation location, @Nullable Instant time, Set<Bytes> fenceKeys) {
-    long timestamp;
-    try (BackupRepository repository = new BackupRepository(location)) {
-      timestamp = RestoreChain.resolveTimestamp(repository.listChains(), time);
-    }
-    jobs.awaitJob(
-        startOwnJob(
-            RESTORE_KIND,
-            RestoreJob.Request.CODEC.encode(new RestoreJob.Request(location, timestamp)),
-            fenceKeys));
+    BackupLocation source = time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location;
+    RestoreJob.Request request =
+        findUnfinishedJob(RESTORE_KIND, RESTORE_KIND)
+            .filter(job -> time == null && job.state() != JobState.REVERTING)
+            .map(job -> RestoreJob.Request.CODEC.decode(job.payload()))
+            .filter(running -> isSameSource(running.location(), source))
+            .orElseGet(() -> createRequest(source, time));
+    jobs.awaitJob(startOwnJob(RESTORE_KIND, RestoreJob.Request.CODEC.encode(request), fenceKeys));
     // A node may still hold a lease on the empty catalog.
     Timers.sleepFor(node.environment(), CatalogLease.EXPIRY_DELAY);
-    return Instant.EPOCH.plusNanos(timestamp);
+    return Instant.EPOCH.plusNanos(request.timestamp());
+  }
+
+  private static boolean isSameSource(BackupLocation running, BackupLocation requested) {
+    return running.equals(
+        requested
+            .findSourceClusterId()
+            .or(running::findSourceClusterId)
+            .map(requested::withSourceCluster)
+            .orElse(requested));
+  }
+
+  private RestoreJob.Request createRequest(BackupLocation location, @Nullable Instant time) {
+    try (BackupRepository repository = node.openRepository(location)) {
+      BackupIndex index = repository.readIndex();
+      RestorePoint point = RestorePoint.choosePoint(index, time);
+      // A scheduled backup may have saved this cluster while it was waiting for its restore.
+      if (time == null && point.getClusterId() == node.getClusterId()) {
+        for (long clusterId : index.listClusterIds()) {
+          if (clusterId != point.getClusterId()) {
+            throw RestorePoint.createAmbiguityError(point.getClusterId(), clusterId);
+          }
+        }
+      }
+      return new RestoreJob.Request(
+          location.withSourceCluster(point.getClusterId()), point.timestamp());
+    }
   }
 
   /**
@@ -121,6 +210,17 @@ public final class BackupService {
           "%s job %d is running with other arguments".formatted(kind, jobId));
     }
     return jobId;
+  }
+
+  private JobRecord getJob(long jobId) {
+    return jobs.findJob(jobId).orElseThrow();
+  }
+
+  /** Waits for the job of another call, whose error is not this one's. */
+  private void awaitEnd(long jobId) {
+    while (jobs.findJob(jobId).filter(job -> !job.state().isFinished()).isPresent()) {
+      Timers.sleepFor(node.environment(), POLL_INTERVAL);
+    }
   }
 
   private Optional<JobRecord> findUnfinishedJob(String kind, String name) {

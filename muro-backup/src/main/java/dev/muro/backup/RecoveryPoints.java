@@ -1,12 +1,26 @@
 package dev.muro.backup;
 
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.Bytes;
+import dev.muro.common.SqlState;
+import dev.muro.jobs.JobError;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobState;
+import dev.muro.txn.api.Transactions;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalLong;
+import org.jspecify.annotations.Nullable;
 
 /** Tells from the job records how recent the backups are. */
 public final class RecoveryPoints {
+  /** A copy of an archive's last checkpoint with a snapshot, which outlasts its job. */
+  static final Bytes LAST_CHECKPOINT_KEY = StorageKeys.createKey(1, Bytes.ofUtf8("archived"));
+
+  private static final Duration MAX_HEALTHY_LAG = Duration.ofSeconds(30);
+
   private RecoveryPoints() {}
 
   /**
@@ -17,7 +31,7 @@ public final class RecoveryPoints {
     return jobs.stream().mapToLong(RecoveryPoints::getSavedNanos).filter(nanos -> nanos > 0).max();
   }
 
-  private static long getSavedNanos(JobRecord job) {
+  static long getSavedNanos(JobRecord job) {
     if (job.kind().equals(BackupService.ARCHIVE_KIND) && !job.progress().checkpoint().isEmpty()) {
       BackupRun.Checkpoint checkpoint =
           BackupRun.Checkpoint.CODEC.decode(job.progress().checkpoint());
@@ -26,5 +40,52 @@ public final class RecoveryPoints {
     return job.kind().equals(BackupService.SNAPSHOT_KIND) && job.state() == JobState.SUCCEEDED
         ? job.startedAtNanos()
         : 0;
+  }
+
+  /**
+   * Returns all jobs. A running archive has an error unless its newest time is recent; the reader
+   * decides that, since a stalled owner cannot. A finished one has the last archived checkpoint.
+   */
+  static List<JobRecord> describeJobs(BackupContext node) {
+    Transactions.Committed<Optional<Bytes>> last = node.catalogs().readFresh(LAST_CHECKPOINT_KEY);
+    return node.jobs().listJobs().stream()
+        .map(
+            job ->
+                job.kind().equals(BackupService.ARCHIVE_KIND)
+                    ? describeArchive(job, last.value().orElse(Bytes.EMPTY), last.timestamp())
+                    : job)
+        .toList();
+  }
+
+  private static JobRecord describeArchive(JobRecord job, Bytes lastCheckpoint, long nowTimestamp) {
+    JobRecord.Progress stored = job.progress();
+    return new JobRecord(
+        job.id(),
+        job.kind(),
+        job.name(),
+        job.payload(),
+        job.state(),
+        job.owner(),
+        job.epoch(),
+        new JobRecord.Progress(
+            getSavedNanos(job) > 0 ? stored.checkpoint() : lastCheckpoint,
+            stored.fractionCompleted(),
+            job.state() == JobState.RUNNING && stored.error() == null
+                ? findLagError(getSavedNanos(job), nowTimestamp)
+                : stored.error()),
+        job.startedAtNanos(),
+        job.finishedAtNanos());
+  }
+
+  private static @Nullable JobError findLagError(long savedTimestamp, long nowTimestamp) {
+    if (savedTimestamp == 0) {
+      return new JobError(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE, "the archive's snapshot is not complete yet");
+    }
+    return nowTimestamp - savedTimestamp <= MAX_HEALTHY_LAG.toNanos()
+        ? null
+        : new JobError(
+            SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+            "the archive lags: its newest time is " + Instant.EPOCH.plusNanos(savedTimestamp));
   }
 }

@@ -67,7 +67,7 @@ final class TaskService {
       throw new MuroException(
           SqlState.INSUFFICIENT_RESOURCES, "the node still runs an earlier backup task");
     }
-    try (BackupRepository repository = new BackupRepository(task.location())) {
+    try (BackupRepository repository = context.openRepository(task.location())) {
       return switch (task) {
         case BackupTask.Export export ->
             new SpanExporter(context, repository, export, tracker).exportSpans();

@@ -31,7 +31,9 @@ final class BackupCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, SQLException {
-    var _ = secrets.callProcedure(cluster.readDescription(), "backup", path, isContinuous);
+    var _ =
+        BackupSecrets.callProcedure(
+            cluster.readDescription(), "backup", secrets.resolveLocation(path), isContinuous);
     System.out.println(
         "The snapshot in "
             + path

@@ -73,15 +73,16 @@ final class BackupSecrets {
    * Calls {@code muro.backup} or {@code muro.restore}, and returns its result, if it has one.
    * Another node takes over the wait for a lost one.
    */
-  String callProcedure(
-      ClusterDescription cluster, String name, String path, @Nullable Object argument)
+  static String callProcedure(
+      ClusterDescription cluster, String name, BackupLocation location, @Nullable Object argument)
       throws IOException, SQLException {
-    BackupLocation location = resolveLocation(path);
     List<@Nullable Object> values =
         new ArrayList<>(
             Arrays.asList(
                 location.path(), argument, location.options().get(BackupLocation.KEY_OPTION)));
     BackupLocation.S3_OPTIONS.forEach(option -> values.add(location.options().get(option)));
+    Optional.ofNullable(location.options().get(BackupLocation.SOURCE_CLUSTER_OPTION))
+        .ifPresent(values::add);
     SQLException lastFailure = new SQLException("the cluster has no nodes");
     for (ClusterDescription.Node node : cluster.listNodes()) {
       try (Connection connection = SqlProbe.openConnection(cluster, node, Duration.ZERO);

@@ -8,6 +8,7 @@ import dev.muro.allocator.search.NodeResources;
 import dev.muro.backup.BackupContext;
 import dev.muro.backup.BackupService;
 import dev.muro.backup.ChangeTracker;
+import dev.muro.backup.LocationThreads;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.jobs.JobService;
@@ -130,7 +131,8 @@ public record DataServices(
                 catalogStore,
                 replicas.getDirectory(),
                 replicas.getAdmin(),
-                jobs),
+                jobs,
+                new LocationThreads(environment, backupExecutor)),
             changes,
             backupExecutor));
   }

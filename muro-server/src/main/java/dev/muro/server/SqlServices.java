@@ -140,6 +140,7 @@ public record SqlServices(
     refreshTasks.put("placement constraints", placements::migrateConstraints);
     refreshTasks.put("advisory locks", advisoryLocks::expireLeases);
     refreshTasks.put("jobs", data.jobs()::maintainJobs);
+    refreshTasks.put("pin of backups", data.backups()::refreshPin);
     refreshTasks.put("rewrites", data.rewrites()::maintainRewrites);
     refreshTasks.put("indexes", new IndexRebuilder(catalog, data.rewrites())::startRebuilds);
     refreshTasks.put("dropped columns", data.rewrites().createColumnEraser()::eraseColumns);

@@ -5,17 +5,13 @@ import dev.muro.common.BytesReader;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.storage.mvcc.KeyVersion;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
-import java.util.stream.Stream;
 
 /**
  * The backups at one location. Data files are named by their content, so snapshots share them. A
@@ -23,46 +19,57 @@ import java.util.stream.Stream;
  * error and XX001 for damage.
  */
 public final class BackupRepository implements AutoCloseable {
-  private static final String DATA_DIRECTORY = "data/";
-  private static final String VERSION_DIRECTORY = "versions/";
-  private static final String LOCK_DIRECTORY = "locks/";
-  private static final String EXPIRY_LOCK = LOCK_DIRECTORY + "expiry";
+  static final String DATA_DIRECTORY = "data/";
+  static final String VERSION_DIRECTORY = "versions/";
 
-  private interface Access<T> {
-    T run() throws IOException;
-  }
-
-  private final BackupLocation location;
-  private final ObjectStore store;
-  private final ObjectEnvelope envelope;
+  private final LocationObjects objects;
 
   public BackupRepository(BackupLocation location) {
-    this.location = location;
-    store =
-        location.path().startsWith(BackupLocation.S3_PREFIX)
-            ? new S3Store(location)
-            : new DirectoryStore(Path.of(location.path()));
-    envelope = new ObjectEnvelope(location.options().get(BackupLocation.KEY_OPTION));
+    this(location, AccessRunner.DIRECT);
   }
 
-  /** Stores a part of a snapshot, unless an earlier one has, and returns its name. */
+  public BackupRepository(BackupLocation location, AccessRunner runner) {
+    objects = new LocationObjects(location, runner);
+  }
+
+  /** Creates the location unless it exists. No other method does. */
+  public void createLocation() {
+    objects.createLocation();
+  }
+
+  /**
+   * Stores a part of a snapshot, unless an intact copy exists, and returns its name. The snapshot
+   * must have a lock. {@link BackupExpiry} explains the markers.
+   */
   public String writeSharedObject(Bytes content) {
-    String name = DATA_DIRECTORY + envelope.computeDigest(content.unwrap());
-    if (!runAccess(() -> store.containsObject(name))) {
-      writeObject(name, content);
+    String digest = objects.computeDigest(content);
+    for (String marker : BackupExpiry.listMarkers(objects)) {
+      digest = objects.computeDigest(Bytes.ofUtf8(digest + marker));
+    }
+    String name = DATA_DIRECTORY + digest;
+    if (!objects.containsObject(name) || !objects.isIntact(name)) {
+      objects.writeObject(name, content);
     }
     return name;
   }
 
   /** Stores versions up to {@code timestamp}, and returns the object's name. */
   public String writeVersions(Bytes content, long timestamp) {
-    String name = formatVersionPrefix(timestamp) + "-" + envelope.computeDigest(content.unwrap());
-    writeObject(name, content);
+    String name = formatVersionPrefix(timestamp) + "-" + objects.computeDigest(content);
+    objects.writeObject(name, content);
     return name;
   }
 
-  private static String formatVersionPrefix(long timestamp) {
+  static String formatVersionPrefix(long timestamp) {
     return VERSION_DIRECTORY + HexFormat.of().toHexDigits(timestamp);
+  }
+
+  static boolean isSharedName(String name) {
+    return name.matches(DATA_DIRECTORY + "[0-9a-f]{64}");
+  }
+
+  static boolean isVersionName(String name) {
+    return name.matches(VERSION_DIRECTORY + "[0-9a-f]{16}-[0-9a-f]{64}");
   }
 
   public String writeFileList(List<DataFile> files) {
@@ -70,7 +77,7 @@ public final class BackupRepository implements AutoCloseable {
   }
 
   public void readVersions(DataFile file, Consumer<KeyVersion> consumer) {
-    BytesReader reader = new BytesReader(readObject(file.name()));
+    BytesReader reader = new BytesReader(objects.readObject(file.name()));
     while (reader.hasRemaining()) {
       consumer.accept(DataFile.readVersion(reader));
     }
@@ -79,184 +86,174 @@ public final class BackupRepository implements AutoCloseable {
   /** Fails with XX001 unless this process sees all files of {@code manifest}. */
   public void writeManifest(Manifest manifest) {
     checkPresent(manifest);
-    writeObject(manifest.getName().toString(), Manifest.CODEC.encode(manifest));
+    objects.writeObject(manifest.getName().toString(), Manifest.CODEC.encode(manifest));
+    objects.writeMarker(manifest.getName().formatName(ManifestName.RECEIPT_DIRECTORY));
+  }
+
+  /** Deletes the receipt of a manifest of changes, once a later one proves that it has existed. */
+  public void deleteReceipt(ManifestName name) {
+    if (!name.isSnapshot()) {
+      objects.deleteObject(name.formatName(ManifestName.RECEIPT_DIRECTORY));
+    }
   }
 
   /** Fails with XX001 if a file of {@code manifest} is missing. */
   public void checkPresent(Manifest manifest) {
     Set<String> sharedNames =
-        manifest.afterTimestamp() == 0 ? new HashSet<>(listObjects(DATA_DIRECTORY)) : Set.of();
+        manifest.afterTimestamp() == 0
+            ? new HashSet<>(objects.listObjects(DATA_DIRECTORY))
+            : Set.of();
     for (DataFile file : listFiles(manifest)) {
-      if (!sharedNames.contains(file.name())
-          && !runAccess(() -> store.containsObject(file.name()))) {
-        throw createMissingError(file.name());
+      if (!sharedNames.contains(file.name())) {
+        checkPresent(file);
       }
     }
   }
 
+  public void checkPresent(DataFile file) {
+    if (!objects.containsObject(file.name())) {
+      throw objects.createMissingError(file.name());
+    }
+  }
+
+  public boolean containsManifest(ManifestName name) {
+    return objects.containsObject(name.toString());
+  }
+
   public Manifest readManifest(ManifestName name) {
-    return Manifest.CODEC.decode(readObject(name.toString()));
+    return Manifest.CODEC.decode(objects.readObject(name.toString()));
   }
 
   public List<DataFile> listFiles(Manifest manifest) {
     List<DataFile> files = new ArrayList<>(manifest.files());
-    manifest
-        .fileLists()
-        .forEach(name -> files.addAll(Manifest.FileList.CODEC.decode(readObject(name)).files()));
+    for (String name : manifest.fileLists()) {
+      files.addAll(Manifest.FileList.CODEC.decode(objects.readObject(name)).files());
+    }
     return files;
   }
 
-  /** Returns the complete snapshots, oldest first. */
+  /** Returns the complete snapshots of all clusters, oldest first. */
   public List<ManifestName> listSnapshots() {
-    return listManifests(ManifestName.SNAPSHOT_DIRECTORY);
+    List<ManifestName> snapshots = objects.listManifests(ManifestName.SNAPSHOT_DIRECTORY);
+    ExpiryHorizons horizons = ExpiryHorizons.readHorizons(objects);
+    return snapshots.stream().filter(name -> !horizons.isExpired(name)).toList();
   }
 
-  /** Returns each snapshot with the changes that continue it, oldest first. */
+  /** Returns the backups of the location's source cluster, or of all clusters if it has none. */
+  public BackupIndex readIndex() {
+    BackupIndex index = BackupIndex.readIndex(objects);
+    return objects.getLocation().findSourceClusterId().map(index::selectCluster).orElse(index);
+  }
+
+  /** Returns each snapshot of {@link #readIndex} with the changes that continue it. */
   public List<RestoreChain> listChains() {
-    List<ManifestName> changes = listManifests(ManifestName.CHANGE_DIRECTORY);
-    return listSnapshots().stream()
-        .map(snapshot -> RestoreChain.follow(snapshot, changes))
-        .toList();
+    return readIndex().listChains();
   }
 
-  /** Reads every file of {@link #listChains}, and returns their number. */
+  /**
+   * Returns the chain of the newest snapshot of {@code clusterId}, without listing older changes.
+   * Fails with 58030 if the location has no manifest at all.
+   */
+  public Optional<RestoreChain> findNewestChain(long clusterId) {
+    List<ManifestName> snapshots = listSnapshots();
+    if (snapshots.isEmpty()
+        && objects.listObjects(ManifestName.RECEIPT_DIRECTORY).isEmpty()
+        && objects.listObjects(ManifestName.CHANGE_DIRECTORY).isEmpty()) {
+      throw new MuroException(
+          SqlState.IO_ERROR, "the backups in " + objects.getLocation() + " have disappeared");
+    }
+    return snapshots.reversed().stream()
+        .filter(snapshot -> snapshot.clusterId() == clusterId)
+        .findFirst()
+        .map(
+            snapshot ->
+                RestoreChain.follow(
+                    snapshot,
+                    objects.listManifests(
+                        ManifestName.CHANGE_DIRECTORY,
+                        HexFormat.of().toHexDigits(snapshot.timestamp()))));
+  }
+
+  /** Runs {@code reader}, and ignores its XX001 if a concurrent expiry has removed {@code name}. */
+  public void runUnlessExpired(ManifestName name, Runnable reader) {
+    try {
+      reader.run();
+    } catch (MuroException e) {
+      if (e.getSqlState() != SqlState.DATA_CORRUPTED
+          || !ExpiryHorizons.readHorizons(objects).isExpired(name)) {
+        throw e;
+      }
+    }
+  }
+
+  /**
+   * Reads every manifest and file, and returns the number of files. Fails with XX001 if any is
+   * damaged or missing.
+   */
   public int verifyFiles() {
-    List<DataFile> files =
-        listChains().stream()
-            .flatMap(chain -> Stream.concat(Stream.of(chain.snapshot()), chain.changes().stream()))
-            .distinct()
-            .flatMap(name -> listFiles(readManifest(name)).stream())
-            .distinct()
-            .toList();
-    files.forEach(file -> readVersions(file, _ -> {}));
-    return files.size();
+    return new BackupVerifier(this, objects).verifyLocation();
   }
 
-  private List<ManifestName> listManifests(String directory) {
-    return listObjects(directory).stream()
-        .flatMap(name -> ManifestName.parseName(name).stream())
-        .toList();
+  public List<String> listForeignObjects() {
+    return BackupVerifier.listForeignObjects(objects);
   }
 
   /**
    * Keeps {@link #expireBackups} from deleting the files that a snapshot is about to share, until
-   * {@link #releaseLock}. Fails with 55006 during an expiry, and with 28P01 if earlier snapshots
-   * have another key.
+   * {@link #releaseLock}. Fails with 28P01 if other snapshots, complete or not, have another key.
+   *
+   * @param usesMarkers whether all exporters name their files as {@link BackupExpiry} requires.
+   *     Otherwise, and beside an expiry without a marker, this fails with 55006
    */
-  public void acquireLock(String ownerName) {
-    listSnapshots().stream().findFirst().ifPresent(this::readManifest);
-    writeObject(LOCK_DIRECTORY + ownerName, Bytes.EMPTY);
-    if (runAccess(() -> store.containsObject(EXPIRY_LOCK))) {
+  public void acquireLock(SnapshotLock lock, boolean usesMarkers) {
+    checkKey();
+    objects.writeObject(lock.toString(), Bytes.EMPTY);
+    checkKey();
+    if (objects.containsObject(BackupExpiry.EXCLUSIVE_LOCK)
+        && (!usesMarkers || BackupExpiry.listMarkers(objects).isEmpty())
+        // An expiry that has ended meanwhile has deleted this lock before its marker.
+        && objects.containsObject(BackupExpiry.EXCLUSIVE_LOCK)) {
       throw new MuroException(
-          SqlState.OBJECT_IN_USE, "an expiry of " + location + " is running, or must be run again");
+          SqlState.OBJECT_IN_USE,
+          "an expiry of %s is running; if it has ended, delete %s"
+              .formatted(objects.getLocation(), BackupExpiry.EXCLUSIVE_LOCK));
     }
   }
 
-  public void releaseLock(String ownerName) {
-    deleteObject(LOCK_DIRECTORY + ownerName);
+  /** The oldest intact snapshot has the location's key. Before the first, the locks have it. */
+  private void checkKey() {
+    if (!canReadSnapshot()) {
+      listLocks().forEach(lock -> objects.isIntact(lock.toString()));
+      // A lock that is gone may have become a snapshot.
+      var _ = canReadSnapshot();
+    }
+  }
+
+  private boolean canReadSnapshot() {
+    return listSnapshots().stream().anyMatch(snapshot -> objects.isIntact(snapshot.toString()));
+  }
+
+  public List<SnapshotLock> listLocks() {
+    return objects.listObjects(SnapshotLock.DIRECTORY).stream()
+        .flatMap(name -> SnapshotLock.parseName(name).stream())
+        .toList();
+  }
+
+  public void releaseLock(SnapshotLock lock) {
+    objects.deleteObject(lock.toString());
   }
 
   /**
-   * Deletes what no restore to {@code timestamp} or later needs, and returns the number of deleted
-   * snapshots.
+   * Deletes what no restore of any cluster to {@code timestamp} or later needs, and returns the
+   * number of deleted snapshots. Each cluster keeps its newest snapshot, unless it is among {@code
+   * retiredClusterIds}. Fails with 55006 while a snapshot is being written.
    */
-  public int expireBackups(long timestamp) {
-    writeObject(EXPIRY_LOCK, Bytes.EMPTY);
-    try {
-      for (String lock : listObjects(LOCK_DIRECTORY)) {
-        if (!lock.equals(EXPIRY_LOCK)) {
-          throw new MuroException(
-              SqlState.OBJECT_IN_USE,
-              "a snapshot is being written; if its job is gone, delete " + lock);
-        }
-      }
-      List<ManifestName> snapshots = listSnapshots();
-      int expiredCount =
-          (int)
-              Math.max(
-                  0,
-                  snapshots.stream().filter(snapshot -> snapshot.timestamp() <= timestamp).count()
-                      - 1);
-      if (!snapshots.isEmpty()) {
-        deleteExcept(snapshots.subList(expiredCount, snapshots.size()));
-      }
-      return expiredCount;
-    } finally {
-      deleteObject(EXPIRY_LOCK);
-    }
-  }
-
-  private void deleteExcept(List<ManifestName> retained) {
-    Set<String> usedNames = new HashSet<>();
-    for (ManifestName name : retained) {
-      Manifest manifest = readManifest(name);
-      checkPresent(manifest);
-      usedNames.addAll(manifest.fileLists());
-      listFiles(manifest).forEach(file -> usedNames.add(file.name()));
-    }
-    long oldestTimestamp = retained.getFirst().timestamp();
-    Stream.concat(listSnapshots().stream(), listManifests(ManifestName.CHANGE_DIRECTORY).stream())
-        .filter(name -> name.timestamp() < oldestTimestamp)
-        .forEach(name -> deleteObject(name.toString()));
-    listObjects(VERSION_DIRECTORY).stream()
-        .filter(name -> name.compareTo(formatVersionPrefix(oldestTimestamp)) < 0)
-        .forEach(this::deleteObject);
-    listObjects(DATA_DIRECTORY).stream()
-        .filter(name -> name.matches(".*/[0-9a-f]{64}") && !usedNames.contains(name))
-        .forEach(this::deleteObject);
-  }
-
-  private void writeObject(String name, Bytes content) {
-    var _ =
-        runAccess(
-            () -> {
-              store.writeObject(name, envelope.encodeObject(name, content.unwrap()));
-              return true;
-            });
-  }
-
-  private Bytes readObject(String name) {
-    return runAccess(
-        () -> {
-          try {
-            return Bytes.wrap(envelope.decodeObject(name, store.readObject(name)));
-          } catch (NoSuchFileException _) {
-            throw createMissingError(name);
-          }
-        });
-  }
-
-  private List<String> listObjects(String directory) {
-    return runAccess(() -> store.listObjects(directory));
-  }
-
-  private void deleteObject(String name) {
-    var _ =
-        runAccess(
-            () -> {
-              store.deleteObject(name);
-              return true;
-            });
-  }
-
-  private MuroException createMissingError(String name) {
-    return new MuroException(
-        SqlState.DATA_CORRUPTED,
-        "backup object %s is missing in %s, which must be the same storage for all nodes"
-            .formatted(name, location));
-  }
-
-  private <T> T runAccess(Access<T> access) {
-    try {
-      return access.run();
-    } catch (IOException | UncheckedIOException e) {
-      throw new MuroException(
-          SqlState.IO_ERROR, "cannot use the backup location " + location + ": " + e, e);
-    }
+  public int expireBackups(long timestamp, Set<Long> retiredClusterIds) {
+    return new BackupExpiry(this, objects).expireBackups(timestamp, retiredClusterIds);
   }
 
   @Override
   public void close() {
-    store.close();
+    objects.close();
   }
 }

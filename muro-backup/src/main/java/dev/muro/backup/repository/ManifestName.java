@@ -12,6 +12,9 @@ public record ManifestName(long timestamp, long afterTimestamp, long clusterId) 
   static final String SNAPSHOT_DIRECTORY = "snapshots/";
   static final String CHANGE_DIRECTORY = "changes/";
 
+  /** Has an empty object for each snapshot and for an archive's last manifest, to prove a loss. */
+  static final String RECEIPT_DIRECTORY = "receipts/";
+
   /** Returns empty for a file that another program has put beside the manifests. */
   static Optional<ManifestName> parseName(String name) {
     String[] parts = name.split("[/-]", -1);
@@ -28,13 +31,16 @@ public record ManifestName(long timestamp, long afterTimestamp, long clusterId) 
     return Instant.EPOCH.plusNanos(timestamp);
   }
 
+  boolean isSnapshot() {
+    return afterTimestamp == 0;
+  }
+
+  String formatName(String directory) {
+    return "%s%016x-%016x-%016x".formatted(directory, timestamp, afterTimestamp, clusterId);
+  }
+
   @Override
   public String toString() {
-    return "%s%016x-%016x-%016x"
-        .formatted(
-            afterTimestamp == 0 ? SNAPSHOT_DIRECTORY : CHANGE_DIRECTORY,
-            timestamp,
-            afterTimestamp,
-            clusterId);
+    return formatName(isSnapshot() ? SNAPSHOT_DIRECTORY : CHANGE_DIRECTORY);
   }
 }

@@ -8,6 +8,9 @@ import java.util.List;
  * blocks.
  */
 interface ObjectStore extends AutoCloseable {
+  /** Creates the location. All other methods fail if it is missing, and never create it. */
+  default void createLocation() throws IOException {}
+
   /** Stores {@code content} atomically and durably. */
   void writeObject(String name, byte[] content) throws IOException;
 
@@ -16,11 +19,17 @@ interface ObjectStore extends AutoCloseable {
 
   boolean containsObject(String name) throws IOException;
 
-  /** Returns the sorted names in {@code directory}, which ends with a slash. */
-  List<String> listObjects(String directory) throws IOException;
+  /**
+   * Returns the sorted names in {@code directory}, which ends with a slash, whose file names are
+   * above {@code afterFileName}.
+   */
+  List<String> listObjects(String directory, String afterFileName) throws IOException;
 
   /** Does nothing if the object is absent. */
   void deleteObject(String name) throws IOException;
+
+  /** Deletes what the writes of crashed processes have left. */
+  default void deletePartialObjects() throws IOException {}
 
   @Override
   default void close() {}

@@ -2,12 +2,9 @@ package dev.muro.backup.repository;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import org.jspecify.annotations.Nullable;
 
 /** A snapshot, and the manifests of the changes that follow it without a gap. */
 public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
@@ -32,9 +29,7 @@ public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
    */
   public static RestoreChain chooseChain(List<RestoreChain> chains, long timestamp) {
     return chains.reversed().stream()
-        .filter(
-            chain ->
-                chain.snapshot.timestamp() <= timestamp && timestamp <= chain.getLast().timestamp())
+        .filter(chain -> chain.coversTimestamp(timestamp))
         .findFirst()
         .orElseThrow(
             () ->
@@ -46,11 +41,8 @@ public record RestoreChain(ManifestName snapshot, List<ManifestName> changes) {
                             .formatted(Instant.EPOCH.plusNanos(timestamp), chains.getLast())));
   }
 
-  /** Returns the timestamp of {@code time}, or the newest one of {@code chains} if that is null. */
-  public static long resolveTimestamp(List<RestoreChain> chains, @Nullable Instant time) {
-    return time != null
-        ? TimeUnit.NANOSECONDS.convert(Duration.between(Instant.EPOCH, time))
-        : chains.stream().mapToLong(chain -> chain.getLast().timestamp()).max().orElse(0);
+  boolean coversTimestamp(long timestamp) {
+    return snapshot.timestamp() <= timestamp && timestamp <= getLast().timestamp();
   }
 
   public ManifestName getLast() {

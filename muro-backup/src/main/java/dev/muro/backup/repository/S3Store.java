@@ -3,6 +3,7 @@ package dev.muro.backup.repository;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.NoSuchFileException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
@@ -19,6 +20,9 @@ import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 
 /** Objects below a prefix of an S3 bucket. */
 final class S3Store implements ObjectStore {
+  /** The HTTP client has timeouts for connecting and reading, but none for writing. */
+  private static final Duration UPLOAD_TIMEOUT = Duration.ofSeconds(50);
+
   private final S3Client client;
   private final String bucket;
   private final String prefix;
@@ -59,7 +63,12 @@ final class S3Store implements ObjectStore {
             name,
             () ->
                 client.putObject(
-                    request -> request.bucket(bucket).key(prefix + name),
+                    request ->
+                        request
+                            .bucket(bucket)
+                            .key(prefix + name)
+                            .overrideConfiguration(
+                                options -> options.apiCallAttemptTimeout(UPLOAD_TIMEOUT)),
                     RequestBody.fromBytes(content)));
   }
 
@@ -75,20 +84,29 @@ final class S3Store implements ObjectStore {
 
   @Override
   public boolean containsObject(String name) throws IOException {
-    return listObjects(name).contains(name);
+    return listObjects(name, "").contains(name);
   }
 
   @Override
-  public List<String> listObjects(String directory) throws IOException {
+  public List<String> listObjects(String directory, String afterFileName) throws IOException {
     return sendRequest(
         directory,
         () ->
             client
                 .listObjectsV2Paginator(
-                    request -> request.bucket(bucket).prefix(prefix + directory))
+                    request ->
+                        request
+                            .bucket(bucket)
+                            .prefix(prefix + directory)
+                            .startAfter(
+                                afterFileName.isEmpty()
+                                    ? null
+                                    : prefix + directory + afterFileName))
                 .contents()
                 .stream()
                 .map(object -> object.key().substring(prefix.length()))
+                // Some tools store an object for each directory.
+                .filter(name -> !name.endsWith("/"))
                 .sorted()
                 .toList());
   }

@@ -3,10 +3,14 @@ package dev.muro.backup.repository;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Codec;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.schema.store.StoredCatalog;
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.storage.mvcc.KeyVersion;
 import java.io.IOException;
 import java.net.InetAddress;
@@ -17,6 +21,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -27,15 +32,19 @@ import org.junit.jupiter.api.io.TempDir;
 class BackupRepositoryTest {
   private static final String KEY = "0123456789abcdef0123456789abcdef";
   private static final String SECRET_TEXT = "a confidential balance";
+  private static final int CATALOG_FORMAT_VERSION = 4;
+  private static final SnapshotLock LOCK = new SnapshotLock(1, 1, 50);
 
   @TempDir Path directory;
 
   private BackupRepository openDirectory(Map<String, String> options) {
-    return new BackupRepository(new BackupLocation(directory.toString(), options));
+    BackupRepository repository =
+        new BackupRepository(new BackupLocation(directory.toString(), options));
+    repository.createLocation();
+    return repository;
   }
 
-  private static DataFile writeFile(
-      BackupRepository repository, String value, long changeTimestamp) {
+  static DataFile writeFile(BackupRepository repository, String value, long changeTimestamp) {
     BytesWriter content = new BytesWriter();
     DataFile.writeVersion(
         content, new KeyVersion(Bytes.of(1), changeTimestamp, Bytes.ofUtf8(value)));
@@ -47,7 +56,7 @@ class BackupRepositoryTest {
         content.size());
   }
 
-  private static void writeManifest(
+  static void writeManifest(
       BackupRepository repository,
       long clusterId,
       long afterTimestamp,
@@ -65,7 +74,7 @@ class BackupRepositoryTest {
             List.of()));
   }
 
-  private static void assertFailure(String expectedState, Runnable action) {
+  static void assertFailure(String expectedState, Runnable action) {
     assertThatThrownBy(action::run)
         .isInstanceOfSatisfying(
             MuroException.class,
@@ -77,23 +86,24 @@ class BackupRepositoryTest {
     writeManifest(repository, 1, 10, 15, "first");
     writeManifest(repository, 1, 15, 25, "second");
     writeManifest(repository, 1, 0, 20, "shared", "new");
-    writeManifest(repository, 2, 25, 30, "of another cluster");
-    writeManifest(repository, 1, 30, 40, "after a gap");
-
+    assertThat(repository.verifyFiles()).isEqualTo(5);
+    assertThat(repository.findNewestChain(1)).contains(repository.listChains().getLast());
+    repository.acquireLock(LOCK, true);
+    assertFailure("55006", () -> repository.expireBackups(22, Set.of()));
+    repository.releaseLock(LOCK);
+    assertThat(repository.expireBackups(19, Set.of())).isZero();
     assertThat(repository.verifyFiles()).isEqualTo(5);
     assertThat(RestoreChain.chooseChain(repository.listChains(), 19).snapshot().timestamp())
         .isEqualTo(10);
     assertFailure("22023", () -> RestoreChain.chooseChain(repository.listChains(), 9));
+    assertThat(repository.expireBackups(99, Set.of())).isOne();
+    assertThat(repository.verifyFiles()).isEqualTo(3);
+
+    writeManifest(repository, 2, 25, 30, "of another cluster");
+    writeManifest(repository, 1, 30, 40, "after a gap");
+    assertFailure("XX001", repository::verifyFiles);
     assertFailure("22023", () -> RestoreChain.chooseChain(repository.listChains(), 26));
     assertFailure("22023", () -> RestoreChain.chooseChain(repository.listChains(), 35));
-
-    repository.acquireLock("job");
-    assertFailure("55006", () -> repository.expireBackups(22));
-    repository.releaseLock("job");
-    assertThat(repository.expireBackups(19)).isZero();
-    assertThat(repository.verifyFiles()).isEqualTo(5);
-    assertThat(repository.expireBackups(99)).isOne();
-    assertThat(repository.verifyFiles()).isEqualTo(3);
     assertThat(RestoreChain.chooseChain(repository.listChains(), 25).changes()).hasSize(1);
   }
 
@@ -116,7 +126,75 @@ class BackupRepositoryTest {
     assertFailure("28P01", openDirectory(Map.of())::verifyFiles);
     assertFailure(
         "28P01",
-        () -> openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY + "0")).acquireLock("job"));
+        () -> openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY + "0")).acquireLock(LOCK, true));
+  }
+
+  @Test
+  void unfinishedFirstSnapshotDeterminesTheKey() {
+    openDirectory(Map.of(BackupLocation.KEY_OPTION, KEY)).acquireLock(LOCK, true);
+
+    assertFailure(
+        "28P01", () -> openDirectory(Map.of()).acquireLock(new SnapshotLock(1, 2, 60), true));
+    assertThat(openDirectory(Map.of()).listLocks()).containsExactly(LOCK);
+  }
+
+  @Test
+  void snapshotReplacesDamagedSharedFile() throws IOException {
+    BackupRepository repository = openDirectory(Map.of());
+    writeManifest(repository, 1, 0, 10, SECRET_TEXT);
+    Files.writeString(directory.resolve(writeFile(repository, SECRET_TEXT, 0).name()), "damage");
+
+    writeManifest(repository, 1, 0, 20, SECRET_TEXT);
+
+    assertThat(repository.verifyFiles()).isOne();
+  }
+
+  @Test
+  void everyMissingOrDamagedObjectIsReported() throws IOException {
+    BackupRepository repository = openDirectory(Map.of());
+    writeManifest(repository, 1, 0, 5, "plain");
+    writeManifest(repository, 1, 0, 10, "first");
+    writeManifest(repository, 1, 10, 15, "second");
+    writeManifest(repository, 1, 15, 25, "third");
+    writeManifest(repository, 1, 0, 20, "fourth");
+    writeManifest(repository, 1, 25, 30);
+    writeManifest(repository, 1, 0, 40, "newest");
+    repository.readIndex().changes().subList(0, 2).forEach(repository::deleteReceipt);
+
+    for (String subdirectory : List.of("snapshots", "changes", "data", "versions")) {
+      try (Stream<Path> files = Files.list(directory.resolve(subdirectory))) {
+        for (Path file : files.toList()) {
+          byte[] original = Files.readAllBytes(file);
+          Files.delete(file);
+          assertFailure("XX001", repository::verifyFiles);
+          Files.write(file, Arrays.copyOf(original, original.length - 1));
+          assertFailure("XX001", repository::verifyFiles);
+          Files.write(file, original);
+        }
+      }
+    }
+    Files.createFile(directory.resolve("changes/notes.txt"));
+    assertThat(repository.verifyFiles()).isEqualTo(6);
+    assertThat(repository.listForeignObjects()).containsExactly("changes/notes.txt");
+  }
+
+  @Test
+  void snapshotOfUnfinishedRestoreIsReported() {
+    BackupRepository repository = openDirectory(Map.of());
+    StoredCatalog catalog =
+        StoredCatalog.EMPTY.withCatalog(
+            Catalog.EMPTY.raiseNextKeySpaceId(Catalog.RESTORING_KEY_SPACE));
+    BytesWriter encoded = new BytesWriter().writeVarInt(CATALOG_FORMAT_VERSION);
+    Codec.of(StoredCatalog.class).write(encoded, catalog);
+    BytesWriter content = new BytesWriter();
+    DataFile.writeVersion(content, new KeyVersion(SystemKeys.CATALOG, 0, encoded.toBytes()));
+    DataFile file = new DataFile(repository.writeSharedObject(content.toBytes()), Span.ALL, 1);
+    writeManifest(repository, 1, 0, 10, SECRET_TEXT);
+    repository.writeManifest(new Manifest(1, 0, 20, List.of(file), List.of(), List.of()));
+
+    assertThatThrownBy(repository::verifyFiles).hasMessageContaining("during a restore");
+    assertFailure("XX001", () -> repository.expireBackups(99, Set.of()));
+    assertThat(repository.listSnapshots()).hasSize(2);
   }
 
   @Test

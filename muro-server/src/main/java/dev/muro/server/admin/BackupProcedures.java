@@ -42,7 +42,7 @@ final class BackupProcedures {
                         new Object[] {
                           backups
                               .restoreBackup(
-                                  parseLocation(arguments),
+                                  parseSource(arguments),
                                   arguments.findValue("at", Instant.class).orElse(null),
                                   arguments.context().listFenceKeys())
                               .truncatedTo(ChronoUnit.MICROS)
@@ -54,7 +54,17 @@ final class BackupProcedures {
       backup.addOptionalParameter(name, SqlType.TEXT);
       restore.addOptionalParameter(name, SqlType.TEXT);
     }
+    restore.addOptionalParameter(BackupLocation.SOURCE_CLUSTER_OPTION, SqlType.TEXT);
     return List.of(backup, restore);
+  }
+
+  private static BackupLocation parseSource(ProcedureDefinition.Arguments arguments) {
+    BackupLocation location = parseLocation(arguments);
+    return arguments
+        .findValue(BackupLocation.SOURCE_CLUSTER_OPTION, String.class)
+        .map(BackupLocation::parseClusterId)
+        .map(location::withSourceCluster)
+        .orElse(location);
   }
 
   private static BackupLocation parseLocation(ProcedureDefinition.Arguments arguments) {

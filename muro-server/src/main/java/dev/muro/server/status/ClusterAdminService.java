@@ -149,7 +149,7 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
 
   @Override
   public List<JobRecord> listJobs() {
-    return data.jobs().listJobs();
+    return data.backups().describeJobs();
   }
 
   @Override

@@ -7,7 +7,6 @@ import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.RestoreChain;
 import dev.muro.common.NodeId;
 import dev.muro.net.Service;
-import dev.muro.testing.ExpectedFailure;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -31,11 +30,22 @@ class ArchiveOutageTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "archive-gap", message = "chains of the archive")
   void restartOfOwnerDuringThatOutageLeavesNoGap() {
     runOutage(
         () -> {
           cluster.crashNode(ownerId);
+          cluster.startStoppedNodes();
+        });
+  }
+
+  @Test
+  void restartOfSystemGroupAndOwnerDuringThatOutageLeavesNoGap() {
+    runOutage(
+        () -> {
+          cluster.listRunningNodes().stream()
+              .map(SqlNode::getId)
+              .filter(node -> isFirstOfSite(node) || node.equals(ownerId))
+              .forEach(cluster::crashNode);
           cluster.startStoppedNodes();
         });
   }
