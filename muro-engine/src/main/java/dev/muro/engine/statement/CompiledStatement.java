@@ -164,6 +164,11 @@ public final class CompiledStatement implements PreparedStatement {
   }
 
   @Override
+  public boolean acquiresAdvisoryLock() {
+    return bound.effects().acquiresAdvisoryLock();
+  }
+
+  @Override
   public boolean isReadOnly() {
     return isReadOnly(bound.action());
   }

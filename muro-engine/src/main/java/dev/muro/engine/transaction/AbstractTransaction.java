@@ -206,7 +206,7 @@ public abstract sealed class AbstractTransaction
   public final Optional<PreparedStatement> prepareForOwnSchema(
       SourceStatement statement, List<SqlType> declaredParameterTypes, SearchPath searchPath) {
     return catalog.prepareStatement(
-        new UnboundStatement(statement, declaredParameterTypes, searchPath), isLocking());
+        new UnboundStatement(statement, declaredParameterTypes, searchPath), locksNextQuery());
   }
 
   @Override
@@ -228,4 +228,9 @@ public abstract sealed class AbstractTransaction
 
   /** Returns whether the transaction locks what it reads, or reads a snapshot. */
   abstract boolean isLocking();
+
+  /** Returns whether the next query locks what it reads. */
+  boolean locksNextQuery() {
+    return isLocking();
+  }
 }

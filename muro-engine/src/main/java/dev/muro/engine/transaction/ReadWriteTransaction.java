@@ -275,6 +275,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
+  boolean locksNextQuery() {
+    return isLocking || hasOutdatedSnapshot;
+  }
+
+  @Override
   public CopySink beginCopy(PreparedStatement prepared, StatementContext context) {
     CopyExecutor.Access access = beginCopyAccess(prepared, context);
     if (access.getCopy().insertion() != null) {
@@ -486,6 +491,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void recordAdvisoryLock() {
     hasOutdatedSnapshot = transaction != null;
+    catalog.recordAdvisoryLock(this::awaitNewestCatalog);
   }
 
   @Override

@@ -90,6 +90,12 @@ final class TransactionCatalog {
   /** Null until the running statement needs table leases. */
   private @Nullable TableLeaseRequests leaseRequests;
 
+  /** The latest statement that {@link #recordExecution} got. */
+  private @Nullable CompiledStatement runningStatement;
+
+  /** The catalog when the last advisory lock was granted, if that is newer than the pinned one. */
+  private @Nullable Catalog catalogAtLock;
+
   TransactionCatalog(EngineServices services, TransactionOptions options) {
     this.services = services;
     this.store = services.catalogStore();
@@ -114,6 +120,7 @@ final class TransactionCatalog {
       retryCatalogRead(current);
     }
     CompiledStatement bound = statement.rebind(getSchema());
+    checkCatalogAtLock(bound);
     if (options.maxStaleness().isPositive() || !bound.hasUnfencedObjects()) {
       return bound;
     }
@@ -160,6 +167,32 @@ final class TransactionCatalog {
       throw createOutdatedError();
     }
     return statement.rebind(advanceCatalog(current.withRequiredVersion(EXACT), current.snapshot()));
+  }
+
+  /**
+   * Makes the rest of the transaction fail where it would miss a schema change of an advisory
+   * lock's previous holder. That includes the routines of the running statement.
+   */
+  void recordAdvisoryLock(Supplier<Catalog> newestCatalog) {
+    if (state instanceof Pinned pinned) {
+      Catalog newest = newestCatalog.get();
+      if (newest.version() > pinned.schema().catalog().version()) {
+        catalogAtLock = newest;
+        if (runningStatement != null && runningStatement.getBound().effects().callsRoutines()) {
+          checkCatalogAtLock(runningStatement);
+        }
+      }
+    }
+  }
+
+  private void checkCatalogAtLock(CompiledStatement statement) {
+    if (catalogAtLock != null
+        && state instanceof Pinned
+        && !statement
+            .getDependencies()
+            .areUnchanged(statement.getSchema().catalog(), catalogAtLock)) {
+      throw new RetryTransactionException("the schema changed before an advisory lock was granted");
+    }
   }
 
   /** Returns whether the pinned catalog lacks a change that preceded the transaction. */
@@ -417,6 +450,7 @@ final class TransactionCatalog {
 
   /** Collects the dependencies of an execution of {@code statement}. Step 6. */
   void recordExecution(CompiledStatement statement, EvaluationContext evaluation) {
+    runningStatement = statement;
     if (state instanceof Pinned) {
       reads.addStatement(statement, evaluation);
     }
@@ -521,6 +555,7 @@ final class TransactionCatalog {
     closeRegistration();
     registration = null;
     state = UNBOUND;
+    catalogAtLock = null;
   }
 
   /** Releases what the ended transaction holds. Idempotent. */

@@ -34,6 +34,11 @@ public interface PreparedStatement {
     return false;
   }
 
+  /** Returns whether it or one of its routines may acquire an advisory lock. */
+  default boolean acquiresAdvisoryLock() {
+    return false;
+  }
+
   default boolean usesRelationsOrRoutines() {
     return true;
   }

@@ -57,7 +57,8 @@ final class SessionLocks {
       boolean endsWithTransaction,
       boolean mayWait,
       EngineTransaction transaction) {
-    if (!acquiredLocks.contains(lock)) {
+    boolean isNew = !acquiredLocks.contains(lock);
+    if (isNew) {
       if (acquiredLocks.size() >= MAX_LOCK_COUNT) {
         throw new MuroException(
             SqlState.PROGRAM_LIMIT_EXCEEDED,
@@ -67,12 +68,15 @@ final class SessionLocks {
         return false;
       }
       acquiredLocks.add(lock);
-      transaction.recordAdvisoryLock();
     }
     if (endsWithTransaction) {
       transactionLocks.add(lock);
     } else {
       getMutableCounts().merge(lock, 1L, Long::sum);
+    }
+    if (isNew) {
+      // Last, since it can fail, and a replay releases only the counted locks.
+      transaction.recordAdvisoryLock();
     }
     return true;
   }

@@ -39,6 +39,12 @@ final class TransactionLookahead {
   private boolean isReadOnly;
   private boolean hasCopy;
 
+  /** Whether a scanned statement may acquire an advisory lock. */
+  private boolean hasAdvisoryLock;
+
+  /** Whether a statement follows such a one, and so cannot share its snapshot. */
+  private boolean readsAfterLock;
+
   /** Whether the commit would wait for a deferred write's locks under other timeouts. */
   private boolean changesTimeout;
 
@@ -89,6 +95,8 @@ final class TransactionLookahead {
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
     statementCount =
         hasArgumentQuery || first.getSyntax() instanceof Statement.DeclareCursor ? 2 : 1;
+    hasAdvisoryLock = prepared.acquiresAdvisoryLock();
+    readsAfterLock = false;
     changesTimeout = false;
     hasFallibleStep = false;
     hasClose = false;
@@ -99,13 +107,14 @@ final class TransactionLookahead {
       ending = Ending.OPEN;
     }
     boolean isComplete = ending == Ending.COMMIT || ending == Ending.ROLLBACK;
-    boolean readOnly = state.isAlwaysReadOnly() || (isComplete && isReadOnly);
+    boolean readOnly = state.isAlwaysReadOnly() || (isComplete && isReadOnly && !readsAfterLock);
     return new TransactionOptions(
         readOnly,
         isReadOnly,
         ending == Ending.COMMIT && statementCount == 1 && (readOnly || !hasFallibleStep),
         ending == Ending.COMMIT
             && !readOnly
+            && !isReadOnly
             && !hasCopy
             && !changesTimeout
             && !needsImmediateChecks,
@@ -249,7 +258,12 @@ final class TransactionLookahead {
       default -> {
         statementCount++;
         hasCopy |= statement.syntax() instanceof Statement.CopyFrom;
-        isReadOnly = isReadOnly && statement.prepared().get().isReadOnly();
+        if (isReadOnly) {
+          PreparedStatement prepared = statement.prepared().get();
+          isReadOnly = prepared.isReadOnly();
+          readsAfterLock |= hasAdvisoryLock;
+          hasAdvisoryLock |= prepared.acquiresAdvisoryLock();
+        }
       }
     }
   }

@@ -89,6 +89,12 @@ public final class LockFunctions {
         (values, context) -> releaseLock(createLock(values, isShared), context));
   }
 
+  /** Returns whether the function {@code name} acquires an advisory lock. */
+  public static boolean acquiresAdvisoryLock(String name) {
+    return name.startsWith("pg_try_advisory_")
+        || (name.startsWith("pg_advisory_") && !name.startsWith("pg_advisory_unlock"));
+  }
+
   static boolean isLockFunction(String name) {
     return name.startsWith("pg_advisory_")
         || name.startsWith("pg_try_advisory_")

@@ -18,7 +18,9 @@ import dev.muro.sql.plan.FunctionEffects;
 import dev.muro.types.SearchPath;
 import dev.muro.types.StoredNames;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
+import dev.muro.types.function.LockFunctions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -55,6 +57,10 @@ public final class RoutineUsage {
   private boolean writesRows;
   private boolean sharesLocks;
   private boolean hasLockingClause;
+  private boolean acquiresAdvisoryLock;
+
+  /** Whether a volatile routine may read tables or the catalog. */
+  private boolean hasVolatileReads;
 
   public RoutineUsage(NameResolver resolver) {
     this.resolver = resolver;
@@ -62,6 +68,12 @@ public final class RoutineUsage {
 
   public void recordGatewayCall(Expression call) {
     hasSideEffects |= GatewayFunctions.hasSideEffects(call);
+    acquiresAdvisoryLock |=
+        Expressions.containsNode(
+            call,
+            node ->
+                node instanceof Expression.Call function
+                    && LockFunctions.acquiresAdvisoryLock(function.getName()));
     readsCatalog |=
         call instanceof Expression.Call function
             && (GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(function.getName())
@@ -96,8 +108,9 @@ public final class RoutineUsage {
     return needsGateway;
   }
 
+  /** A routine's reads after an advisory lock must lock the newest rows, and not use a snapshot. */
   public boolean writesRows() {
-    return writesRows;
+    return writesRows || (acquiresAdvisoryLock && hasVolatileReads);
   }
 
   /**
@@ -219,6 +232,10 @@ public final class RoutineUsage {
     if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName) || isDynamic) {
       SystemCatalogBinder.SCHEMA_TABLES.forEach(this::recordCatalogRead);
     }
+    acquiresAdvisoryLock |= words.stream().anyMatch(LockFunctions::acquiresAdvisoryLock);
+    hasVolatileReads |=
+        routine.volatility() == Volatility.VOLATILE
+            && !(spans.isEmpty() && catalogTables.isEmpty());
     boolean hasForShare = words.containsAll(List.of("for", "share")) || words.contains("lock");
     sharesLocks |= hasForShare;
     boolean writes =
@@ -246,9 +263,10 @@ public final class RoutineUsage {
             readsCatalog || callsRoutines,
             Set.copyOf(catalogTables),
             hasSideEffects,
-            writesRows,
+            writesRows(),
             sharesLocks,
             hasLockingClause,
+            acquiresAdvisoryLock,
             List.copyOf(readSpans),
             List.copyOf(stableReadSpans),
             resolver.getSystemViews())
