@@ -6,6 +6,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.jobs.JobContext;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDescriptor;
@@ -44,10 +45,11 @@ record GroupPlacer(BackupContext node) {
   }
 
   /** Splits and moves the empty user keys. The allocator corrects what this misses. Blocks. */
-  void createGroups(List<Manifest.Group> groups) {
+  void createGroups(JobContext job, List<Manifest.Group> groups) {
     Map<NodeId, Integer> voterCounts = new HashMap<>();
     for (Manifest.Group group : groups) {
       GroupRoute owner = node.directory().getLayout().locateKey(group.spans().getFirst().start());
+      job.checkOwnership();
       try {
         GroupDescriptor created =
             Futures.await(
@@ -59,8 +61,10 @@ record GroupPlacer(BackupContext node) {
                 .newGroup();
         List<NodeId> voters = chooseVoters(group, created.voters().size(), voterCounts);
         if (voters.size() == created.voters().size()) {
+          // The generation rejects a delayed move once a successor has changed the group.
+          job.checkOwnership();
           Futures.await(
-              node.admin().changeReplicas(created.groupId(), GroupAdmin.ANY_GENERATION, voters));
+              node.admin().changeReplicas(created.groupId(), created.generation(), voters));
           Futures.await(node.admin().transferLeader(created.groupId(), voters.getFirst()));
         }
       } catch (GroupAdminException e) {

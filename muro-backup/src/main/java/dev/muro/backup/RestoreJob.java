@@ -19,9 +19,11 @@ import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.JobContext;
+import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobType;
 import dev.muro.replica.Layout;
 import dev.muro.schema.rewrite.RewriteSteps;
+import dev.muro.schema.sequence.RestoredCounters;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.txn.api.KvTransaction;
@@ -39,13 +41,15 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Writes a snapshot and its changes into an empty cluster, and installs their catalog last, so that
- * clients see all or nothing. A fence precedes each stage, which keeps a delayed write from
- * replacing a later stage's.
+ * clients see all or nothing. Each stage writes and clears with a schema version that only the
+ * job's owner can obtain. The groups reject earlier versions from then on, so a delayed request of
+ * an earlier stage or owner changes nothing.
  */
 record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /** The changes that are merged in memory, unless a single round has more. */
   private static final long WINDOW_BYTES = 32 << 20;
 
+  private static final String BATCH_KIND = "batch";
   private static final int FILES_PER_NODE_AND_CHECKPOINT = 32;
 
   record Request(BackupLocation location, long timestamp) {
@@ -77,8 +81,11 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       Manifest snapshot = repository.readManifest(chain.snapshot());
       repository.checkPresent(snapshot);
       Checkpoint start = saved.orElseGet(() -> claimCluster(job, chain.snapshot()));
-      if (start.fileCount() == 0) {
-        new GroupPlacer(node).createGroups(snapshot.groups());
+      if (start.fileCount() == 0 && start.timestamp() == start.snapshot().timestamp()) {
+        // An emptied cluster still has its batches and the counters of its sequences.
+        var _ = clearSpans(job, List.of(Span.USER));
+        job.saveCheckpoint(Checkpoint.CODEC.encode(start), 0, RestoreJob::deleteDatabaseKeys);
+        new GroupPlacer(node).createGroups(job, snapshot.groups());
       }
       List<DataFile> files = repository.listFiles(snapshot);
       importFiles(job, request.location(), files, start);
@@ -91,7 +98,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
           if (change.timestamp() >= request.timestamp()
               || window.stream().mapToLong(DataFile::byteCount).sum() >= WINDOW_BYTES) {
             long endTimestamp = Math.min(change.timestamp(), request.timestamp());
-            VersionWriter writer = new VersionWriter(node.getClient(), fenceEarlierWrites());
+            VersionWriter writer = new VersionWriter(node.getClient(), beginStage(job));
             new ChangeReplayer(repository, writer::addVersion)
                 .replayFiles(window, writtenTimestamp, endTimestamp);
             writer.awaitCommits();
@@ -109,6 +116,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   }
 
   private Checkpoint claimCluster(JobContext job, ManifestName snapshot) {
+    releaseAbandonedReservations(job);
     Checkpoint start = new Checkpoint(snapshot, 0, snapshot.timestamp());
     job.saveCheckpoint(
         Checkpoint.CODEC.encode(start),
@@ -116,14 +124,8 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         transaction -> {
           StoredCatalog stored = node.catalogs().lockCatalog(transaction);
           checkEmpty(stored.catalog());
-          if (!Futures.await(
-                  transaction.read(
-                      List.of(
-                          new ReadRequest.Scan(
-                              SystemKeys.DROPPED_SPANS, false, 1, Integer.MAX_VALUE))))
-              .getFirst()
-              .rows()
-              .isEmpty()) {
+          checkNoOtherJob(job, transaction);
+          if (hasDroppedSpans(transaction, 0)) {
             throw new MuroException(
                 SqlState.SERIALIZATION_FAILURE,
                 "the restore waits until the dropped tables are cleared");
@@ -140,27 +142,70 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     return start;
   }
 
+  /** The key spaces of a failed bulk load are cleared once the catalog has its next version. */
+  private void releaseAbandonedReservations(JobContext job) {
+    node.catalogs()
+        .changeCatalogAndKeys(
+            (stored, transaction) -> {
+              job.getJob().getFence().guardTransaction(transaction);
+              return hasDroppedSpans(transaction, stored.catalog().version() + 1)
+                  ? stored.withCatalog(stored.catalog().incrementVersion())
+                  : stored;
+            });
+  }
+
+  private static boolean hasDroppedSpans(KvTransaction transaction, long minVersion) {
+    Span records =
+        new Span(SystemKeys.createDroppedSpansKey(minVersion), SystemKeys.DROPPED_SPANS.end());
+    return !Futures.await(
+            transaction.read(List.of(new ReadRequest.Scan(records, false, 1, Integer.MAX_VALUE))))
+        .getFirst()
+        .rows()
+        .isEmpty();
+  }
+
   private void checkEmpty(Catalog catalog) {
     if (!catalog.tables().isEmpty() || !catalog.views().isEmpty() || !catalog.objects().isEmpty()) {
       throw new MuroException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a restore needs a cluster without tables, roles and other objects");
     }
-    // An archive would not record the clearing after a failed restore, whose key spaces are used
-    // again.
-    if (node.jobs().listJobs().stream()
-        .anyMatch(
-            job -> job.kind().equals(BackupService.ARCHIVE_KIND) && !job.state().isFinished())) {
-      throw new MuroException(
-          SqlState.OBJECT_IN_USE, "a restore cannot start while the cluster archives its changes");
+  }
+
+  /**
+   * An archive would not record the clearing after a failed restore, whose key spaces are used
+   * again. A batch would work on the restored one of its name.
+   */
+  private void checkNoOtherJob(JobContext restore, KvTransaction transaction) {
+    for (JobRecord job : node.jobs().listJobs(transaction)) {
+      if (job.state().isFinished() || job.id() == restore.getJob().id()) {
+        continue;
+      }
+      if (job.kind().equals(BackupService.ARCHIVE_KIND)) {
+        throw new MuroException(
+            SqlState.OBJECT_IN_USE,
+            "a restore cannot start while the cluster archives its changes");
+      }
+      if (job.kind().equals(BATCH_KIND)) {
+        throw new MuroException(
+            SqlState.OBJECT_IN_USE,
+            "a restore cannot start while batch job " + job.id() + " is unfinished");
+      }
     }
   }
 
-  /** Returns the new schema version, with which the next stage writes. */
-  private long fenceEarlierWrites() {
+  /**
+   * Fences all earlier stages, and returns the schema version of the next one. Fails with 40001
+   * unless this node owns {@code job}.
+   */
+  private long beginStage(JobContext job) {
     long version =
         node.catalogs()
-            .changeCatalog(stored -> stored.withCatalog(stored.catalog().incrementVersion()))
+            .changeCatalogAndKeys(
+                (stored, transaction) -> {
+                  job.getJob().getFence().guardTransaction(transaction);
+                  return stored.withCatalog(stored.catalog().incrementVersion());
+                })
             .catalog()
             .version();
     List<Span> spans =
@@ -171,6 +216,12 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     return version;
   }
 
+  /** Clears {@code spans} in a stage of their own, and returns the version of the next stage. */
+  private long clearSpans(JobContext job, List<Span> spans) {
+    Futures.await(node.getClient().clearSpans(spans, beginStage(job)));
+    return beginStage(job);
+  }
+
   /**
    * Sends each file to the leader of its keys. The order of their digests spreads consecutive files
    * over the leaders.
@@ -179,7 +230,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       JobContext job, BackupLocation location, List<DataFile> unsortedFiles, Checkpoint start) {
     List<DataFile> files =
         unsortedFiles.stream().sorted(Comparator.comparing(DataFile::name)).toList();
-    long version = fenceEarlierWrites();
+    long version = beginStage(job);
     int batchSize = FILES_PER_NODE_AND_CHECKPOINT * node.catalogs().getNodeCount();
     for (int firstIndex = start.fileCount(); firstIndex < files.size(); firstIndex += batchSize) {
       int endIndex = Math.min(files.size(), firstIndex + batchSize);
@@ -218,8 +269,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   }
 
   private void installCatalog(JobContext job) {
-    var _ = fenceEarlierWrites();
-    StoredCatalog restored =
+    StoredCatalog written =
         adaptCatalog(
             node.catalogs()
                 .readFresh(SystemKeys.RESTORED_CATALOG)
@@ -227,15 +277,19 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
                 .map(StoredCatalog::decode)
                 .orElse(StoredCatalog.EMPTY));
     // The archive has no record of the clearing of dropped key spaces.
-    Futures.await(
-        node.getClient()
-            .clearSpans(
-                SpanSets.subtract(
-                    List.of(new Span(Span.USER.start(), SequenceDescriptor.COUNTER_KEYS.start())),
-                    SpanSets.normalize(
-                        restored.catalog().tables().values().stream()
-                            .flatMap(table -> table.listSpans().stream())
-                            .toList()))));
+    long stageVersion =
+        clearSpans(
+            job,
+            SpanSets.subtract(
+                List.of(new Span(Span.USER.start(), SequenceDescriptor.COUNTER_KEYS.start())),
+                SpanSets.normalize(
+                    written.catalog().tables().values().stream()
+                        .flatMap(table -> table.listSpans().stream())
+                        .toList())));
+    StoredCatalog restored =
+        written.withCatalog(
+            RestoredCounters.replaceCounters(node.getClient(), written.catalog(), stageVersion));
+    var _ = beginStage(job);
     long timestamp = node.findFreshTimestamp();
     node.getClient().observeTimestamp(timestamp);
     node.catalogs()
@@ -277,22 +331,24 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     if (job.findCheckpoint(Checkpoint.CODEC).isEmpty()) {
       return;
     }
-    var _ = fenceEarlierWrites();
-    // Only the current owner may go on to clear.
-    job.saveCheckpoint(job.getJob().progress().checkpoint(), 0);
-    Futures.await(node.getClient().clearSpans(List.of(Span.USER)));
+    var _ = clearSpans(job, List.of(Span.USER));
     node.catalogs()
         .changeCatalogAndKeys(
             (stored, transaction) -> {
-              for (Span span :
-                  SpanSets.subtract(
-                      BackupContext.SPANS, List.of(Span.ofKey(SystemKeys.CATALOG), Span.USER))) {
-                deleteKeys(transaction, span);
-              }
-              transaction.delete(SystemKeys.RESTORED_CATALOG);
+              deleteDatabaseKeys(transaction);
               job.finishJob(transaction, job.getJob().progress().error());
               return stored.withCatalog(Catalog.EMPTY.withVersion(stored.catalog().version() + 1));
             });
+  }
+
+  /** Deletes the system keys that a restore writes. */
+  private static void deleteDatabaseKeys(KvTransaction transaction) {
+    for (Span span :
+        SpanSets.subtract(
+            BackupContext.SPANS, List.of(Span.ofKey(SystemKeys.CATALOG), Span.USER))) {
+      deleteKeys(transaction, span);
+    }
+    transaction.delete(SystemKeys.RESTORED_CATALOG);
   }
 
   private static void deleteKeys(KvTransaction transaction, Span span) {

@@ -1,9 +1,7 @@
 package dev.muro.backup;
 
-import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
-import dev.muro.schema.sequence.SequenceAllocator;
 import dev.muro.schema.store.SystemKeys;
 import dev.muro.storage.mvcc.KeyVersion;
 import dev.muro.txn.api.KvClient;
@@ -71,11 +69,7 @@ final class VersionWriter {
     } else if (key.equals(SystemKeys.CATALOG)) {
       transaction.put(SystemKeys.RESTORED_CATALOG, value);
     } else {
-      transaction.put(
-          key,
-          SequenceDescriptor.COUNTER_KEYS.contains(key)
-              ? SequenceAllocator.detachCounter(value)
-              : value);
+      transaction.put(key, value);
     }
   }
 }

@@ -76,9 +76,14 @@ public record SequenceDescriptor(
 
   /** Returns this sequence with an unused counter that begins at {@code value}. */
   public SequenceDescriptor restartAt(long value) {
+    return withCounter(ThreadLocalRandom.current().nextLong(), value);
+  }
+
+  /** Returns this sequence with the counter {@code newCounterId}, which begins at {@code value}. */
+  public SequenceDescriptor withCounter(long newCounterId, long value) {
     return new SequenceDescriptor(
         name,
-        ThreadLocalRandom.current().nextLong(),
+        newCounterId,
         type,
         startValue,
         value,

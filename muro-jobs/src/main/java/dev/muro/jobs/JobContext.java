@@ -8,6 +8,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.txn.api.KvTransaction;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -21,8 +22,8 @@ public final class JobContext {
   private final JobStore store;
   private final CancellationScope scope = new CancellationScope(this::checkNotStopped);
   private final FailureLog failures;
+  private final CompletableFuture<MuroException> stopped = new CompletableFuture<>();
   private volatile JobRecord job;
-  private volatile boolean isStopped;
   private volatile @Nullable MuroException blockingError;
 
   JobContext(Environment environment, JobStore store, JobRecord job) {
@@ -106,6 +107,26 @@ public final class JobContext {
     return updated;
   }
 
+  /**
+   * Reads whether this node still owns the job. That can change at once, so it only orders the
+   * caller's earlier reads, such as that of the version with which it fences an effect.
+   */
+  public boolean isOwner() {
+    verifyOwnership();
+    return !isStopped();
+  }
+
+  /** Fails with 57014 unless {@link #isOwner}. */
+  public void checkOwnership() {
+    verifyOwnership();
+    checkNotStopped();
+  }
+
+  /** Passes an error to {@code action} once this node learns that the epoch has ended. */
+  public void addStopListener(Consumer<MuroException> action) {
+    var _ = stopped.thenAccept(action);
+  }
+
   /** Stops this context if the stored record has another epoch. Blocks. */
   void verifyOwnership() {
     if (store.findJob(job.id()).filter(stored -> stored.epoch() == job.epoch()).isEmpty()) {
@@ -126,12 +147,12 @@ public final class JobContext {
    * ended.
    */
   void stopExecution() {
-    isStopped = true;
+    stopped.complete(createOwnershipError());
     scope.wakeThread();
   }
 
   boolean isStopped() {
-    return isStopped;
+    return stopped.isDone();
   }
 
   CancellationScope getScope() {
@@ -153,13 +174,12 @@ public final class JobContext {
   }
 
   private void checkNotStopped() {
-    if (isStopped) {
+    if (isStopped()) {
       throw createOwnershipError();
     }
   }
 
   private MuroException createOwnershipError() {
-    return new MuroException(
-        SqlState.QUERY_CANCELED, "epoch " + job.epoch() + " of job " + job.id() + " has ended");
+    return job.getFence().createEndedError();
   }
 }

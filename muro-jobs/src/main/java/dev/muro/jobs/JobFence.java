@@ -2,6 +2,8 @@ package dev.muro.jobs;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.txn.api.KvTransaction;
 
 /**
@@ -17,7 +19,13 @@ public record JobFence(long jobId, long epoch) {
     transaction.requirePresent(createKey());
   }
 
-  Bytes createKey() {
+  MuroException createEndedError() {
+    return new MuroException(
+        SqlState.QUERY_CANCELED, "epoch " + epoch + " of job " + jobId + " has ended");
+  }
+
+  /** Returns the key whose presence {@link #guardTransaction} requires. */
+  public Bytes createKey() {
     return new BytesWriter()
         .writeRaw(JobStore.FENCE_PREFIX)
         .writeLong(jobId)

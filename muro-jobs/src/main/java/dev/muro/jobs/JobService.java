@@ -90,8 +90,9 @@ public final class JobService {
   }
 
   /**
-   * Starts a job at this node and returns its identifier. If an unfinished job has this {@code
-   * kind} and {@code name}, returns that one's instead, so a call can be repeated after 40003.
+   * Starts a job at this node and returns its identifier. If a running or paused job has this
+   * {@code kind} and {@code name}, returns that one's instead, so a call can be repeated after
+   * 40003. If such a job is reverting, waits for its end first.
    */
   public long startJob(String kind, String name, Bytes payload) {
     return startJob(kind, name, payload, Set.of());
@@ -100,6 +101,16 @@ public final class JobService {
   /** As the other overload, but fails with 40001 unless all {@code fenceKeys} exist. */
   public long startJob(String kind, String name, Bytes payload, Set<Bytes> fenceKeys) {
     var _ = runner.getType(kind);
+    JobRecord job = submitJob(kind, name, payload, fenceKeys);
+    while (job.state() == JobState.REVERTING) {
+      var _ = awaitFinalRecord(job.id());
+      job = submitJob(kind, name, payload, fenceKeys);
+    }
+    return job.id();
+  }
+
+  /** Returns the unfinished job of {@code kind} and {@code name}, which it starts if necessary. */
+  private JobRecord submitJob(String kind, String name, Bytes payload, Set<Bytes> fenceKeys) {
     record Submission(JobRecord job, boolean isNew) {}
     Submission submission =
         store.runTransaction(
@@ -122,7 +133,7 @@ public final class JobService {
     if (submission.isNew()) {
       runner.startExecution(submission.job());
     }
-    return submission.job().id();
+    return submission.job();
   }
 
   /**
@@ -163,6 +174,28 @@ public final class JobService {
     return store.listJobs();
   }
 
+  /** As {@link #listJobs()}, and orders {@code transaction} with the start of every job. */
+  public List<JobRecord> listJobs(KvTransaction transaction) {
+    return JobStore.listJobs(transaction);
+  }
+
+  /** Returns the current fence of a job, or fails with 57014 unless the job is running. */
+  public JobFence getRunningFence(long jobId) {
+    return store
+        .findJob(jobId)
+        .filter(job -> job.state() == JobState.RUNNING)
+        .orElseThrow(
+            () -> new MuroException(SqlState.QUERY_CANCELED, "job " + jobId + " is not running"))
+        .getFence();
+  }
+
+  /** Fails with 57014 unless the job is running in the epoch of {@code fence}. */
+  public void checkFence(JobFence fence) {
+    if (!getRunningFence(fence.jobId()).equals(fence)) {
+      throw fence.createEndedError();
+    }
+  }
+
   public Optional<JobRecord> findJob(long jobId) {
     return store.findJob(jobId);
   }
@@ -172,14 +205,17 @@ public final class JobService {
    * running.
    */
   public void awaitJob(long jobId) {
+    JobError error = awaitFinalRecord(jobId).progress().error();
+    if (error != null) {
+      throw error.toException();
+    }
+  }
+
+  private JobRecord awaitFinalRecord(long jobId) {
     for (long delayMillis = 10; ; delayMillis = Math.min(500, 2 * delayMillis)) {
       JobRecord job = getJob(jobId);
       if (job.state().isFinished()) {
-        JobError error = job.progress().error();
-        if (error != null) {
-          throw error.toException();
-        }
-        return;
+        return job;
       }
       Timers.sleepFor(environment, Duration.ofMillis(delayMillis));
     }

@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.common.SqlState;
 import dev.muro.replica.GroupDirectory;
 import dev.muro.replica.Layout;
 import dev.muro.txn.api.KvClient;
@@ -43,7 +44,7 @@ public final class SpanPass<Q, R> {
     /**
      * Blocks for about a second. After a transient error, all of {@code span} is requested again.
      */
-    Step<R> processPrefix(Q request, Span span);
+    Step<R> processPrefix(long jobId, Q request, Span span);
   }
 
   /** Follows a pass on the job's thread. */
@@ -51,13 +52,25 @@ public final class SpanPass<Q, R> {
     /** Receives results whose prefixes are disjoint, and in the end cover all spans. */
     void addResult(R result);
 
-    /** Is called every 3 s with the spans that the results so far don't cover. */
+    /**
+     * Is called every 3 s with the spans that the results so far don't cover, unless an error
+     * blocks the pass.
+     */
     void saveProgress(List<Span> remainingSpans);
 
     /** Returns whether the pass should return before it has covered all spans. */
     default boolean shouldStop() {
       return false;
     }
+  }
+
+  /** What the job's record should show of a pass. */
+  private static final class Activity {
+    /** Whether a span has advanced since the last checkpoint interval. */
+    boolean hasAdvanced;
+
+    /** The last retried error since a span has advanced. */
+    @Nullable MuroException lastError;
   }
 
   private final Environment environment;
@@ -85,15 +98,21 @@ public final class SpanPass<Q, R> {
   public boolean processSpans(
       JobContext context, Q request, List<Span> spans, Observer<R> observer) {
     List<Span> remainingSpans = spans;
+    Activity activity = new Activity();
     long checkpointNanos = environment.clock().getMonotonicNanos();
     while (!remainingSpans.isEmpty() && !observer.shouldStop()) {
       if (environment.clock().getMonotonicNanos() - checkpointNanos
           > CHECKPOINT_INTERVAL.toNanos()) {
-        observer.saveProgress(remainingSpans);
+        if (activity.hasAdvanced || activity.lastError == null) {
+          observer.saveProgress(remainingSpans);
+        } else {
+          context.saveError(activity.lastError);
+        }
+        activity.hasAdvanced = false;
         checkpointNanos = environment.clock().getMonotonicNanos();
       }
       CancellationScope.checkCancellation();
-      remainingSpans = runRound(context, request, remainingSpans, observer);
+      remainingSpans = runRound(context, request, remainingSpans, observer, activity);
     }
     return remainingSpans.isEmpty();
   }
@@ -117,7 +136,7 @@ public final class SpanPass<Q, R> {
 
   /** Returns the spans that remain. */
   private List<Span> runRound(
-      JobContext context, Q request, List<Span> spans, Observer<R> observer) {
+      JobContext context, Q request, List<Span> spans, Observer<R> observer, Activity activity) {
     Set<NodeId> busyNodes = new HashSet<>();
     Map<Span, CompletableFuture<Step<R>>> calls = new LinkedHashMap<>();
     List<Span> remainingSpans = new ArrayList<>();
@@ -141,13 +160,15 @@ public final class SpanPass<Q, R> {
     }
     boolean hasAdvanced = calls.isEmpty();
     for (Map.Entry<Span, CompletableFuture<Step<R>>> call : calls.entrySet()) {
-      Span remainder = collectStep(context, call.getKey(), call.getValue(), observer);
+      Span remainder = collectStep(context, call.getKey(), call.getValue(), observer, activity);
       hasAdvanced |= !call.getKey().equals(remainder);
       if (remainder != null) {
         remainingSpans.addFirst(remainder);
       }
     }
     if (hasAdvanced) {
+      activity.hasAdvanced = true;
+      activity.lastError = null;
       context.reportProgress();
     } else if (!observer.shouldStop()) {
       Timers.sleepFor(environment, RETRY_INTERVAL);
@@ -163,13 +184,21 @@ public final class SpanPass<Q, R> {
    * Passes the result of {@code call} to {@code observer}, and returns the rest of {@code span}.
    */
   private @Nullable Span collectStep(
-      JobContext context, Span span, CompletableFuture<Step<R>> call, Observer<R> observer) {
+      JobContext context,
+      Span span,
+      CompletableFuture<Step<R>> call,
+      Observer<R> observer,
+      Activity activity) {
     Step<R> step;
     try {
       step = Futures.await(call);
     } catch (MuroException e) {
       if (JobError.isTransient(e)) {
         context.logFailure(e);
+        // A worker that is only slow times out with 57P03 too. A lost majority fails the pass.
+        if (e.getSqlState() != SqlState.CANNOT_CONNECT_NOW) {
+          activity.lastError = e;
+        }
         return span;
       }
       throw e;

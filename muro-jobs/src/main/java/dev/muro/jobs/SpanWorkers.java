@@ -70,7 +70,8 @@ final class SpanWorkers {
     Function<WorkRequest, WorkResponse> handler =
         request -> {
           SpanPass.Step<R> step =
-              worker.processPrefix(requestCodec.decode(request.arguments()), request.span());
+              worker.processPrefix(
+                  request.jobId(), requestCodec.decode(request.arguments()), request.span());
           return new WorkResponse(step.remainder(), resultCodec.encode(step.result()));
         };
     if (handlers.putIfAbsent(passName, handler) != null) {

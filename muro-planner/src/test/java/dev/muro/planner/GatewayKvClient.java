@@ -119,8 +119,8 @@ record GatewayKvClient(MemoryKvClient store, Listener listener, boolean isSample
   }
 
   @Override
-  public CompletableFuture<Void> clearSpans(List<Span> spans) {
-    return store.clearSpans(spans);
+  public CompletableFuture<Void> clearSpans(List<Span> spans, long schemaVersion) {
+    return store.clearSpans(spans, schemaVersion);
   }
 
   private static Bytes getStartKey(ReadRequest request) {

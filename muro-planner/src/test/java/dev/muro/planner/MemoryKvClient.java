@@ -128,7 +128,7 @@ final class MemoryKvClient implements KvClient {
   }
 
   @Override
-  public CompletableFuture<Void> clearSpans(List<Span> spans) {
+  public CompletableFuture<Void> clearSpans(List<Span> spans, long schemaVersion) {
     throw new UnsupportedOperationException();
   }
 

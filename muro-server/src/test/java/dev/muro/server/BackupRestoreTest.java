@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
+import java.io.StringReader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -21,10 +22,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.postgresql.PGConnection;
 
 /**
  * Restores the backups of a changing cluster into clusters of other shapes, and compares them with
@@ -201,6 +204,60 @@ class BackupRestoreTest extends ClusterTestBase {
                   call.formatted(2, 1),
                   "SELECT id FROM postings ORDER BY id"))
           .containsExactly("1", "2", "3");
+    }
+  }
+
+  @Test
+  void restoreIntoEmptiedClusterForgetsLaterBatchesAndSequenceBlocks() throws Exception {
+    Path location = directory.resolve("emptied");
+    String batch =
+        "CALL muro.run_batch('bonus', 'SELECT id FROM orders', 'UPDATE orders SET bonus = bonus + 1 WHERE id = ANY ($1)')";
+    String insert = "INSERT INTO orders (bonus) SELECT 0 FROM generate_series(1, %d)";
+    try (TestCluster emptied = new TestCluster(directory.resolve("cluster"), 1);
+        Connection session = emptied.connect(0)) {
+      assertThat(
+              TestCluster.executeSql(
+                  session,
+                  "CREATE TABLE orders (id int GENERATED ALWAYS AS IDENTITY (CACHE 100) PRIMARY KEY, bonus int)",
+                  insert.formatted(10),
+                  "CALL muro.backup('" + location + "')",
+                  insert.formatted(150),
+                  "CREATE SEQUENCE later; SELECT setval('later', 5)",
+                  batch,
+                  "DROP TABLE orders; DROP SEQUENCE later",
+                  "CALL muro.restore('" + location + "')",
+                  insert.formatted(2000),
+                  batch,
+                  "SELECT sum(bonus) FROM orders"))
+          .containsExactly("2010");
+    }
+  }
+
+  @Test
+  void restoreFollowsARolledBackLoad() throws Exception {
+    Path location = directory.resolve("loaded");
+    try (TestCluster source = new TestCluster(directory.resolve("source"), 1);
+        Connection session = source.connect(0)) {
+      TestCluster.executeSql(
+          session, "CREATE TABLE notes AS SELECT 7 id", "CALL muro.backup('" + location + "')");
+    }
+    try (TestCluster target = new TestCluster(directory.resolve("target"), 1);
+        Connection session = target.connect(0)) {
+      TestCluster.executeSql(
+          session, "BEGIN", "CREATE TABLE notes (id int PRIMARY KEY, body text)");
+      String rows =
+          LongStream.range(0, 600)
+              .mapToObj(id -> id + "\t" + "x".repeat(10_000) + "\n")
+              .collect(Collectors.joining());
+      session
+          .unwrap(PGConnection.class)
+          .getCopyAPI()
+          .copyIn("COPY notes FROM STDIN", new StringReader(rows));
+
+      assertThat(
+              TestCluster.executeSql(
+                  session, "ROLLBACK", "CALL muro.restore('" + location + "')", "TABLE notes"))
+          .containsExactly("7");
     }
   }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -92,6 +93,51 @@ class BatchSqlTest extends ClusterTestBase {
 
     assertThat(executeSql("SELECT DISTINCT balance FROM locked")).containsExactly("101.00");
     assertThat(executeSql("SELECT state FROM muro.jobs WHERE name = 'bonus'")).hasSize(1);
+  }
+
+  @Test
+  void cancellationEndsARunningChunkAndTheNextCallResumes() throws Exception {
+    createAccounts("slow", 3);
+    executeSql(
+        "CREATE PROCEDURE lock_and_loop() LANGUAGE plpgsql AS $$ BEGIN PERFORM id FROM slow FOR UPDATE; LOOP END LOOP; END $$");
+    String query = "SELECT id FROM slow";
+    String update = "UPDATE slow SET balance = balance + 1 WHERE id = ANY ($1)";
+    long jobId = startBatch("slow", query, "CALL lock_and_loop()");
+    awaitRow("SELECT 1 FROM (SELECT id FROM slow FOR UPDATE SKIP LOCKED) s HAVING count(*) = 0");
+
+    executeSql("CALL muro.cancel_job(" + jobId + ")", formatCall("slow", query, update));
+
+    assertThat(executeSql("SELECT DISTINCT balance FROM slow")).containsExactly("101.00");
+  }
+
+  @Test
+  void blockedBatchShowsItsErrorAndCanBeCancelled() throws Exception {
+    createAccounts("blocked", 3);
+    try (Connection writer = cluster.connect(2)) {
+      TestCluster.executeSql(writer, "BEGIN", "SELECT 1 FROM blocked FOR UPDATE");
+      long jobId = startBatch("blocked", "SELECT 1", "DELETE FROM blocked WHERE id = ANY ($1)");
+
+      assertThat(
+              awaitRow("SELECT error FROM muro.jobs WHERE error IS NOT NULL AND job_id = " + jobId))
+          .contains("a chunk waits for a lock");
+      executeSql("CALL muro.cancel_job(" + jobId + ")");
+      awaitRow("SELECT 1 FROM muro.jobs WHERE state = 'cancelled' AND job_id = " + jobId);
+    }
+    assertThat(executeSql("SELECT count(*) FROM blocked")).containsExactly("3");
+  }
+
+  /** Starts a batch that cannot end by itself, and returns its job's identifier. */
+  private long startBatch(String name, String query, String statement) throws Exception {
+    Connection caller = cluster.connect(1);
+    Thread.ofPlatform()
+        .start(
+            new FutureTask<>(
+                () -> {
+                  try (caller) {
+                    return TestCluster.executeSql(caller, formatCall(name, query, statement));
+                  }
+                }));
+    return Long.parseLong(awaitRow("SELECT job_id FROM muro.jobs WHERE name = '" + name + "'"));
   }
 
   @Test

@@ -19,6 +19,7 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.storage.memory.MemoryStore;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
@@ -115,7 +116,7 @@ class DirectReadTest {
     CompletableFuture<List<ReadResult>> read = startPreemptedRead(step);
     List<Span> spans = List.of(BankKeys.getAccountSpan(HOME_ACCOUNT, HOME_ACCOUNT + 1));
     cluster.await(cluster.getClient(HOME_NEIGHBOR).fence(spans, 2));
-    cluster.await(cluster.getClient(HOME_NEIGHBOR).clearSpans(spans));
+    cluster.await(cluster.getClient(HOME_NEIGHBOR).clearSpans(spans, KvClient.ANY_SCHEMA_VERSION));
 
     assertThatThrownBy(() -> cluster.await(read)).isInstanceOf(StaleSchemaException.class);
   }

@@ -19,6 +19,7 @@ import dev.muro.replica.GroupAdmin;
 import dev.muro.sim.bank.BankKeys;
 import dev.muro.sim.bank.BankWorkload;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
@@ -163,7 +164,10 @@ class MirrorTest {
     cluster.runFor(Duration.ofMillis(100));
     assertThat(cluster.await(readAt(HOME_NEIGHBOR, read)).getFirst().rows().size()).isOne();
 
-    cluster.await(cluster.getClient(HOME_LEADER).clearSpans(List.of(Span.ofPrefix(key))));
+    cluster.await(
+        cluster
+            .getClient(HOME_LEADER)
+            .clearSpans(List.of(Span.ofPrefix(key)), KvClient.ANY_SCHEMA_VERSION));
     cluster.runFor(Duration.ofMillis(100));
     assertThat(cluster.await(readAt(HOME_NEIGHBOR, read))).containsExactly(ReadResult.EMPTY);
   }

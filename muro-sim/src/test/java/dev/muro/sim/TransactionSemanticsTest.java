@@ -226,7 +226,8 @@ class TransactionSemanticsTest {
 
   @Test
   void clearSpansRemovesRowsAcrossGroups() {
-    cluster.await(client.clearSpans(List.of(BankKeys.getAccountSpan(4, 28))));
+    cluster.await(
+        client.clearSpans(List.of(BankKeys.getAccountSpan(4, 28)), KvClient.ANY_SCHEMA_VERSION));
 
     assertThat(scanFresh(ALL_ACCOUNTS)).hasSize(8);
   }

@@ -22,16 +22,29 @@ public final class BackgroundSession implements StatementContext, SessionAccess 
 
   private final Settings initialSettings;
   private final EvaluationContext evaluation;
-  private final Cancellation cancellation = new Cancellation();
+  private final Cancellation cancellation;
   private final SequenceValues sequenceValues = new SequenceValues();
   private Settings settings;
 
   public BackgroundSession(Settings settings, Clock clock, @Nullable Object[] parameters) {
+    this(settings, clock, parameters, createCancellation());
+  }
+
+  BackgroundSession(
+      Settings settings, Clock clock, @Nullable Object[] parameters, Cancellation cancellation) {
+    this.cancellation = cancellation;
     this.initialSettings = settings;
     this.settings = settings;
     Instant now = Instant.EPOCH.plusNanos(clock.getWallNanos()).truncatedTo(ChronoUnit.MICROS);
     evaluation =
         new EvaluationContext(parameters, now, now, settings.getTimeZone(), settings.getValues());
+  }
+
+  /** Returns a signal whose scope has the lock timeout of these sessions. */
+  static Cancellation createCancellation() {
+    Cancellation cancellation = new Cancellation();
+    cancellation.attachSession(() -> LOCK_TIMEOUT, () -> {});
+    return cancellation;
   }
 
   @Override

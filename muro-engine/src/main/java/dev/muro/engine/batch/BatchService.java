@@ -14,9 +14,11 @@ import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.jobs.JobContext;
+import dev.muro.jobs.JobFence;
 import dev.muro.jobs.JobService;
 import dev.muro.jobs.JobType;
 import dev.muro.jobs.SpanPass;
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.SqlErrors;
@@ -48,7 +50,7 @@ public final class BatchService implements JobType {
             KIND,
             Codec.of(ChunkWorker.Request.class),
             Codec.of(ChunkWorker.Result.class),
-            new ChunkWorker(environment, services, store, executor));
+            new ChunkWorker(environment, services, jobs, store, executor));
   }
 
   /** Lets this node own batches and apply their chunks, on threads of {@code executor}. */
@@ -66,6 +68,8 @@ public final class BatchService implements JobType {
           SqlState.INVALID_PARAMETER_VALUE,
           "argument name must have 1 to " + MAX_NAME_LENGTH + " characters");
     }
+    services.catalogStore().refreshCache();
+    checkNotRestoring();
     if (findMatchingRecord(request).filter(BatchRecord::isComplete).isPresent()) {
       context.reportNotice(
           SqlState.DUPLICATE_OBJECT.getCode(),
@@ -116,7 +120,6 @@ public final class BatchService implements JobType {
     if (temporarySchema == null) {
       return;
     }
-    services.catalogStore().refreshCache();
     Catalog catalog = services.catalogStore().getCache().getCatalog();
     for (SecuredObject member : Schemas.listMembers(catalog, temporarySchema)) {
       String name = Schemas.splitName(catalog, member.name()).name();
@@ -125,6 +128,18 @@ public final class BatchService implements JobType {
             "a batch while the temporary relation " + name + " has the name of a permanent one");
       }
     }
+  }
+
+  /** A restore replaces the records and chunks of all batches. */
+  private void checkNotRestoring() {
+    if (isRestoring()) {
+      throw new MuroException(SqlState.OBJECT_IN_USE, "a batch cannot run during a restore");
+    }
+  }
+
+  private boolean isRestoring() {
+    return services.catalogStore().getCache().getCatalog().nextKeySpaceId()
+        == Catalog.RESTORING_KEY_SPACE;
   }
 
   private static MuroException createNameConflict(BatchRequest request) {
@@ -137,6 +152,7 @@ public final class BatchService implements JobType {
   public void runJob(JobContext context) {
     BatchRequest request = BatchRequest.CODEC.decode(context.getJob().payload());
     services.catalogStore().refreshCache();
+    checkNotRestoring();
     Optional<BatchRecord> stored = findMatchingRecord(request);
     BatchRecord batch =
         stored
@@ -154,8 +170,9 @@ public final class BatchService implements JobType {
                 request.settings()),
             List.of(chunks.anchors()),
             progress);
-    // Former owners may have added to the abandoned generations.
-    store.deleteChunks(new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
+    // A former owner of an earlier release may have added to the abandoned generations.
+    store.deleteChunks(
+        context.getJob().getFence(), new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
     saveRecord(context, batch.toComplete(request.statement()));
   }
 
@@ -175,11 +192,16 @@ public final class BatchService implements JobType {
             null,
             false);
     saveRecord(context, batch);
-    store.deleteChunks(new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
+    JobFence fence = context.getJob().getFence();
+    store.deleteChunks(fence, new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
+    Cancellation cancellation = BackgroundSession.createCancellation();
+    context.addStopListener(cancellation::cancelPermanently);
     batch =
         batch.withChunks(
-            new ChunkWriter(services, store, query, batch.getChunkPrefix())
-                .storeChunks(new BackgroundSession(settings, services.clock(), new Object[0])));
+            new ChunkWriter(services, store, fence, query, batch.getChunkPrefix())
+                .storeChunks(
+                    new BackgroundSession(
+                        settings, services.clock(), new Object[0], cancellation)));
     saveRecord(context, batch);
     return batch;
   }
@@ -197,10 +219,11 @@ public final class BatchService implements JobType {
   public void revertJob(JobContext context) {
     BatchRecord batch =
         BatchRecord.findRecord(store.client(), context.getJob().name()).orElse(null);
-    if (batch != null && batch.chunks() == null) {
-      // The commit proves that the record was read before a later job could begin a generation.
-      saveRecord(context, batch);
-      store.deleteChunks(new Span(batch.getBatchPrefix(), batch.getChunkPrefix().prefixEnd()));
+    services.catalogStore().refreshCache();
+    if (batch != null && batch.chunks() == null && !isRestoring()) {
+      store.deleteChunks(
+          context.getJob().getFence(),
+          new Span(batch.getBatchPrefix(), batch.getChunkPrefix().prefixEnd()));
     }
   }
 

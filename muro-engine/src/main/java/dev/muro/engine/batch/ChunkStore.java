@@ -2,6 +2,7 @@ package dev.muro.engine.batch;
 
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
+import dev.muro.jobs.JobFence;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
@@ -14,7 +15,8 @@ import java.util.function.Consumer;
 
 /**
  * The chunks that are not applied yet. A chunk's key ends with its <em>anchor</em>, a key next to
- * its first row, whose leader applies it. All methods block.
+ * its first row, whose leader applies it. All methods block, and a write commits only while its
+ * fence exists.
  */
 record ChunkStore(KvClient client) {
   /** Above every key space that a table can get. */
@@ -33,25 +35,29 @@ record ChunkStore(KvClient client) {
     return readFresh(client, new ReadRequest.Scan(span, false, maxCount, PAGE_BYTES));
   }
 
-  void writeChunks(List<KeyValue> chunks) {
+  void writeChunks(JobFence fence, List<KeyValue> chunks) {
     commitWrites(
-        transaction -> chunks.forEach(chunk -> transaction.put(chunk.key(), chunk.value())));
+        fence, transaction -> chunks.forEach(chunk -> transaction.put(chunk.key(), chunk.value())));
   }
 
-  void deleteChunks(Span span) {
+  void deleteChunks(JobFence fence, Span span) {
     for (Span remainder = span; remainder != null; ) {
       ReadResult page = scanChunks(remainder, DELETION_PAGE_ROWS);
-      commitWrites(transaction -> page.rows().forEach(chunk -> transaction.delete(chunk.key())));
+      if (!page.rows().isEmpty()) {
+        commitWrites(
+            fence, transaction -> page.rows().forEach(chunk -> transaction.delete(chunk.key())));
+      }
       remainder = page.resumeSpan();
     }
   }
 
-  private void commitWrites(Consumer<KvTransaction> writes) {
+  private void commitWrites(JobFence fence, Consumer<KvTransaction> writes) {
     var _ =
         Transactions.runWithRetries(
             client,
             KvClient.ANY_SCHEMA_VERSION,
             transaction -> {
+              fence.guardTransaction(transaction);
               writes.accept(transaction);
               return true;
             });

@@ -11,11 +11,15 @@ import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.transaction.ReadWriteTransaction;
+import dev.muro.jobs.JobFence;
+import dev.muro.jobs.JobService;
 import dev.muro.jobs.SpanPass;
 import dev.muro.jobs.Timers;
+import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.engine.TransactionOptions;
+import dev.muro.pgwire.session.FailureKind;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.ReadResult;
@@ -27,22 +31,27 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the chunks whose anchors this node leads. A chunk's transaction deletes the chunk, so no
- * repeated request, former leader or unknown commit can apply it twice. Thread-safe.
+ * repeated request, former leader or unknown commit can apply it twice. It also requires the job's
+ * fence, so none commits after a pause or a cancellation. Thread-safe.
  */
 final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWorker.Result> {
   private static final Duration STEP_DURATION = Duration.ofSeconds(2);
+  private static final Duration FENCE_POLL_INTERVAL = Duration.ofMillis(500);
   private static final int MAX_STEP_CHUNKS = 128;
   private static final int MAX_PACER_COUNT = 64;
 
   /** One chunk executes while the others wait for their wide-area round trips. */
   private static final int MAX_CONCURRENT_CHUNKS = 16;
 
-  /** Further attempts follow in a later step. */
+  /** Further attempts follow in a later step, and share nothing with these. */
   private static final int MAX_ATTEMPT_COUNT = 10;
 
   record Request(
@@ -55,8 +64,16 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
 
   private record PacerKey(Bytes chunkPrefix, GroupId group) {}
 
+  /** The application of one chunk, which {@code cancellation} stops. */
+  private record ChunkRun(CompletableFuture<Void> completion, Cancellation cancellation) {}
+
+  /** What the chunks of one step share. */
+  private record StepInput(
+      JobFence fence, CompiledStatement statement, Settings settings, ChunkPacer pacer) {}
+
   private final Environment environment;
   private final EngineServices services;
+  private final JobService jobs;
   private final ChunkStore store;
   private final Executor executor;
 
@@ -64,9 +81,14 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
   private final SequencedMap<PacerKey, ChunkPacer> pacers = new LinkedHashMap<>();
 
   ChunkWorker(
-      Environment environment, EngineServices services, ChunkStore store, Executor executor) {
+      Environment environment,
+      EngineServices services,
+      JobService jobs,
+      ChunkStore store,
+      Executor executor) {
     this.environment = environment;
     this.services = services;
+    this.jobs = jobs;
     this.store = store;
     this.executor = executor;
   }
@@ -83,7 +105,7 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
   }
 
   @Override
-  public SpanPass.Step<Result> processPrefix(Request request, Span anchors) {
+  public SpanPass.Step<Result> processPrefix(long jobId, Request request, Span anchors) {
     Bytes prefix = request.chunkPrefix();
     ChunkPacer pacer = getPacer(prefix, anchors.start());
     // Twice what the present rate needs, since it may rise.
@@ -93,7 +115,8 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
         store.scanChunks(
             new Span(prefix.concat(anchors.start()), prefix.concat(anchors.end())), maxChunkCount);
     Bytes nextKey = page.resumeSpan() == null ? null : page.resumeSpan().start();
-    int appliedCount = page.rows().isEmpty() ? 0 : applyFirstChunks(request, page.rows(), pacer);
+    int appliedCount =
+        page.rows().isEmpty() ? 0 : applyFirstChunks(jobId, request, page.rows(), pacer);
     if (appliedCount < page.rows().size()) {
       nextKey = page.rows().get(appliedCount).key();
     }
@@ -108,37 +131,59 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
    * Returns how many of {@code chunks} it has applied. No chunk is running when it returns or
    * throws.
    */
-  private int applyFirstChunks(Request request, List<KeyValue> chunks, ChunkPacer pacer) {
+  private int applyFirstChunks(
+      long jobId, Request request, List<KeyValue> chunks, ChunkPacer pacer) {
+    JobFence fence = jobs.getRunningFence(jobId);
     Settings settings = Settings.createDefaults(request.settings());
     CompiledStatement statement =
         BatchStatements.prepareStatement(
             services, request.statement(), request.parameterTypes(), settings);
+    StepInput step = new StepInput(fence, statement, settings, pacer);
     long endNanos = services.clock().getMonotonicNanos() + STEP_DURATION.toNanos();
-    List<CompletableFuture<Void>> runs = new ArrayList<>();
+    List<ChunkRun> runs = new ArrayList<>();
     try {
       for (KeyValue chunk : chunks) {
         if (!runs.isEmpty()) {
           Timers.sleepFor(environment, Duration.ofNanos(pacer.getIntervalNanos()));
         }
+        Cancellation cancellation = BackgroundSession.createCancellation();
         runs.add(
-            CompletableFuture.runAsync(
-                () -> applyChunk(statement, settings, chunk.key(), pacer), executor));
+            new ChunkRun(
+                CompletableFuture.runAsync(
+                    () -> applyChunk(step, chunk.key(), cancellation), executor),
+                cancellation));
         if (runs.size() >= MAX_CONCURRENT_CHUNKS) {
-          Futures.await(runs.get(runs.size() - MAX_CONCURRENT_CHUNKS));
+          awaitRun(runs.get(runs.size() - MAX_CONCURRENT_CHUNKS), fence, runs);
         }
         if (services.clock().getMonotonicNanos() > endNanos) {
           break;
         }
       }
-      runs.forEach(Futures::await);
+      runs.forEach(run -> awaitRun(run, fence, runs));
     } finally {
-      runs.forEach(run -> Futures.await(run.handle((_, _) -> true)));
+      runs.forEach(run -> awaitEnd(run, fence, runs));
     }
     return runs.size();
   }
 
-  private void applyChunk(
-      CompiledStatement statement, Settings settings, Bytes key, ChunkPacer pacer) {
+  private void awaitRun(ChunkRun run, JobFence fence, List<ChunkRun> stepRuns) {
+    awaitEnd(run, fence, stepRuns);
+    Futures.await(run.completion());
+  }
+
+  /** Waits until {@code run} has ended. Cancels {@code stepRuns} if they can no longer commit. */
+  private void awaitEnd(ChunkRun run, JobFence fence, List<ChunkRun> stepRuns) {
+    CompletableFuture<Boolean> end = run.completion().handle((_, _) -> true);
+    while (!end.isDone() && !Timers.awaitSuccess(environment, end, FENCE_POLL_INTERVAL)) {
+      try {
+        jobs.checkFence(fence);
+      } catch (MuroException e) {
+        stepRuns.forEach(other -> other.cancellation().cancelPermanently(e));
+      }
+    }
+  }
+
+  private void applyChunk(StepInput step, Bytes key, Cancellation cancellation) {
     ReadWriteTransaction transaction = null;
     for (int attemptCount = 1; ; attemptCount++) {
       transaction =
@@ -147,45 +192,67 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
               new TransactionOptions(
                   false, false, true, attemptCount == 1, Duration.ZERO, transaction));
       try {
-        executeChunk(transaction, statement, settings, key);
+        executeChunk(transaction, step, key, cancellation);
         long startNanos = services.clock().getMonotonicNanos();
         transaction.commit();
-        pacer.recordCommit(startNanos, services.clock().getMonotonicNanos());
+        step.pacer().recordCommit(startNanos, services.clock().getMonotonicNanos());
         return;
       } catch (MuroException e) {
         if (e.getSqlState() == SqlState.LOCK_NOT_AVAILABLE) {
           throw new RetryTransactionException("a chunk waits for a lock");
         }
-        // A deferred check may have failed before the statement did.
-        boolean isRetryable =
-            e.getSqlState().getCode().startsWith("40") || transaction.hasDeferredChecks();
-        if (!isRetryable || attemptCount == MAX_ATTEMPT_COUNT) {
+        if (attemptCount == MAX_ATTEMPT_COUNT
+            || !FailureKind.of(e).permitsReplay(transaction.hasDeferredChecks())) {
           throw e;
+        }
+        if (e instanceof RetryTransactionException) {
+          // The failed condition may be the fence.
+          jobs.checkFence(step.fence());
         }
       }
     }
   }
 
+  /** Does everything but the commit, which is not cancelled. */
   private void executeChunk(
-      ReadWriteTransaction transaction, CompiledStatement statement, Settings settings, Bytes key) {
+      ReadWriteTransaction transaction, StepInput step, Bytes key, Cancellation cancellation) {
+    Function<@Nullable Object[], BackgroundSession> sessions =
+        parameters ->
+            new BackgroundSession(step.settings(), services.clock(), parameters, cancellation);
     try {
-      Bytes chunk =
-          transaction.removeValue(
-              statement, new BackgroundSession(settings, services.clock(), new Object[0]), key);
-      if (chunk != null) {
-        try (StatementResult result =
-            transaction.execute(
-                statement,
-                new BackgroundSession(settings, services.clock(), RowCodec.decode(chunk)))) {
-          // A query's functions write as its rows are fetched.
-          for (var row = result.fetchRow(); row != null; row = result.fetchRow()) {
-            CancellationScope.checkCancellation();
-          }
-        }
-      }
+      cancellation
+          .getScope()
+          .runCancellable(
+              () -> {
+                Bytes chunk =
+                    transaction.removeValue(step.statement(), sessions.apply(new Object[0]), key);
+                if (chunk != null) {
+                  fetchAllRows(
+                      transaction.execute(
+                          step.statement(), sessions.apply(RowCodec.decode(chunk))));
+                }
+                transaction.runDeferredTriggers();
+                transaction.requireFenceKeys(Set.of(step.fence().createKey()));
+              });
     } catch (RuntimeException e) {
-      transaction.rollback();
+      try {
+        if (e instanceof MuroException error && FailureKind.of(error) == FailureKind.DATA) {
+          // An error that results from inconsistent reads must not fail the job.
+          cancellation.getScope().runCancellable(transaction::confirmReads);
+        }
+      } finally {
+        transaction.rollback();
+      }
       throw e;
+    }
+  }
+
+  /** A query's functions write as its rows are fetched. */
+  private static void fetchAllRows(StatementResult result) {
+    try (result) {
+      while (result.fetchRow() != null) {
+        CancellationScope.checkCancellation();
+      }
     }
   }
 }

@@ -12,6 +12,7 @@ import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.engine.transaction.ReadOnlyTransaction;
+import dev.muro.jobs.JobFence;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.engine.StatementResult;
@@ -64,6 +65,7 @@ final class ChunkWriter {
 
   private final EngineServices services;
   private final ChunkStore store;
+  private final JobFence fence;
   private final CompiledStatement query;
   private final Bytes prefix;
   private final List<SqlType> parameterTypes;
@@ -74,9 +76,15 @@ final class ChunkWriter {
   private long chunkCount;
   private long totalBytes;
 
-  ChunkWriter(EngineServices services, ChunkStore store, CompiledStatement query, Bytes prefix) {
+  ChunkWriter(
+      EngineServices services,
+      ChunkStore store,
+      JobFence fence,
+      CompiledStatement query,
+      Bytes prefix) {
     this.services = services;
     this.store = store;
+    this.fence = fence;
     this.query = query;
     this.prefix = prefix;
     parameterTypes = listParameterTypes(query);
@@ -166,7 +174,9 @@ final class ChunkWriter {
   }
 
   private void flushChunks() {
-    store.writeChunks(unwrittenChunks);
+    if (!unwrittenChunks.isEmpty()) {
+      store.writeChunks(fence, unwrittenChunks);
+    }
     unwrittenChunks.clear();
   }
 

@@ -4,7 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 
 /** What an error depends on, which decides how much of its transaction survives. */
-enum FailureKind {
+public enum FailureKind {
   /** The statement or the data, so the error is a result of the transaction's reads. */
   DATA,
   /** A cancellation, a timeout or a shortage, which leaves the earlier statements intact. */
@@ -14,7 +14,7 @@ enum FailureKind {
   /** A condition after which the state of the transaction is unknown. */
   FATAL;
 
-  static FailureKind of(MuroException error) {
+  public static FailureKind of(MuroException error) {
     SqlState state = error.getSqlState();
     return switch (state) {
       case SERIALIZATION_FAILURE, DEADLOCK_DETECTED -> CONFLICT;
@@ -27,5 +27,13 @@ enum FailureKind {
             default -> DATA;
           };
     };
+  }
+
+  /**
+   * Returns whether an attempt that failed in this way may be replayed, which gives its sequence
+   * values back. It is then certainly not applied. A deferred check may be the first to fail.
+   */
+  public boolean permitsReplay(boolean hasDeferredChecks) {
+    return this == CONFLICT || (this == DATA && hasDeferredChecks);
   }
 }

@@ -30,9 +30,7 @@ final class ReplayPolicy {
   }
 
   boolean permitsReplay(FailureKind kind, boolean hasDeferredChecks) {
-    // A deferred check may be the first to fail.
-    return replayCount < MAX_REPLAY_COUNT
-        && (kind == FailureKind.CONFLICT || (kind == FailureKind.DATA && hasDeferredChecks));
+    return replayCount < MAX_REPLAY_COUNT && kind.permitsReplay(hasDeferredChecks);
   }
 
   /**

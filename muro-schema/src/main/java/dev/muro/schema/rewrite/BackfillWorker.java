@@ -86,7 +86,7 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
   }
 
   @Override
-  public Step<PassResult> processPrefix(RunPass request, Span span) {
+  public Step<PassResult> processPrefix(long jobId, RunPass request, Span span) {
     int keySpaceId = StorageKeys.getKeySpaceId(span.start());
     int tableId = requireNonNull(request.tableIds().get(keySpaceId));
     PassProgress progress =
@@ -154,6 +154,10 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         }
         LOG.debug("a batch of rewrite {} failed: {}", request.rewriteId(), e.getMessage());
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {
+          if (suffixes.equals(progress.remainder())) {
+            // The job's owner shows the error, and repeats the request.
+            throw e;
+          }
           break;
         }
       }

@@ -83,7 +83,11 @@ final class RewriteDriver {
         return;
       }
       if (isResumed && job.layoutChange() != null && !job.isResumed()) {
-        store.changeCatalog(newest -> PostponedRewrites.markResumed(newest, rewriteId));
+        store.changeCatalogAndKeys(
+            (newest, transaction) -> {
+              execution.getJob().getFence().guardTransaction(transaction);
+              return PostponedRewrites.markResumed(newest, rewriteId);
+            });
       }
       runPhase(stored.catalog(), job);
       execution.reportProgress();
@@ -205,7 +209,9 @@ final class RewriteDriver {
   private @Nullable DroppedSpans clearShadow(Catalog catalog, RewriteJob job) {
     DroppedSpans dropped =
         new DroppedSpans(job.phaseVersion(), Rewrites.listShadowSpans(catalog, rewriteId));
-    return new DroppedSpanCollector(context).tryClearSpans(dropped) ? null : dropped;
+    return new DroppedSpanCollector(context).tryClearSpans(dropped, execution::isOwner)
+        ? null
+        : dropped;
   }
 
   private StoredCatalog finishPhase(StoredCatalog stored, RewriteJob driven, PassResult result) {

@@ -266,19 +266,6 @@ public final class SequenceAllocator {
         .position();
   }
 
-  /** Returns the stored {@code counter} without its references to nodes, for another cluster. */
-  public static Bytes detachCounter(Bytes counter) {
-    Counter stored = SequenceCounters.COUNTER_CODEC.decode(counter);
-    return SequenceCounters.COUNTER_CODEC.encode(
-        new Counter(
-            stored.value(),
-            stored.isCalled(),
-            stored.epoch(),
-            List.of(),
-            stored.fallbacks(),
-            null));
-  }
-
   /** Returns once no node issues values from a block that precedes the epoch of {@code counter}. */
   private void invalidateBlocks(SequenceDescriptor sequence, Counter counter) {
     List<NodeId> holders = counter.holders();

@@ -19,6 +19,7 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import java.util.List;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,7 +83,8 @@ public final class DroppedSpanCollector {
 
   /** Like {@link #tryClearSpans}, and deletes the record at {@code key} with its data. */
   public boolean tryClearRecord(Bytes key, DroppedSpans dropped) {
-    boolean isCleared = tryClearSpans(dropped);
+    boolean isCleared =
+        tryClearSpans(dropped, () -> context.store().readFresh(key).value().isPresent());
     if (isCleared) {
       context.store().writeSystemKeys(transaction -> transaction.delete(key));
     }
@@ -92,10 +94,13 @@ public final class DroppedSpanCollector {
   /**
    * Clears {@code dropped}, or returns false if a backup, or a snapshot at a reachable node, may
    * read it.
+   *
+   * @param isPending reads whether the clearing is still due. Once another node has completed it, a
+   *     restore can use the spans again, under a catalog that does not list them
    */
-  public boolean tryClearSpans(DroppedSpans dropped) {
+  public boolean tryClearSpans(DroppedSpans dropped, BooleanSupplier isPending) {
     DroppedSpans unused = selectUnusedSpans(dropped);
-    if (unused.spans().isEmpty()) {
+    if (unused.spans().isEmpty() || !isPending.getAsBoolean()) {
       return true;
     }
     ReadResult holds =
@@ -116,7 +121,7 @@ public final class DroppedSpanCollector {
       return false;
     }
     Futures.await(context.client().fence(unused.spans(), unused.version()));
-    Futures.await(context.client().clearSpans(unused.spans()));
+    Futures.await(context.client().clearSpans(unused.spans(), unused.version()));
     return true;
   }
 

@@ -179,7 +179,7 @@ public final class ScrubJob implements JobType {
             .collect(Collectors.toSet());
     List<String> problems = new ArrayList<>();
     for (NodeScan scan : checkpoint.listScans(Outcome.DAMAGED)) {
-      repairNode(scan, intactNodes)
+      repairNode(context, scan, intactNodes)
           .ifPresent(
               reason ->
                   problems.add(
@@ -228,7 +228,7 @@ public final class ScrubJob implements JobType {
   /**
    * Returns empty once the node runs without the damaged file, or else the reason why it does not.
    */
-  private Optional<String> repairNode(NodeScan scan, Set<NodeId> intactNodes) {
+  private Optional<String> repairNode(JobContext context, NodeScan scan, Set<NodeId> intactNodes) {
     long deadlineNanos = environment.clock().getMonotonicNanos() + RESTART_TIMEOUT.toNanos();
     while (environment.clock().getMonotonicNanos() < deadlineNanos) {
       Optional<GroupDescriptor> group = findDependentGroup(scan.node(), intactNodes);
@@ -236,6 +236,7 @@ public final class ScrubJob implements JobType {
         return Optional.of(
             "group " + group.get().groupId().value() + " has no intact majority without it");
       }
+      context.checkOwnership();
       if (Futures.await(callWorker(scan.node(), new ScrubWorker.RepairFile(scan.fileNumber())))
           .isPresent()) {
         return Optional.empty();

@@ -2,12 +2,21 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.NodeId;
+import dev.muro.net.Service;
+import dev.muro.simenv.Simulation;
+import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Runs batches from several sites at once, beside transfers, moves, cancellations and faults. */
 class BatchSimulationTest {
@@ -56,6 +65,49 @@ class BatchSimulationTest {
     assertThat(
             cluster.runStatement(0, "SELECT batch_count, count(*) FROM counters GROUP BY 1").rows())
         .containsExactly(new Object[] {(long) completedCount, (long) ROW_COUNT});
+  }
+
+  /** The chunk's commit reaches the log, and its gateway gives up before it learns that. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 100})
+  void chunkWithUnknownOutcomeKeepsItsSequenceValues(int cacheSize) {
+    cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(3, 2));
+    cluster.runStatement(0, "CREATE SEQUENCE numbers CACHE " + cacheSize);
+    cluster.runStatement(0, "CREATE TABLE issued (id int PRIMARY KEY, number bigint)");
+    cluster.runStatement(
+        0, "CALL muro.place_rows('issued', NULL, NULL, 'r01-2', 'hq-2,r01-2,r02-2')");
+    Simulation simulation = cluster.getSimulation();
+    SqlNode worker = cluster.getFirstNode();
+    NodeId leader = cluster.listSiteNodes(1).getLast();
+    String call =
+        "CALL muro.run_batch('%1$d', 'SELECT %1$d', 'INSERT INTO issued SELECT id, nextval(''numbers'') FROM unnest($1) id')";
+    Set<Object> numbers = new HashSet<>();
+    // Each round loses the answers from a later message of the chunk's transaction on.
+    for (int round = 0; round < 3; round++) {
+      AtomicInteger remainingCount = new AtomicInteger(round);
+      long endNanos = simulation.getNowNanos() + Duration.ofSeconds(9).toNanos();
+      simulation
+          .getNetwork()
+          .setMessageFilter(
+              (source, target, service, _) ->
+                  source.equals(leader)
+                      && target.equals(worker.getId())
+                      && service == Service.TXN
+                      && simulation.getNowNanos() < endNanos
+                      && remainingCount.getAndDecrement() <= 0);
+      String sql = call.formatted(round);
+      cluster.await(worker.submitTask(node -> SqlSession.runTransaction(node, false, sql)));
+      simulation.getNetwork().setMessageFilter((_, _, _, _) -> false);
+      for (String query :
+          List.of("SELECT number FROM issued WHERE id = " + round, "SELECT nextval('numbers')")) {
+        Object number =
+            cluster
+                .await(worker.submitTask(node -> SqlSession.runTransaction(node, false, query)))
+                .rows()
+                .getFirst()[0];
+        assertThat(numbers.add(number)).as("%s is new", number).isTrue();
+      }
+    }
   }
 
   private CompletableFuture<Void> callBatch() {

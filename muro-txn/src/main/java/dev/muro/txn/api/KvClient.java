@@ -128,8 +128,19 @@ public interface KvClient {
     return fence(spans, schemaVersion);
   }
 
-  /** Removes all versions of all keys in {@code spans}, which must be fenced first. Idempotent. */
-  CompletableFuture<Void> clearSpans(List<Span> spans);
+  /**
+   * Removes all versions of all keys in {@code spans}, which must be fenced first. Idempotent.
+   *
+   * @param schemaVersion that of a catalog in which {@code spans} are unused. A group with a higher
+   *     fence on them fails the call with {@link StaleSchemaException}, so that a delayed call
+   *     cannot remove the data of a later user
+   */
+  CompletableFuture<Void> clearSpans(List<Span> spans, long schemaVersion);
+
+  /** As above, whatever the fences say. */
+  default CompletableFuture<Void> clearSpans(List<Span> spans) {
+    return clearSpans(spans, ANY_SCHEMA_VERSION);
+  }
 
   /**
    * Offers {@code rounds}, which another node read without sampling on behalf of this one, to the

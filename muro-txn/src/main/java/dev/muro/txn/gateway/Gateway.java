@@ -222,8 +222,14 @@ public final class Gateway implements KvClient {
   }
 
   @Override
-  public CompletableFuture<Void> clearSpans(List<Span> spans) {
-    return changeSpans(createContext(), spans, Request.Clear::new);
+  public CompletableFuture<Void> clearSpans(List<Span> spans, long schemaVersion) {
+    return changeSpans(
+        createContext(),
+        spans,
+        (group, owned) ->
+            context.node().isVersionActive(9)
+                ? new Request.FencedClear(group, owned, schemaVersion)
+                : new Request.Clear(group, owned));
   }
 
   @Override

@@ -190,7 +190,7 @@ public sealed interface Request {
     }
   }
 
-  /** Removes all versions in {@code spans}. */
+  /** Removes all versions in {@code spans}. Protocol 9 replaces it with {@link FencedClear}. */
   record Clear(GroupId group, List<Span> spans) implements ToGroup {
     @Override
     public List<KeyRange> listRanges() {
@@ -326,6 +326,14 @@ public sealed interface Request {
         case GetFreshTimestamp _, LockedRead _, LockPart _, Peek _, Commit _, Stage _ -> true;
         default -> false;
       };
+    }
+  }
+
+  /** Removes all versions in {@code spans}, unless a fence above {@code schemaVersion} has them. */
+  record FencedClear(GroupId group, List<Span> spans, long schemaVersion) implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return KeyRange.ofSpans(spans);
     }
   }
 }
