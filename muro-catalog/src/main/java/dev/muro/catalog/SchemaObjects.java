@@ -147,6 +147,37 @@ public final class SchemaObjects {
    * after}.
    */
   public static Set<TableDescriptor> listAffectedTables(Catalog before, Catalog after) {
+    return affectsAllTables(before, after)
+        ? new LinkedHashSet<>(before.tables().values())
+        : listTablesOfChangedObjects(before, after);
+  }
+
+  /** Returns whether a routine or type differs, which a statement on any table can name. */
+  public static boolean affectsAllTables(Catalog before, Catalog after) {
+    if (after.objects().equals(before.objects())) {
+      return false;
+    }
+    Set<SchemaObject> retained = Set.copyOf(after.objects());
+    return before.objects().stream()
+            .filter(object -> !retained.contains(object))
+            .anyMatch(
+                object ->
+                    object instanceof RoutineDescriptor
+                        || object instanceof InstalledExtension
+                        || object instanceof CompositeDescriptor
+                        || object instanceof DomainDescriptor)
+        // A new overload can take over existing calls.
+        || after.listObjects(RoutineDescriptor.class).stream()
+            .anyMatch(
+                routine ->
+                    !before.objects().contains(routine) && hasOverload(before, routine.name()));
+  }
+
+  /**
+   * Returns the tables of {@code before} whose sequences, enums or triggers differ in {@code
+   * after}.
+   */
+  public static Set<TableDescriptor> listTablesOfChangedObjects(Catalog before, Catalog after) {
     if (after.objects().equals(before.objects())) {
       return Set.of();
     }
@@ -157,8 +188,11 @@ public final class SchemaObjects {
         tables.addAll(
             switch (object) {
               case SequenceDescriptor sequence -> listTablesUsing(before, sequence);
-              case RoutineDescriptor _, InstalledExtension _ -> before.tables().values();
-              case SchemaObject.Access _,
+              case RoutineDescriptor _,
+                  InstalledExtension _,
+                  CompositeDescriptor _,
+                  DomainDescriptor _,
+                  SchemaObject.Access _,
                   SchemaObject.Schema _,
                   SchemaObject.DroppedAtCommit _,
                   ObjectComment _,
@@ -168,7 +202,6 @@ public final class SchemaObjects {
                   TriggerDescriptor _,
                   TablePlacement _ ->
                   List.of();
-              case CompositeDescriptor _, DomainDescriptor _ -> before.tables().values();
               case EnumDescriptor type -> EnumTypes.listTablesUsing(before, type.toEnumType());
             });
       }
@@ -177,13 +210,6 @@ public final class SchemaObjects {
     Stream.concat(oldTriggers.stream(), after.listObjects(TriggerDescriptor.class).stream())
         .filter(trigger -> !retained.contains(trigger) || !oldTriggers.contains(trigger))
         .forEach(trigger -> before.findTable(trigger.tableName()).ifPresent(tables::add));
-    // A new overload can take over existing calls.
-    if (after.listObjects(RoutineDescriptor.class).stream()
-        .anyMatch(
-            routine ->
-                !before.objects().contains(routine) && hasOverload(before, routine.name()))) {
-      tables.addAll(before.tables().values());
-    }
     return tables;
   }
 

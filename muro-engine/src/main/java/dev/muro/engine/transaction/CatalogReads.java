@@ -5,6 +5,7 @@ import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
+import dev.muro.catalog.dependency.RelatedTables;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
@@ -57,6 +58,9 @@ final class CatalogReads {
   private int executedDependencyCount;
   private boolean reliesOnFences;
 
+  /** Whether {@link #executedStatements} lacks something that a statement may have used. */
+  private boolean hasUnlistedDependencies;
+
   CatalogReads(EngineServices services) {
     this.services = services;
   }
@@ -70,6 +74,9 @@ final class CatalogReads {
         && executedStatements.add(dependencies)) {
       executedDependencyCount += dependencies.getEntries().size();
     }
+    hasUnlistedDependencies |=
+        statement.getBound().effects().callsRoutines()
+            || executedDependencyCount > MAX_EXECUTED_DEPENDENCY_COUNT;
     reliesOnFences |= statement.usesRelationsOrRoutines();
     catalog = statement.getSchema().catalog();
     readSet.addReads(catalog, statement.getViewDependencies().getEntries());
@@ -99,12 +106,35 @@ final class CatalogReads {
     executedStatements.forEach(
         dependencies -> readSet.addReads(catalog, dependencies.getEntries()));
     executedStatements.clear();
+    hasUnlistedDependencies = true;
     executedDependencyCount = 0;
     if (error instanceof ConstraintViolationException violation) {
       // A foreign key can belong to a table that no statement names.
       readSet.addReads(
           catalog, List.of(new Dependency(Dependency.Kind.RELATION, violation.getTableName())));
     }
+  }
+
+  /**
+   * Returns whether the statements so far would have done the same in {@code newer}, and no fence
+   * since {@code pinned} guards a definition of a table whose keys they may have used.
+   */
+  boolean canSkipFences(Catalog pinned, Catalog newer) {
+    if (hasUnlistedDependencies) {
+      return false;
+    }
+    // The system catalog's rows are validated at the commit.
+    List<Dependency> dependencies =
+        executedStatements.stream()
+            .flatMap(statement -> statement.getEntries().stream())
+            .filter(entry -> entry.kind() != Dependency.Kind.SYSTEM_TABLE)
+            .distinct()
+            .toList();
+    return dependencies.stream().allMatch(entry -> entry.isUnchanged(pinned, newer))
+        && RelatedTables.areUnchanged(
+            executedStatements.stream().flatMap(Dependencies::streamRelationNames).toList(),
+            pinned,
+            newer);
   }
 
   /** Returns whether only fences validate some of the statements' dependencies. */

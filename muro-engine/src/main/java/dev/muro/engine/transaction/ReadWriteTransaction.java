@@ -106,6 +106,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
       if (lookup != null) {
         return lookup;
       }
+      if (transaction != null && (locksNextQuery() || !prepared.isReadOnly())) {
+        catalog.skipUnrelatedFences(transaction, () -> beginLocking(context));
+      }
       CompiledStatement bound = bindStatement(prepared);
       CompiledStatement statement = context.isCursor() ? bound.getCursorForm() : bound;
       checkPrivileges(statement, context);

@@ -1,6 +1,7 @@
 package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.Futures;
@@ -90,6 +91,9 @@ final class TransactionCatalog {
   /** Null until the running statement needs table leases. */
   private @Nullable TableLeaseRequests leaseRequests;
 
+  /** The newest version that {@link #skipUnrelatedFences} has considered. */
+  private long comparedVersion;
+
   /** The latest statement that {@link #recordExecution} got. */
   private @Nullable CompiledStatement runningStatement;
 
@@ -167,6 +171,29 @@ final class TransactionCatalog {
       throw createOutdatedError();
     }
     return statement.rebind(advanceCatalog(current.withRequiredVersion(EXACT), current.snapshot()));
+  }
+
+  /**
+   * Continues {@code transaction} with the cached catalog if a routine or type has changed, which
+   * fences all tables, but nothing that it has used. It then runs {@code beginLocking} first.
+   */
+  void skipUnrelatedFences(KvTransaction transaction, Runnable beginLocking) {
+    StoredCatalog cached = store.getCache().getCurrent();
+    Catalog newer = cached.catalog();
+    if (state instanceof Pinned pinned
+        && registration != null
+        && newer.version() > Math.max(comparedVersion, pinned.schema().catalog().version())) {
+      comparedVersion = newer.version();
+      Catalog used = pinned.schema().catalog();
+      if (SchemaObjects.affectsAllTables(used, newer) && reads.canSkipFences(used, newer)) {
+        beginLocking.run();
+        registration.setSchema(cached);
+        registration.recordLocks();
+        transaction.setSchemaVersion(newer.version());
+        state = new Leased(cached, pinned.requiredVersion());
+        catalogAtLock = null;
+      }
+    }
   }
 
   /**
