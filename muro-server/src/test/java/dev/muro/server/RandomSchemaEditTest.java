@@ -137,6 +137,20 @@ class RandomSchemaEditTest extends ClusterTestBase {
     executeSql("DROP TABLE items");
   }
 
+  @Test
+  void inferredParentIsTruncatedBesidePendingTriggersOfItsChild() throws SQLException {
+    executeSql(
+        "CREATE SCHEMA bank; CREATE TABLE bank.customers " + COLUMNS,
+        "CREATE TABLE bank.cards " + COLUMNS + "; INSERT INTO bank.cards " + ROWS,
+        "CREATE FUNCTION bank.check_card() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'",
+        "CREATE CONSTRAINT TRIGGER check_card AFTER UPDATE ON bank.cards INITIALLY DEFERRED FOR EACH ROW EXECUTE FUNCTION bank.check_card()",
+        "ALTER TABLE bank.cards SET (clustering_path = 'parent_id REFERENCES bank.customers')",
+        "BEGIN; UPDATE bank.cards SET parent_id = 9 WHERE id = 1; TRUNCATE bank.customers; COMMIT");
+
+    assertThat(executeSql("SELECT id FROM bank.cards WHERE parent_id = 9")).containsExactly("1");
+    executeSql("DROP SCHEMA bank CASCADE");
+  }
+
   private String createTableIfAbsent(Random random) throws SQLException {
     String schema = SCHEMAS.get(random.nextInt(SCHEMAS.size()));
     String table = schema + ".table_" + random.nextInt(2);

@@ -2,16 +2,23 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RewriteInProgressException;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.planner.StatementPlan;
 import dev.muro.schema.SchemaTransaction;
+import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import java.util.OptionalLong;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /** Runs further statements on behalf of a client's statement, whose {@code context} they share. */
 record NestedAccess(
@@ -50,9 +57,14 @@ record NestedAccess(
    * @return the row count, if the change has run a query
    */
   OptionalLong applyChange(Function<StoredCatalog, BoundStatement.SchemaChange> binder) {
+    if (owner.catalog.findChanges() == null) {
+      checkPermitted(binder);
+    }
     SchemaTransaction changes = owner.catalog.lockCatalog(transaction);
-    Catalog before = changes.getSchema().catalog();
     BoundStatement.SchemaChange change = binder.apply(changes.getSchema());
+    // A child's new path is not the client's change, and its pending triggers do not depend on it.
+    changes.detachChildren(change, context);
+    Catalog before = changes.getSchema().catalog();
     TransactionTriggers triggers = owner.getTriggers();
     if (change instanceof BoundStatement.Truncate truncate) {
       triggers.truncateTables(this, truncate, changes, () -> changes.applyChange(change, context));
@@ -71,6 +83,41 @@ record NestedAccess(
               after));
     }
     return OptionalLong.empty();
+  }
+
+  /**
+   * Fails with 42501 if the newest catalog denies the change. The catalog's lock would outlast the
+   * error, since neither ROLLBACK TO nor a handler releases it.
+   */
+  private void checkPermitted(Function<StoredCatalog, BoundStatement.SchemaChange> binder) {
+    CatalogStore store = owner.services.catalogStore();
+    if (!AccessControl.of(store.getCache().getCatalog())
+            .isSuperuser(CurrentRole.getId(context.getEvaluationContext()))
+        && findDenial(binder, store) != null) {
+      store.refreshCache();
+      MuroException denial = findDenial(binder, store);
+      if (denial != null) {
+        throw denial;
+      }
+    }
+  }
+
+  /** Other errors depend on definitions, and so count only under the lock. */
+  private static @Nullable MuroException findDenial(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder, CatalogStore store) {
+    try {
+      StoredCatalog newest = store.getCache().getCurrent();
+      // The edits of roles and grants check their own privileges.
+      if (binder.apply(newest) instanceof BoundStatement.ObjectChange change) {
+        Catalog edited = newest.catalog();
+        for (CatalogEdit edit : change.edits()) {
+          edited = edit.applyTo(edited, _ -> {});
+        }
+      }
+      return null;
+    } catch (MuroException e) {
+      return e.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE ? e : null;
+    }
   }
 
   /** As {@link SchemaChangeHost#changeSchema}. */

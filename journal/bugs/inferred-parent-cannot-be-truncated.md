@@ -1,0 +1,7 @@
+# An inferred parent cannot be truncated beside a deferred trigger of its child
+
+- **Found by** the tester of the allocator.
+- **Symptom:** once the allocator had clustered a table under another, `TRUNCATE` of that parent got 55006 after an update of the child.
+- **Cause:** the child gets its own key first, which the check for pending trigger events took for the client's change.
+- **Fix:** that check compares the catalogs after this step. A pending event has its row's values, and no key.
+- **Test:** `RandomSchemaEditTest.inferredParentIsTruncatedBesidePendingTriggersOfItsChild`.
