@@ -8,6 +8,7 @@
 - **Failed attempt:** spilling all large statements and parameters after each batch, with files that the garbage collector closed. The tester of limits
   filled a disk with them under ZGC, and a hung disk delayed a `COMMIT` by 10 s. That was undone. The same tester ended a node with sessions that
   parsed their stored statements again, which now reserves memory as a Parse message does.
-- **Still open:** unfinished portals, unread results, and a transaction's read set and statement texts keep their memory. Ending their sessions would fail transactions that succeed today.
+- **Second fix:** a session that retains over a sixteenth of the limit gets 53200 for another large portal or statement, once a third of the limit is in use. So one client cannot take what the largest message of another needs.
+- **Still open:** many sessions that each stay below that share, with unfinished portals or unread results, can together fill the limit. Ending them would fail transactions that succeed today.
 - **Cost:** one unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
-- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters` and `IdleSessionMemoryTest`, whose `manyUnusedPortalsFailNoOtherStatement` is an expected failure.
+- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters` and `IdleSessionMemoryTest`.

@@ -32,6 +32,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Each test asks a node process for more than its heap of 400 MiB. */
@@ -179,6 +181,61 @@ class MemoryLimitTest {
             })
         .isInstanceOfSatisfying(
             SQLException.class, e -> assertThat(e.getSQLState()).isEqualTo("53200"));
+  }
+
+  /** %d is the number of the repetition, and %s a literal of 2 MB. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DECLARE c%d CURSOR FOR SELECT rpad('a' || n, 300), rpad('b' || n, 300), rpad('c' || n, 300) FROM generate_series(1, 9999) n; FETCH c%<d",
+        "DECLARE c%d CURSOR FOR SELECT length(random() || '%s')",
+        "DECLARE c%d CURSOR WITH HOLD FOR SELECT length(random() || '%s'); COMMIT",
+      })
+  void cursorsAreLimitedTogether(String template) throws Exception {
+    Connection connection = connect();
+    connection.setAutoCommit(false);
+    String literal = "x".repeat(2_000_000);
+
+    repeatUntilRefused(connection, 900, index -> template.formatted(index, literal));
+  }
+
+  @Test
+  void heldCursorsRetainNoParameters() throws Exception {
+    Connection connection = connect();
+    String value = "x".repeat(4_000_000);
+    for (int index = 0; index < 120; index++) {
+      try (PreparedStatement declaration =
+          connection.prepareStatement(
+              "DECLARE c" + index + " CURSOR WITH HOLD FOR SELECT length(?)")) {
+        declaration.setString(1, value);
+        declaration.execute();
+      }
+    }
+
+    assertThat(execute(connection, "FETCH c0")).isEqualTo("1 rows");
+  }
+
+  @Test
+  void settingsUnderSavepointsAreLimitedTogether() throws Exception {
+    Connection connection = connect();
+    connection.setAutoCommit(false);
+    execute(
+        connection,
+        "SELECT set_config('app.name_' || n, '', false) FROM generate_series(1, 900) n");
+
+    repeatUntilRefused(connection, 900, _ -> "SAVEPOINT a; SET app.name_1 = 1;".repeat(100));
+  }
+
+  /** Asserts that one of the statements gets 53200, and that another session then gets its rows. */
+  private void repeatUntilRefused(
+      Connection connection, int maxCount, IntFunction<String> statements) throws Exception {
+    String result = "";
+    for (int index = 0; index < maxCount && !result.startsWith("SQLSTATE"); index++) {
+      result = execute(connection, statements.apply(index));
+    }
+
+    assertThat(result).isEqualTo(OUT_OF_MEMORY);
+    assertThat(execute(connect(), "SELECT generate_series(1, 100)")).isEqualTo("100 rows");
   }
 
   @Test

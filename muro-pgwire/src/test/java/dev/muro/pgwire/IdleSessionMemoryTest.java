@@ -21,9 +21,28 @@ class IdleSessionMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "beside an idle transaction.*53200")
   void manyUnusedPortalsFailNoOtherStatement() throws Exception {
     bindBesideIdlePortals(3);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "beside idle transactions.*53200")
+  void manyIdleTransactionsFailNoOtherStatement() throws Exception {
+    ResourceControls controls =
+        ResourceControls.create(Metrics.NONE, new MemoryLedger(LIMIT_BYTES), System::nanoTime);
+    try (PgServer server = ServerFixture.startServer(new InMemoryEngine(), _ -> null, controls);
+        WireClient first = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD);
+        WireClient second = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD);
+        WireClient active = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
+      for (WireClient idle : List.of(first, second)) {
+        idle.runQuery("BEGIN");
+        assertThat(bindLargeValue(idle)).isEqualTo("parsed bound ready(T)");
+      }
+
+      assertThat(bindLargeValue(active))
+          .as("beside idle transactions")
+          .isEqualTo("parsed bound ready(I)");
+    }
   }
 
   private static void bindBesideIdlePortals(int namedPortalCount) throws Exception {
@@ -32,11 +51,15 @@ class IdleSessionMemoryTest {
     try (PgServer server = ServerFixture.startServer(new InMemoryEngine(), _ -> null, controls);
         WireClient idle = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD);
         WireClient active = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
-      idle.runQuery("BEGIN");
+      // With the savepoint, the portals outlast an error.
+      idle.runQuery("BEGIN; SAVEPOINT start");
       assertThat(bindLargeValue(idle)).isEqualTo("parsed bound ready(T)");
       for (int index = 0; index < namedPortalCount; index++) {
         idle.addBind("portal" + index, "", List.of("x".repeat(LIMIT_BYTES / 10))).addMessage('S');
-        assertThat(idle.readResponses(1)).isEqualTo("bound ready(T)");
+        assertThat(idle.readResponses(1))
+            .isEqualTo(
+                List.of("bound ready(T)", "error(53200) ready(E)", "error(25P02) ready(E)")
+                    .get(index));
       }
       assertThat(bindLargeValue(active))
           .as("beside an idle transaction")

@@ -82,6 +82,19 @@ public final class HeapGuard {
     }
   }
 
+  /**
+   * As {@link #checkRoomFor}, for one of many objects that a client keeps. Since it could repeat
+   * that, it gets none of the room that small allocations have in a full heap.
+   */
+  public void checkRoomToRetain(long bytes) {
+    checkRoomFor(full ? Math.max(bytes, LedgerAccount.FREE_BYTES + 1) : bytes);
+  }
+
+  /** Counts {@code bytes} that cannot be refused, so that later checks consider them. */
+  public void recordAllocation(long bytes) {
+    uncheckedBytes.addAndGet(bytes);
+  }
+
   /** As {@link #checkRoomFor}, after each addition to a collection of small objects. */
   public void checkGrowth(long elementCount) {
     if (elementCount % ELEMENTS_PER_CHECK == 0) {

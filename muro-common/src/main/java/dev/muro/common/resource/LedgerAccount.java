@@ -93,6 +93,11 @@ public final class LedgerAccount implements AutoCloseable {
     }
   }
 
+  /** Returns what the other accounts of its use hold. This one must be open. */
+  public long getOtherReservedBytes() {
+    return ledger.getReservedBytes(use) - reservedBytes.get();
+  }
+
   /** Returns whether this account holds nothing in the ledger. */
   public boolean isEmpty() {
     return reservedBytes.get() == 0;

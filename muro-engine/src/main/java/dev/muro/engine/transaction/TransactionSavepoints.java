@@ -1,5 +1,7 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.exec.modify.DeferredConstraints;
 import dev.muro.exec.modify.ReplacedRowTracker;
 import dev.muro.pgwire.engine.EngineSavepoint;
@@ -12,6 +14,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The savepoints of a read-write transaction, which undo its writes and its schema changes. */
 final class TransactionSavepoints {
+  /** The entries that each version of a catalog has for an object and for its privileges. */
+  private static final long CATALOG_ENTRY_HEAP_BYTES = 128;
+
   private final TransactionCatalog catalog;
   private final ReplacedRowTracker replacedRows;
 
@@ -20,6 +25,8 @@ final class TransactionSavepoints {
 
   /** Stands for all savepoints that precede the key-value transaction. */
   private @Nullable KvSavepoint initialSavepoint;
+
+  private @Nullable Catalog lastSavedCatalog;
 
   TransactionSavepoints(TransactionCatalog catalog, ReplacedRowTracker replacedRows) {
     this.catalog = catalog;
@@ -67,10 +74,18 @@ final class TransactionSavepoints {
   }
 
   /** Returns the action that restores the present schema and the state of {@code constraints}. */
+  @SuppressWarnings("ReferenceEquality") // Only another instance takes more heap.
   Runnable createUndoAction(DeferredConstraints constraints) {
     Runnable constraintRestorer = constraints.createUndoAction();
     SchemaTransaction earlierChanges = catalog.findChanges();
     StoredCatalog ownSchema = earlierChanges == null ? null : earlierChanges.getSchema();
+    if (ownSchema != null && ownSchema.catalog() != lastSavedCatalog) {
+      Catalog saved = ownSchema.catalog();
+      lastSavedCatalog = saved;
+      HeapGuard.PROCESS.checkRoomFor(
+          CATALOG_ENTRY_HEAP_BYTES
+              * (saved.tables().size() + saved.views().size() + saved.objects().size()));
+    }
     return () -> {
       constraintRestorer.run();
       Optional.ofNullable(catalog.findChanges())

@@ -260,7 +260,7 @@ public final class PlanCompiler {
     OperatorFactory input =
         recordSideEffects(node.expressions().stream()) ? splitBatches(rows) : rows;
     RowProjector projector = new RowProjector(node.expressions());
-    if (projector.computesStrings()) {
+    if (projector.computesLargeRows()) {
       return context -> new ProjectOperator(context, input.createOperator(context), projector);
     }
     return context -> {

@@ -7,8 +7,8 @@ import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Projects rows whose computed strings can be far larger than their input. Batches end at a byte
- * limit, so that the consumer accounts for them before the heap is full.
+ * Projects rows whose computed strings, or many columns, can be far larger than their input.
+ * Batches end at a byte limit, so that the consumer accounts for them before the heap is full.
  */
 final class ProjectOperator implements Operator {
   private final TaskContext context;
@@ -46,6 +46,8 @@ final class ProjectOperator implements Operator {
     } catch (MuroException error) {
       failure = RowFailures.postponeFailure(error, output);
     }
+    // A suspended cursor or an unread result keeps the batch, and has no other account for it.
+    context.memory().recordInputBatch(outputBytes);
     return output;
   }
 }

@@ -17,6 +17,8 @@ public final class RowProjector {
   /** Rows are accounted for only when they are complete, so one row needs a bound of its own. */
   private static final long MAX_COMPUTED_ROW_BYTES = 48 << 20;
 
+  private static final int MAX_NARROW_WIDTH = 32;
+
   private final Evaluator[] evaluators;
   private final boolean computesStrings;
 
@@ -30,8 +32,9 @@ public final class RowProjector {
             .anyMatch(TypeKind::isLarge);
   }
 
-  boolean computesStrings() {
-    return computesStrings;
+  /** Returns whether a full batch of its rows can exceed {@link RowBatch#TARGET_BYTES}. */
+  boolean computesLargeRows() {
+    return computesStrings || evaluators.length > MAX_NARROW_WIDTH;
   }
 
   /** Returns the value of each expression for {@code row}. */

@@ -1,6 +1,8 @@
 package dev.muro.pgwire.protocol;
 
 import dev.muro.common.CancellationScope;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
@@ -27,11 +29,17 @@ public final class SessionMemory implements AutoCloseable {
   /** The mean length of a token that is assumed until the text has arrived. */
   private static final int ASSUMED_TOKEN_LENGTH = 2;
 
+  /** A session may always retain this fraction of the limit of all sessions. */
+  private static final int GUARANTEED_SHARE_DIVISOR = 16;
+
   private final MemoryLedger ledger;
   private final LedgerAccount account;
   private long retainedBytes;
   private long batchBytes;
   private long outputBytes;
+
+  /** What this batch adds to {@link #retainedBytes}. */
+  private long addedBytes;
 
   public SessionMemory(MemoryLedger ledger) {
     this.ledger = ledger;
@@ -60,10 +68,30 @@ public final class SessionMemory implements AutoCloseable {
     }
   }
 
+  /**
+   * Admits a named statement or portal whose message this batch has reserved. Fails with 53200 if
+   * this session retains much, and would take the memory that the largest message of another needs.
+   */
+  public void checkRetention(long sizeBytes) {
+    if (sizeBytes <= LedgerAccount.FREE_BYTES) {
+      return;
+    }
+    long ownBytes = retainedBytes + addedBytes;
+    if (ownBytes > ledger.getUseLimitBytes() / GUARANTEED_SHARE_DIVISOR
+        && ownBytes + sizeBytes + account.getOtherReservedBytes() > ledger.getTaskShareBytes()) {
+      throw new MuroException(
+          SqlState.OUT_OF_MEMORY,
+          "the statements and portals of this session hold %d bytes, and may not take %d more; close some"
+              .formatted(ownBytes, sizeBytes));
+    }
+    addedBytes += sizeBytes;
+  }
+
   /** Releases the batch, except for the size that {@code retainedSize} computes. */
   public void endBatch(LongSupplier retainedSize) {
     batchBytes = 0;
     outputBytes = 0;
+    addedBytes = 0;
     if (!account.isEmpty()) {
       retainedBytes = retainedSize.getAsLong();
       account.shrinkTo(retainedBytes);

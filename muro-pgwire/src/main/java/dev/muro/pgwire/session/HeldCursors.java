@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +29,14 @@ final class HeldCursors {
     return portals.get(name);
   }
 
+  int getCount() {
+    return portals.size();
+  }
+
+  void visitPortals(BiConsumer<String, Portal> visitor) {
+    portals.forEach(visitor);
+  }
+
   /** Takes over the cursor of {@code portal} with all its rows, if it is declared WITH HOLD. */
   void addIfHoldable(String name, Portal portal) {
     Statement.DeclareCursor declaration = portal.getDeclaration();
@@ -41,9 +50,7 @@ final class HeldCursors {
     }
     if (portal.getResult() instanceof SqlCursor cursor) {
       cursor.storeRemainingRows();
-      Portal held = portal.createCursorPortal(portal.getNumber(), declaration);
-      held.replaceResult(portal.detachResult());
-      uncommitted.put(name, held);
+      uncommitted.put(name, portal.createHeldPortal(declaration));
     }
   }
 

@@ -29,6 +29,9 @@ final class ParsedStatement {
   /** Set by {@link #discardTree}. */
   private @Nullable SessionMemory ownerMemory;
 
+  /** Computed at its first use. */
+  private volatile long treeHeapBytes;
+
   private final int sqlLength;
   private final Engine engine;
   private final LongConsumer growthListener;
@@ -100,7 +103,13 @@ final class ParsedStatement {
   }
 
   long estimateHeapBytes() {
-    return source == null ? sql.length() : SessionMemory.estimateStatementBytes(sql);
+    if (source == null) {
+      return sql.length();
+    }
+    if (treeHeapBytes == 0) {
+      treeHeapBytes = SessionMemory.estimateStatementBytes(sql);
+    }
+    return treeHeapBytes;
   }
 
   /** Returns a current bound form. The statement must not be a session statement. */

@@ -7,6 +7,8 @@ import dev.muro.pgwire.protocol.FormatCodes;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.Values;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -155,6 +157,18 @@ final class Portal {
     replaceResult(StatementResult.ofTag(commandTag));
     mayWrite = false;
     isComplete = true;
+  }
+
+  long estimateParameterBytes() {
+    return Arrays.stream(parameters).mapToLong(Values::estimateHeapBytes).sum();
+  }
+
+  /** Returns a portal for the stored rows of this cursor, which need no parameters. */
+  Portal createHeldPortal(Statement.DeclareCursor cursor) {
+    Portal held = createCursorPortal(number, cursor);
+    held.parameters = new Object[0];
+    held.replaceResult(detachResult());
+    return held;
   }
 
   /** Drops the parameters of a complete portal. No replay may be possible any more. */

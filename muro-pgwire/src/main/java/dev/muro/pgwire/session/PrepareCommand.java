@@ -15,6 +15,7 @@ import java.util.stream.Collectors;
 record PrepareCommand(SessionServices services, TransactionController transactions) {
   StatementResult prepareStatement(
       Statement.Prepare prepare, Supplier<EvaluationContext> contexts) {
+    transactions.getObjects().checkRoomForStatement(prepare.name(), prepare.sql());
     List<SqlType> types = resolveTypes(prepare.typeNames());
     ClientStatement statement =
         bindText(prepare.sql(), types.stream().map(SqlType::getOid).toList());

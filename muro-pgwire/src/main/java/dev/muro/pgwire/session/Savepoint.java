@@ -17,6 +17,9 @@ final class Savepoint {
   /** A savepoint with its state, and its counterparts in the engine. */
   private static final long HEAP_BYTES = 1024;
 
+  /** A full heap does not single out a transaction with this many. */
+  private static final int MAX_EXEMPT_DEPTH = 256;
+
   final String name;
 
   /** The state before this savepoint, which has the previous one. */
@@ -54,7 +57,11 @@ final class Savepoint {
           SqlState.PROGRAM_LIMIT_EXCEEDED,
           "a transaction may have at most " + MAX_DEPTH + " unreleased savepoints");
     }
-    HeapGuard.PROCESS.checkRoomFor(HEAP_BYTES);
+    if (depth > MAX_EXEMPT_DEPTH) {
+      HeapGuard.PROCESS.checkRoomToRetain(HEAP_BYTES);
+    } else {
+      HeapGuard.PROCESS.checkRoomFor(HEAP_BYTES);
+    }
   }
 
   /**

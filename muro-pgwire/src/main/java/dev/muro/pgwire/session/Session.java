@@ -2,7 +2,6 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.common.resource.HeapGuard;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
@@ -15,7 +14,6 @@ import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.pgwire.protocol.MessageReader;
 import dev.muro.pgwire.protocol.MessageWriter;
 import dev.muro.pgwire.protocol.MessageWriter.EmptyMessage;
-import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.BindException;
 import dev.muro.sql.ast.Statement;
@@ -37,7 +35,6 @@ public final class Session {
   private static final Logger LOGGER = LoggerFactory.getLogger(Session.class);
   private static final Object[] NO_PARAMETERS = new Object[0];
   private static final String UNNAMED = "";
-  private static final long PLAN_HEAP_BYTES = 8 * 1024;
 
   private final StatementCache statementCache;
   private final Engine engine;
@@ -67,9 +64,9 @@ public final class Session {
       SessionServices services, MessageReader reader, MessageWriter writer, Settings settings) {
     this.statementCache = services.statementCache();
     this.engine = services.engine();
-    this.objects = new SessionObjects(engine, this::createLockHolder);
+    this.objects = new SessionObjects(engine, reader.getMemory(), this::createLockHolder);
     this.readConfirmation = new ReadConfirmation(engine);
-    this.retainedSize = () -> objects.compactStatements(reader.getMemory());
+    this.retainedSize = objects::compactStatements;
     this.reader = reader;
     this.writer = writer;
     this.batch = new Batch(reader);
@@ -179,7 +176,7 @@ public final class Session {
       executor.getCancellation().startBatch();
       runBatch();
       if (!isInTransaction()) {
-        objects.spillUnnamedStatement(reader.getMemory());
+        objects.spillUnnamedStatement();
       }
       reader.getMemory().endBatch(retainedSize);
     } while (isInTransaction());
@@ -391,9 +388,7 @@ public final class Session {
     if (parse.statementName().isEmpty()) {
       objects.getStatements().remove(UNNAMED);
     } else {
-      // The session keeps the tree and its plan after the shared cache has evicted them.
-      HeapGuard.PROCESS.checkRoomFor(
-          PLAN_HEAP_BYTES + SessionMemory.estimateStatementBytes(parse.sql()));
+      objects.checkRoomForStatement(parse.statementName(), parse.sql());
     }
     List<ParsedStatement> statements = statementCache.parse(parse.sql());
     if (statements.size() > 1) {

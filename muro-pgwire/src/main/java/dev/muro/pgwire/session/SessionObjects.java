@@ -2,6 +2,8 @@ package dev.muro.pgwire.session;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
+import dev.muro.common.resource.LedgerAccount;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
@@ -11,12 +13,14 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
-import dev.muro.types.Values;
-import java.util.Arrays;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -27,6 +31,15 @@ import org.jspecify.annotations.Nullable;
 final class SessionObjects {
   private static final int MAX_STATEMENT_COUNT = 10_000;
   private static final int MAX_PORTAL_COUNT = 1000;
+
+  // Drivers keep this many by themselves, so a full heap does not single out their sessions.
+  private static final int MAX_EXEMPT_STATEMENT_COUNT = 512;
+  private static final int MAX_EXEMPT_PORTAL_COUNT = 4;
+
+  private static final long PLAN_HEAP_BYTES = 8 * 1024;
+
+  /** The operators of a suspended query, with the batches of narrow rows that no account has. */
+  private static final long EXECUTION_HEAP_BYTES = 256 * 1024;
 
   private final NameTable<ClientStatement> statements =
       new NameTable<>(
@@ -46,6 +59,7 @@ final class SessionObjects {
   private long boundPortalCount;
   private final HeldCursors heldCursors = new HeldCursors();
   private final SessionLocks locks;
+  private final SessionMemory memory;
   private final TemporarySchema temporarySchema;
 
   /** The only statement whose text may be in a file. */
@@ -60,7 +74,8 @@ final class SessionObjects {
       SessionLocks.Version locks,
       boolean hasDiscardedSchema) {}
 
-  SessionObjects(Engine engine, Supplier<AdvisoryLockHolder> holderFactory) {
+  SessionObjects(Engine engine, SessionMemory memory, Supplier<AdvisoryLockHolder> holderFactory) {
+    this.memory = memory;
     temporarySchema = new TemporarySchema(engine);
     locks = new SessionLocks(holderFactory);
   }
@@ -107,14 +122,64 @@ final class SessionObjects {
     return statements;
   }
 
-  /** Compacts the statements. Returns their estimated heap, with the portals' parameters. */
-  long compactStatements(SessionMemory memory) {
-    portals.visitEntries((_, portal) -> portal.discardUsedParameters());
-    return statements.listEntries().stream().mapToLong(statement -> statement.compact(memory)).sum()
-        + portals.listEntries().stream()
-            .flatMap(portal -> Arrays.stream(portal.getParameters()))
-            .mapToLong(Values::estimateHeapBytes)
-            .sum();
+  /** Fails with 53200 unless the session may keep a statement {@code name} with {@code sql}. */
+  void checkRoomForStatement(String name, String sql) {
+    // A large statement keeps only its text once it has run.
+    memory.checkRetention(name.length() + (long) sql.length());
+    // The session keeps the tree and its plan after the shared cache has evicted them.
+    long heapBytes = estimateStatementBytes(name, sql);
+    if (statements.getSize() > MAX_EXEMPT_STATEMENT_COUNT) {
+      HeapGuard.PROCESS.checkRoomToRetain(heapBytes);
+    } else {
+      HeapGuard.PROCESS.checkRoomFor(heapBytes);
+    }
+  }
+
+  private static long estimateStatementBytes(String name, String sql) {
+    return PLAN_HEAP_BYTES + name.length() + SessionMemory.estimateStatementBytes(sql);
+  }
+
+  private void checkRoomForPortal(String name, Portal portal) {
+    int portalCount = portals.getSize() + heldCursors.getCount();
+    if (portalCount == 0) {
+      return;
+    }
+    String sql = portal.getStatement().getText();
+    long parameterBytes = portal.estimateParameterBytes();
+    memory.checkRetention(name.length() + parameterBytes + sql.length());
+    if (portalCount > MAX_EXEMPT_PORTAL_COUNT) {
+      HeapGuard.PROCESS.checkRoomToRetain(
+          EXECUTION_HEAP_BYTES + parameterBytes + estimateStatementBytes(name, sql));
+    }
+  }
+
+  /** Compacts the statements. Returns their estimated heap, with that of the portals. */
+  long compactStatements() {
+    LongAdder sizeBytes = new LongAdder();
+    statements.visitEntries(
+        (name, statement) -> sizeBytes.add(countLargeName(name) + statement.compact(memory)));
+    Set<ParsedStatement> largeStatements = new HashSet<>();
+    BiConsumer<String, Portal> counter =
+        (name, portal) -> {
+          portal.discardUsedParameters();
+          sizeBytes.add(countLargeName(name) + portal.estimateParameterBytes());
+          // A portal keeps its statement after that has lost its name.
+          ParsedStatement parsed = portal.getStatement().getParsed();
+          if (!name.isEmpty() && parsed != null && parsed.isLarge()) {
+            largeStatements.add(parsed);
+          }
+        };
+    portals.visitEntries(counter);
+    heldCursors.visitPortals(counter);
+    if (!largeStatements.isEmpty()) {
+      statements.visitEntries((_, statement) -> largeStatements.remove(statement.getParsed()));
+      largeStatements.forEach(parsed -> sizeBytes.add(parsed.estimateHeapBytes()));
+    }
+    return sizeBytes.sum();
+  }
+
+  private static long countLargeName(String name) {
+    return name.length() > LedgerAccount.FREE_BYTES ? name.length() : 0;
   }
 
   /**
@@ -122,7 +187,7 @@ final class SessionObjects {
    * transaction may be open: it could restore a replaced statement, and would hold its locks during
    * the write.
    */
-  void spillUnnamedStatement(SessionMemory memory) {
+  void spillUnnamedStatement() {
     ClientStatement unnamed = statements.find("");
     ParsedStatement parsed = unnamed == null ? null : unnamed.getParsed();
     if (spilledStatement != null && !spilledStatement.equals(parsed)) {
@@ -207,6 +272,8 @@ final class SessionObjects {
       removePortal(name);
     } else if (heldCursors.findPortal(name) != null) {
       throw new MuroException(SqlState.DUPLICATE_CURSOR, "cursor \"" + name + "\" already exists");
+    } else {
+      checkRoomForPortal(name, portal);
     }
     portals.add(name, portal);
   }

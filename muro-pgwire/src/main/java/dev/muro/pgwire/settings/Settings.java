@@ -3,6 +3,7 @@ package dev.muro.pgwire.settings;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.SearchPath;
@@ -37,6 +38,12 @@ public final class Settings {
   private static final String TIME_ZONE = "timezone";
   private static final int MAX_SETTING_COUNT = 1000;
   private static final int MAX_VALUE_LENGTH = 8192;
+
+  /** The four references that an immutable map has for each entry. */
+  private static final long ENTRY_HEAP_BYTES = 32;
+
+  /** The parsed search path and the other fields. */
+  private static final long FIXED_HEAP_BYTES = 1024;
 
   private final Map<String, String> values;
   private final ZoneId timeZone;
@@ -85,6 +92,7 @@ public final class Settings {
           "a session may have %d parameters of %d characters"
               .formatted(MAX_SETTING_COUNT, MAX_VALUE_LENGTH));
     }
+    checkRoomForCopy(key.length() + value.length());
     Map<String, String> newValues = new HashMap<>(values);
     newValues.put(key, normalizeValue(key, value));
     return new Settings(newValues);
@@ -147,7 +155,16 @@ public final class Settings {
         other.getValue(SessionValues.IS_SUPERUSER));
   }
 
+  /** A savepoint or a cursor can keep each copy, which also parses the search path again. */
+  private void checkRoomForCopy(int addedLength) {
+    HeapGuard.PROCESS.checkRoomFor(
+        FIXED_HEAP_BYTES
+            + ENTRY_HEAP_BYTES * (values.size() + getValue(SearchPath.SETTING_NAME).length())
+            + 2L * addedLength);
+  }
+
   private Settings replaceRole(String name, String id, String isSuperuser) {
+    checkRoomForCopy(name.length());
     Map<String, String> newValues = new HashMap<>(values);
     newValues.putAll(
         Map.of(

@@ -15,6 +15,7 @@ import dev.muro.common.Codec;
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.sql.binder.ddl.ReturnBodyBinder;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -46,12 +47,15 @@ public record StoredCatalog(
       new StoredCatalog(Catalog.EMPTY, 0, List.of(), List.of());
 
   private static final int MAX_FINISHED_REWRITES = 32;
+  private static final long DECODED_SIZE_FACTOR = 2;
 
   private static final int FORMAT_VERSION = 4;
   private static final int RELEASE_0_4_FORMAT_VERSION = 3;
   private static final Codec<StoredCatalog> CODEC = Codec.ofStored(StoredCatalog.class);
 
   public static StoredCatalog decode(Bytes bytes) {
+    // Prepared statements and transactions can keep each version reachable.
+    HeapGuard.PROCESS.recordAllocation(DECODED_SIZE_FACTOR * bytes.length());
     BytesReader reader = new BytesReader(bytes);
     int formatVersion = reader.readVarInt();
     if (formatVersion < 1 || formatVersion > FORMAT_VERSION) {
@@ -80,7 +84,10 @@ public record StoredCatalog(
   Bytes encode() {
     BytesWriter writer = new BytesWriter().writeVarInt(FORMAT_VERSION);
     CODEC.write(writer, withCatalog(EnumTypes.omitRepeatedLabels(catalog)));
-    return writer.toBytes();
+    Bytes encoded = writer.toBytes();
+    // This stands for the version that its node has computed, and never decodes.
+    HeapGuard.PROCESS.recordAllocation(encoded.length());
+    return encoded;
   }
 
   public StoredCatalog raiseMinimumTimestamp(long timestamp) {
