@@ -78,6 +78,7 @@ final class TransactionCatalog {
   private final CatalogStore store;
   private final TransactionOptions options;
   private final CatalogReads reads;
+  private final CatalogAtLock catalogAtLock = new CatalogAtLock();
   private CatalogState state = UNBOUND;
 
   /** False for a single statement too after {@link #convertToBlock}. */
@@ -93,12 +94,6 @@ final class TransactionCatalog {
 
   /** The newest version that {@link #skipUnrelatedFences} has considered. */
   private long comparedVersion;
-
-  /** The latest statement that {@link #recordExecution} got. */
-  private @Nullable CompiledStatement runningStatement;
-
-  /** The catalog when the last advisory lock was granted, if that is newer than the pinned one. */
-  private @Nullable Catalog catalogAtLock;
 
   TransactionCatalog(EngineServices services, TransactionOptions options) {
     this.services = services;
@@ -124,7 +119,7 @@ final class TransactionCatalog {
       retryCatalogRead(current);
     }
     CompiledStatement bound = statement.rebind(getSchema());
-    checkCatalogAtLock(bound);
+    catalogAtLock.checkStatement(bound);
     if (options.maxStaleness().isPositive() || !bound.hasUnfencedObjects()) {
       return bound;
     }
@@ -191,34 +186,13 @@ final class TransactionCatalog {
         registration.recordLocks();
         transaction.setSchemaVersion(newer.version());
         state = new Leased(cached, pinned.requiredVersion());
-        catalogAtLock = null;
       }
     }
   }
 
-  /**
-   * Makes the rest of the transaction fail where it would miss a schema change of an advisory
-   * lock's previous holder. That includes the routines of the running statement.
-   */
   void recordAdvisoryLock(Supplier<Catalog> newestCatalog) {
-    if (state instanceof Pinned pinned) {
-      Catalog newest = newestCatalog.get();
-      if (newest.version() > pinned.schema().catalog().version()) {
-        catalogAtLock = newest;
-        if (runningStatement != null && runningStatement.getBound().effects().callsRoutines()) {
-          checkCatalogAtLock(runningStatement);
-        }
-      }
-    }
-  }
-
-  private void checkCatalogAtLock(CompiledStatement statement) {
-    if (catalogAtLock != null
-        && state instanceof Pinned
-        && !statement
-            .getDependencies()
-            .areUnchanged(statement.getSchema().catalog(), catalogAtLock)) {
-      throw new RetryTransactionException("the schema changed before an advisory lock was granted");
+    if (state instanceof Pinned) {
+      catalogAtLock.recordGrant(newestCatalog.get());
     }
   }
 
@@ -477,7 +451,7 @@ final class TransactionCatalog {
 
   /** Collects the dependencies of an execution of {@code statement}. Step 6. */
   void recordExecution(CompiledStatement statement, EvaluationContext evaluation) {
-    runningStatement = statement;
+    catalogAtLock.recordExecution(statement);
     if (state instanceof Pinned) {
       reads.addStatement(statement, evaluation);
     }
@@ -582,7 +556,6 @@ final class TransactionCatalog {
     closeRegistration();
     registration = null;
     state = UNBOUND;
-    catalogAtLock = null;
   }
 
   /** Releases what the ended transaction holds. Idempotent. */
