@@ -6,6 +6,7 @@ import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import java.io.PrintWriter;
 import java.io.StringWriter;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -65,6 +66,30 @@ class MembershipCommandTest {
                 .executeQuery("SELECT count(*) FROM payments a JOIN payments b USING (id)")) {
       assertThat(result.next()).isTrue();
       assertThat(result.getInt(1)).isEqualTo(rowCount);
+    }
+  }
+
+  @Test
+  void repeatedAddNodeStartsTheMemberThatAnInterruptedOneHasJoined() throws Exception {
+    assertThat(runCommand("start --sites=1 --base-port=" + ClusterCommandTest.findBasePort()))
+        .isZero();
+    // The command fails just after its join, when it writes the node's configuration.
+    Path obstacle =
+        Files.createDirectories(directory.resolve("nodes/north-1/config.json/obstacle"));
+    assertThat(runCommand("add-node --site=north")).isEqualTo(1);
+    Files.delete(obstacle);
+    Files.delete(obstacle.getParent());
+
+    assertThat(runCommand("add-node --site=north")).as(errors.toString()).isZero();
+
+    try (Connection connection = connectToSite("north");
+        ResultSet result =
+            connection
+                .createStatement()
+                .executeQuery(
+                    "SELECT string_agg(node_name, ' ' ORDER BY node_name) FROM muro.nodes")) {
+      assertThat(result.next()).isTrue();
+      assertThat(result.getString(1)).isEqualTo("hq-1 north-1");
     }
   }
 

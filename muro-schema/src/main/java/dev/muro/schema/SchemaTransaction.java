@@ -281,7 +281,7 @@ public final class SchemaTransaction {
     loadedSpans = List.of();
     if (!spans.isEmpty()) {
       // A failure only loses disk space.
-      var _ = store.getClient().clearSpans(spans);
+      var _ = store.getClient().clearSpans(spans, original.catalog().version() + 1);
     }
   }
 

@@ -118,7 +118,7 @@ public record SqlServices(
     SystemViews views =
         new SystemViews(cluster, data.leases().catalog(), data.moves(), placements, data.status());
     SequenceAllocator sequences =
-        new SequenceAllocator(environment, transport, data.client(), groups, executor);
+        new SequenceAllocator(environment, topology, transport, data.client(), groups, executor);
     QueryEngine queries =
         new QueryEngine(
             environment,

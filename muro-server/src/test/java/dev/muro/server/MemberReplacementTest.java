@@ -5,11 +5,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.server.membership.ClusterJoin;
 import dev.muro.server.membership.MemberDeparture;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.CyclicBarrier;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -45,6 +52,50 @@ class MemberReplacementTest {
       assertNodeRetires(cluster, 2);
       cluster.restartNode(0);
       assertReplacementGetsCopies(cluster);
+    }
+  }
+
+  @Test
+  void onlyOneOfTwoConcurrentRemovalsTakesAVoterOfAGroup() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 5);
+        ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
+      cluster.executeWhenAvailable(
+          0,
+          "CALL muro.pause_allocator()",
+          "CREATE TABLE accounts (id int PRIMARY KEY)",
+          "CALL muro.place_rows('accounts', NULL, NULL, 's2', 's2,s3,s4')");
+      cluster.stopNode(3);
+      cluster.stopNode(4);
+      CyclicBarrier start = new CyclicBarrier(2);
+
+      List<Future<String>> outcomes =
+          executor.invokeAll(
+              Stream.of("s3", "s4")
+                  .<Callable<String>>map(site -> () -> tryRemoveSite(cluster, site, start))
+                  .toList());
+
+      assertThat(outcomes.stream().map(Future::resultNow))
+          .satisfiesExactlyInAnyOrder(
+              outcome -> assertThat(outcome).isEqualTo("removed"),
+              outcome -> assertThat(outcome).contains("half of its copies"));
+    }
+  }
+
+  /** Reads the member record before {@code start}. Returns "removed", or the refusal. */
+  private static String tryRemoveSite(TestCluster cluster, String site, CyclicBarrier start)
+      throws Exception {
+    MemberDeparture departure = new MemberDeparture(cluster.openSession(), site, _ -> {});
+    start.await();
+    while (true) {
+      try {
+        departure.removeMembers(Duration.ZERO);
+        return "removed";
+      } catch (IOException e) {
+        if (!e.getMessage().contains("still reaches it")) {
+          return e.getMessage();
+        }
+        Thread.sleep(100);
+      }
     }
   }
 

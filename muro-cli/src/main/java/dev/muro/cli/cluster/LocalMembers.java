@@ -5,6 +5,8 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.cli.cluster.ClusterDescription.Node;
 import dev.muro.cli.cluster.ClusterDescription.Site;
 import dev.muro.cli.topology.Link;
+import dev.muro.common.Member;
+import dev.muro.common.MemberState;
 import dev.muro.common.Membership;
 import dev.muro.net.operator.OperatorSession;
 import dev.muro.server.NodeConfig;
@@ -21,6 +23,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps a cluster directory's files and processes in step with joins and removals. */
 public final class LocalMembers {
@@ -79,43 +82,72 @@ public final class LocalMembers {
           "a new node would bypass the partition; run 'muro cluster fault heal' first");
     }
     OperatorSession session = description.openSession();
-    String token = ClusterJoin.createToken(session, siteName);
     Membership membership = MembershipProtocol.fetchMembership(session);
+    Member interrupted = findInterruptedJoin(membership, siteName);
+    for (Node listed : description.listNodes()) {
+      if (interrupted != null && listed.name().equals(interrupted.name())) {
+        return listed;
+      }
+    }
+    String token = interrupted == null ? ClusterJoin.createToken(session, siteName) : null;
     String name =
-        Stream.iterate(1, number -> number + 1)
-            .map(number -> siteName + "-" + number)
-            .filter(candidate -> membership.findMember(candidate) == null)
-            .findFirst()
-            .orElseThrow();
-    lastPort = findHighestPort(description);
+        interrupted != null
+            ? interrupted.name()
+            : Stream.iterate(1, number -> number + 1)
+                .map(number -> siteName + "-" + number)
+                .filter(candidate -> membership.findMember(candidate) == null)
+                .findFirst()
+                .orElseThrow();
+    lastPort = findHighestPort(description, membership);
     Node node =
         new Node(
             name,
             Ports.LOOPBACK_HOST,
             allocatePort(),
             allocatePort(),
-            allocatePort(),
+            interrupted == null ? allocatePort() : requireNonNull(interrupted.address()).port(),
             0,
             Files.createDirectories(directory.getDataDirectory(name)).toString());
     List<WanConfig.Route> routes = new ArrayList<>();
     NodeConfig.Member ownEntry =
         new NodeConfig.Member(name, siteName, node.host(), node.peerPort());
     NodeConfig config = createConfig(description, node, ownEntry);
-    // The routes have no emulator yet, so the join uses the token's seeds.
-    ClusterJoin.joinCluster(config, token);
+    if (token != null) {
+      // The routes have no emulator yet, so the join uses the token's seeds.
+      ClusterJoin.joinCluster(config, token);
+    }
     JsonFiles.write(
         directory.getNodeProcess(name).getConfigFile(),
         config.withAddedNodes(routePeers(description, siteName, routes)));
 
     ClusterDescription grown = addToDescription(description, siteName, node);
-    JsonFiles.write(directory.getDescriptionFile(), grown);
     // A wiped node finds its cluster through the nodes that its configuration lists.
     for (Node peer : description.listNodes()) {
       Path configFile = directory.getNodeProcess(peer.name()).getConfigFile();
       JsonFiles.write(configFile, NodeConfig.read(configFile).withAddedNodes(List.of(ownEntry)));
     }
     startEmulator(grown, routes);
+    // Last, since a repeated command only starts a node that is listed.
+    JsonFiles.write(directory.getDescriptionFile(), grown);
     return node;
+  }
+
+  /** Returns the member of {@code siteName} that an earlier command has joined, but not started. */
+  private @Nullable Member findInterruptedJoin(Membership membership, String siteName)
+      throws IOException {
+    for (Member member : membership.members()) {
+      if (member.state() == MemberState.JOINING
+          && member.siteName().equals(siteName)
+          && Files.exists(getKeyFile(member.name()))
+          && directory.getNodeProcess(member.name()).getState() == ProcessState.STOPPED) {
+        return member;
+      }
+    }
+    return null;
+  }
+
+  private Path getKeyFile(String nodeName) {
+    return directory.getCertificateDirectory().resolve("member-" + nodeName + ".key");
   }
 
   private NodeConfig createConfig(
@@ -132,7 +164,7 @@ public final class LocalMembers {
         new NodeConfig.Tls(
             certificates.resolve("ca.crt").toString(),
             certificates.resolve("member-" + node.name() + ".crt").toString(),
-            certificates.resolve("member-" + node.name() + ".key").toString()),
+            getKeyFile(node.name()).toString()),
         description.database(),
         description.user(),
         description.password());
@@ -194,9 +226,14 @@ public final class LocalMembers {
         sites, links, description.database(), description.user(), description.password());
   }
 
-  private int findHighestPort(ClusterDescription description) throws IOException {
+  private int findHighestPort(ClusterDescription description, Membership membership)
+      throws IOException {
     List<Integer> ports =
         new ArrayList<>(description.listNodes().stream().map(Node::peerPort).toList());
+    // A member whose join was interrupted keeps its address.
+    membership.listCurrentMembers().stream()
+        .filter(member -> member.state() == MemberState.JOINING)
+        .forEach(member -> ports.add(requireNonNull(member.address()).port()));
     for (ManagedProcess emulator : directory.listEmulatorProcesses()) {
       WanConfig config = WanConfig.read(emulator.getConfigFile());
       ports.add(config.controlPort());

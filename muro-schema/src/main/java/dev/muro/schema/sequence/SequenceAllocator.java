@@ -6,6 +6,7 @@ import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Clock;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Environment;
 import dev.muro.common.EventLoop;
@@ -96,6 +97,7 @@ public final class SequenceAllocator {
   private final Executor executor;
   private final EventLoop loop;
   private final Environment environment;
+  private final ClusterTopology topology;
   private final Transport transport;
   private final GroupDirectory directory;
   private final Rpc<Request, Response> rpc;
@@ -110,6 +112,7 @@ public final class SequenceAllocator {
   /** Creates an allocator whose reservations block threads of {@code executor}. */
   public SequenceAllocator(
       Environment environment,
+      ClusterTopology topology,
       Transport transport,
       KvClient client,
       GroupDirectory directory,
@@ -117,6 +120,7 @@ public final class SequenceAllocator {
     this.counters =
         new SequenceCounters(client.withoutSampling(), environment.nodeId(), this::requestRelease);
     this.environment = environment;
+    this.topology = topology;
     this.transport = transport;
     this.directory = directory;
     this.clock = environment.clock();
@@ -268,7 +272,7 @@ public final class SequenceAllocator {
 
   /** Returns once no node issues values from a block that precedes the epoch of {@code counter}. */
   private void invalidateBlocks(SequenceDescriptor sequence, Counter counter) {
-    List<NodeId> holders = counter.holders();
+    List<NodeId> holders = listHolders(counter);
     long expiryNanos = clock.getMonotonicNanos() + LEASE_EXPIRY_NANOS;
     CompletableFuture<List<UnusedBlocks>> answers =
         discardBlocks(new Invalidation(sequence.counterId(), counter.epoch()), holders);
@@ -297,7 +301,7 @@ public final class SequenceAllocator {
         Futures.await(
                 discardBlocks(
                     new Invalidation(sequence.counterId(), null),
-                    counters.readCounter(sequence).holders()))
+                    listHolders(counters.readCounter(sequence))))
             .stream()
             .flatMap(answer -> answer.blocks().stream())
             .toList();
@@ -306,6 +310,11 @@ public final class SequenceAllocator {
         counters.releaseBlocks(replaced, unusedBlocks, isCommitted).value(),
         SqlState.INVALID_PARAMETER_VALUE,
         "current value");
+  }
+
+  /** Omits the removed members, which have stopped or have been cut off for longer than a lease. */
+  private List<NodeId> listHolders(Counter counter) {
+    return counter.holders().stream().filter(node -> !topology.isRemoved(node)).toList();
   }
 
   /** Asks {@code holders} to discard their blocks, and returns the answers that arrive in time. */

@@ -1,5 +1,6 @@
 package dev.muro.server.membership;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.MemberState;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeId;
@@ -10,11 +11,17 @@ import dev.muro.server.membership.DepartureProtocol.Inspection;
 import dev.muro.server.membership.DepartureProtocol.Query;
 import dev.muro.server.membership.DepartureProtocol.ReplicaPosition;
 import dev.muro.server.membership.MembershipProtocol.NoContent;
+import dev.muro.storage.Store;
+import dev.muro.storage.StoreKeys;
+import dev.muro.storage.WriteBatch;
 import java.io.IOException;
 import java.util.List;
+import java.util.Optional;
 
 /** A running node's side of the {@link DepartureProtocol}. */
 final class DepartureHandler {
+  private static final Bytes VOTE_KEY = StoreKeys.encodeNodeKey(Bytes.ofUtf8("removal vote"));
+
   private final RunningNode node;
   private final NodeIdentity identity;
   private final NodeTermination termination;
@@ -34,6 +41,7 @@ final class DepartureHandler {
         drain ->
             new MembershipStore(node)
                 .updateMembership((membership, _) -> applyDrain(membership, drain)));
+    operators.register(DepartureProtocol.PROPOSE, this::answerProposal);
     operators.register(DepartureProtocol.RETIRE, _ -> retireNode());
   }
 
@@ -65,6 +73,24 @@ final class DepartureHandler {
     node.publishMembership(membership);
     identity.flush();
     return new NoContent();
+  }
+
+  private synchronized RemovalVote.Answer answerProposal(RemovalVote.Proposal proposal) {
+    long clusterId = node.requireCluster(proposal.clusterId()).clusterId();
+    Store store = identity.getStore();
+    RemovalVote.Answer answer =
+        Optional.ofNullable(store.get(VOTE_KEY))
+            .map(RemovalVote.CODEC::decode)
+            .filter(vote -> vote.clusterId() == clusterId)
+            .orElse(RemovalVote.createInitial(clusterId))
+            .answerProposal(proposal);
+    if (answer.isGranted()) {
+      WriteBatch batch = store.createBatch();
+      batch.put(VOTE_KEY, RemovalVote.CODEC.encode(answer.vote()));
+      store.write(batch);
+      store.flush();
+    }
+    return answer;
   }
 
   private Membership applyDrain(Membership membership, Drain drain) {

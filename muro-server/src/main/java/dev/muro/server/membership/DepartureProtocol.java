@@ -19,6 +19,13 @@ final class DepartureProtocol {
   static final Operation<Membership, NoContent> STORE =
       new Operation<>("store-membership", Codec.of(Membership.class), Codec.of(NoContent.class));
 
+  /** One step of a {@link RemovalAgreement}, from protocol version 9 on. */
+  static final Operation<RemovalVote.Proposal, RemovalVote.Answer> PROPOSE =
+      new Operation<>(
+          "propose-removal",
+          Codec.of(RemovalVote.Proposal.class),
+          Codec.of(RemovalVote.Answer.class));
+
   static final Operation<Drain, Membership> DRAIN =
       new Operation<>("drain", Codec.of(Drain.class), Codec.of(Membership.class));
 

@@ -19,6 +19,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Decides whether members may leave without breaking a promise. */
 final class DepartureRules {
@@ -27,10 +28,16 @@ final class DepartureRules {
   /**
    * Returns why {@code targets} must not count as lost disks. A group then resumes from its other
    * voters, which is safe only if those are most of its voters and have not been rolled back.
+   *
+   * @param earlierNodes those whose removal is agreed, even if none is revoked yet
    */
   static Optional<String> findRemovalRefusal(
-      Membership membership, List<NodeId> targets, Collection<Inspection> inspections) {
+      Membership membership,
+      List<NodeId> earlierNodes,
+      List<NodeId> targets,
+      Collection<Inspection> inspections) {
     Set<NodeId> lostDisks = new HashSet<>(targets);
+    lostDisks.addAll(earlierNodes);
     membership.members().stream()
         .filter(member -> member.state().isRevoked())
         .forEach(member -> lostDisks.add(member.id()));
@@ -50,8 +57,13 @@ final class DepartureRules {
       List<NodeId> voters = route.descriptor().voters();
       if (2 * voters.stream().filter(lostDisks::contains).count() >= voters.size()) {
         return Optional.of(
-            "group %d would have lost at least half of its copies; see 'muro recover'"
-                .formatted(route.getGroupId().value()));
+            "group %d would have lost at least half of its copies, counting the wiped nodes and those of other removals (%s); see 'muro recover'"
+                .formatted(
+                    route.getGroupId().value(),
+                    voters.stream()
+                        .filter(lostDisks::contains)
+                        .map(voter -> membership.getMember(voter).name())
+                        .collect(Collectors.joining(", "))));
       }
       if (inspections.stream()
           .flatMap(inspection -> inspection.replicas().stream())

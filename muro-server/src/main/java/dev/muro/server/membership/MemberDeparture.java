@@ -3,6 +3,7 @@ package dev.muro.server.membership;
 import static dev.muro.server.membership.MembershipProtocol.READ_TIMEOUT;
 import static dev.muro.server.membership.MembershipProtocol.WRITE_TIMEOUT;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Member;
 import dev.muro.common.MemberState;
 import dev.muro.common.Membership;
@@ -19,15 +20,20 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /**
  * The operator's side of {@code cluster remove} and {@code cluster decommission}, for one node or
  * site. Repeating a call completes an interrupted one. A removal needs no replica group:
  *
  * <ol>
+ *   <li>Most members {@linkplain RemovalAgreement agree} on it, as the next after all others.
  *   <li>Most members store that the node is revoked, and refuse it from then on.
  *   <li>Each of them reports that it has had no contact with the node for long enough. The node has
  *       thus reached fewer than half of the members, and has discarded its recovery tokens.
@@ -44,6 +50,8 @@ public final class MemberDeparture {
   private static final Duration DECOMMISSION_SILENCE = Duration.ofSeconds(3);
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  private static final int MAX_AGREEMENT_ATTEMPT_COUNT = 20;
 
   private final OperatorSession session;
   private final String target;
@@ -76,17 +84,63 @@ public final class MemberDeparture {
       // A target that is cut off from the members may still answer this command.
       List<String> survivorNames = new ArrayList<>(listAdmittedNames());
       targetIds.forEach(node -> survivorNames.remove(membership.getMember(node).name()));
-      Replies<Inspection> inspections = inspectTargets(targetIds, survivorNames);
-      requireMajority(inspections);
-      Optional<String> refusal =
-          DepartureRules.findRemovalRefusal(
-              membership, targetIds, inspections.responses().values());
-      if (refusal.isPresent()) {
-        throw new IOException("cannot remove " + target + ": " + refusal.get());
-      }
+      Replies<Inspection> survivors = inspectTargets(targetIds, survivorNames);
+      requireMajority(survivors);
+      Set<String> answeringNames = survivors.responses().keySet();
+      agreeOnRemoval(
+          targetIds, answeringNames, earlierNodes -> checkRemoval(earlierNodes, answeringNames));
       completeRemoval(targetIds, requiredSilence);
     }
     return membership;
+  }
+
+  private void checkRemoval(List<NodeId> earlierNodes, Set<String> inspectorNames)
+      throws IOException {
+    Replies<Inspection> inspections = inspectTargets(targetIds, inspectorNames);
+    // Other commands may have changed the members since this one began.
+    session
+        .callAll(inspectorNames, MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT)
+        .responses()
+        .values()
+        .stream()
+        .flatMap(node -> Stream.ofNullable(node.membership()))
+        .filter(record -> record.clusterId() == membership.clusterId())
+        .forEach(record -> membership = membership.merge(record));
+    requireMajority(inspections);
+    Optional<String> refusal =
+        DepartureRules.findRemovalRefusal(
+            membership, earlierNodes, targetIds, inspections.responses().values());
+    if (refusal.isPresent()) {
+      throw new IOException("cannot remove " + target + ": " + refusal.get());
+    }
+  }
+
+  /** Returns once {@code nodes} may be revoked, or throws the refusal of {@code check}. */
+  private void agreeOnRemoval(
+      List<NodeId> nodes, Collection<String> memberNames, RemovalAgreement.Check check)
+      throws IOException, InterruptedException {
+    if (!new ClusterTopology(membership).isVersionActive(9)) {
+      // An upgrade cannot be finalized before its dead members are removed.
+      check.checkRemoval(List.of());
+      return;
+    }
+    RemovalAgreement agreement =
+        new RemovalAgreement(
+            membership.clusterId(),
+            proposal -> {
+              Replies<RemovalVote.Answer> replies =
+                  session.callAll(memberNames, DepartureProtocol.PROPOSE, proposal, WRITE_TIMEOUT);
+              requireMajority(replies);
+              return replies.responses().values();
+            },
+            this::isMajority);
+    for (int attemptCount = 1; !agreement.tryAddNodes(nodes, check); attemptCount++) {
+      if (attemptCount == MAX_AGREEMENT_ATTEMPT_COUNT) {
+        throw new IOException(
+            "other commands keep changing the members; repeat this one when they have ended");
+      }
+      Thread.sleep(ThreadLocalRandom.current().nextLong(attemptCount * POLL_INTERVAL.toMillis()));
+    }
   }
 
   /**
@@ -98,14 +152,14 @@ public final class MemberDeparture {
       return membership;
     }
     setDraining(true);
-    waitUntilDrained();
+    Set<String> answeringNames = new LinkedHashSet<>(waitUntilDrained());
     // One at a time, since a site can have half of the members.
     for (NodeId node : targetIds) {
-      completeRemoval(
-          List.of(node),
-          tryRetireNode(membership.getMember(node).name())
-              ? DECOMMISSION_SILENCE
-              : REMOVAL_SILENCE);
+      boolean wasRunning = tryRetireNode(node);
+      answeringNames.remove(membership.getMember(node).name());
+      // The drain may have been cancelled since, and the node may have got copies again.
+      agreeOnRemoval(List.of(node), answeringNames, _ -> waitUntilDrained());
+      completeRemoval(List.of(node), wasRunning ? DECOMMISSION_SILENCE : REMOVAL_SILENCE);
     }
     return membership;
   }
@@ -121,13 +175,14 @@ public final class MemberDeparture {
                 new Drain(targetIds, isDraining)));
   }
 
-  private void waitUntilDrained() throws IOException, InterruptedException {
+  /** Returns the names of the members that have answered last. */
+  private Set<String> waitUntilDrained() throws IOException, InterruptedException {
     while (true) {
       Replies<Inspection> replies = inspectTargets(targetIds, listAdmittedNames());
       requireMajority(replies);
       Collection<Inspection> inspections = replies.responses().values();
       if (DepartureRules.isDrained(targetIds, inspections)) {
-        return;
+        return replies.responses().keySet();
       }
       if (inspections.stream()
           .allMatch(inspection -> inspection.targetStates().contains(MemberState.ACTIVE))) {
@@ -145,12 +200,17 @@ public final class MemberDeparture {
   }
 
   /** Returns whether the node ran just before it was told to end. */
-  private boolean tryRetireNode(String name) throws OperationRefusedException {
+  private boolean tryRetireNode(NodeId node) throws OperationRefusedException {
+    String name = membership.getMember(node).name();
     boolean wasRunning = false;
     try {
       wasRunning =
           session.call(name, MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT).running();
       if (wasRunning) {
+        // The node may not have heard of its drain yet.
+        if (!membership.getMember(node).state().isRevoked()) {
+          session.call(name, DepartureProtocol.STORE, membership, WRITE_TIMEOUT);
+        }
         session.call(name, DepartureProtocol.RETIRE, new NoContent(), WRITE_TIMEOUT);
       }
     } catch (OperationRefusedException e) {

@@ -78,7 +78,8 @@ class DepartureRulesTest {
   }
 
   private static String findRefusal(Membership membership, Inspection... inspections) {
-    return DepartureRules.findRemovalRefusal(membership, List.of(C), List.of(inspections))
+    return DepartureRules.findRemovalRefusal(
+            membership, List.of(), List.of(C), List.of(inspections))
         .orElse("");
   }
 

@@ -11,6 +11,7 @@ import dev.muro.simenv.Simulation;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -60,6 +61,23 @@ class MembershipSimulationTest {
     ledger.checkFinalState();
     ConvergenceCheck.awaitConvergence(cluster);
     assertThat(ledger.getTransferCount()).isPositive();
+  }
+
+  @Test
+  void setvalDoesNotWaitForTheBlockOfARemovedNode() {
+    SqlCluster cluster = new SqlCluster(1);
+    cluster.runStatement(0, "CREATE SEQUENCE numbers CACHE 100");
+    SqlNode holder = cluster.listRunningNodes().getLast();
+    cluster.await(
+        holder.submitTask(
+            node -> SqlSession.runTransaction(node, false, "SELECT nextval('numbers')")));
+    removeNodes(cluster, List.of(holder.getId()));
+    long startNanos = cluster.getSimulation().getNowNanos();
+
+    cluster.runStatement(0, "SELECT setval('numbers', 1000)");
+
+    assertThat(Duration.ofNanos(cluster.getSimulation().getNowNanos() - startNanos))
+        .isLessThan(Duration.ofSeconds(2));
   }
 
   /** Stops all of {@code nodes} for good, and removes the last one. */

@@ -137,11 +137,6 @@ public interface KvClient {
    */
   CompletableFuture<Void> clearSpans(List<Span> spans, long schemaVersion);
 
-  /** As above, whatever the fences say. */
-  default CompletableFuture<Void> clearSpans(List<Span> spans) {
-    return clearSpans(spans, ANY_SCHEMA_VERSION);
-  }
-
   /**
    * Offers {@code rounds}, which another node read without sampling on behalf of this one, to the
    * {@link WorkloadObserver} as one adaptive snapshot of this gateway.
