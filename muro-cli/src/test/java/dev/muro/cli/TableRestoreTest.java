@@ -76,6 +76,40 @@ class TableRestoreTest {
                 () -> new TableRestore(location, time, "notes", "owners").restoreTable(connection))
             .hasMessageContaining("already exists");
       }
+      checkNamesAndTypes(cluster);
+    }
+  }
+
+  private void checkNamesAndTypes(ScratchCluster cluster) throws Exception {
+    BackupLocation location = new BackupLocation(directory.resolve("types").toString(), Map.of());
+    executeSql(
+        "CREATE TYPE \"v1.state\" AS ENUM ('open'); CREATE DOMAIN rate AS numeric(10, 6)",
+        "CREATE TABLE loans (state \"v1.state\", states \"v1.state\"[], rate rate)",
+        "INSERT INTO loans VALUES ('open', '{open}', 0.034567)",
+        "CREATE TYPE price AS (amount numeric(10, 6), currency char(3), state \"v1.state\")",
+        "CREATE TABLE quotes (price price); INSERT INTO quotes VALUES (ROW(0.034567, 'EUR', 'open'))",
+        "CREATE TABLE scans (id int PRIMARY KEY, a bytea, b bytea, c bytea)",
+        "ALTER TABLE scans SET (column_groups = 'b; c')",
+        "INSERT INTO scans SELECT n, x, x, x FROM generate_series(1, 3) n, decode(repeat('ab', CASE n WHEN 2 THEN 3000000 ELSE 1 END), 'hex') x",
+        "CALL muro.backup('" + location.path() + "')",
+        "DROP TABLE loans; DROP DOMAIN rate; CREATE DOMAIN rate AS numeric(10, 2)");
+
+    try (Connection connection = cluster.openConnection(0)) {
+      new TableRestore(location, null, "public.loans", "public.old_loans").restoreTable(connection);
+      assertThat(executeSql("SELECT * FROM old_loans")).containsExactly("[open, {open}, 0.034567]");
+      new TableRestore(location, null, "scans", "old_scans").restoreTable(connection);
+      assertThat(
+              executeSql("SELECT id, length(a) + length(b) + length(c) FROM old_scans ORDER BY id"))
+          .containsExactly("[1, 3]", "[2, 9000000]", "[3, 3]");
+      new TableRestore(location, null, "quotes", "old_quotes").restoreTable(connection);
+      assertThat(executeSql("SELECT * FROM old_quotes")).containsExactly("[(0.034567,EUR,open)]");
+
+      executeSql(
+          "DROP TABLE quotes, old_quotes; DROP TYPE price",
+          "CREATE TYPE price AS (amount numeric(10, 2), currency char(3), state \"v1.state\")");
+      assertThatThrownBy(
+              () -> new TableRestore(location, null, "quotes", "quotes").restoreTable(connection))
+          .hasMessageContaining("in the backup it has [amount numeric(10,6)");
     }
   }
 
