@@ -15,7 +15,6 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobError;
-import dev.muro.jobs.JobFence;
 import dev.muro.jobs.JobState;
 import dev.muro.jobs.Timers;
 import dev.muro.schema.store.StoredCatalog;
@@ -35,7 +34,7 @@ import org.slf4j.LoggerFactory;
 final class BackupRun {
   private static final Logger LOG = LoggerFactory.getLogger(BackupRun.class);
   private static final Duration ROUND_INTERVAL = Duration.ofSeconds(3);
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
+  static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
   private static final long SAME_HOLD = -1;
 
   /** A stalled archive holds back version collection, so it fails after this long. */
@@ -278,7 +277,8 @@ final class BackupRun {
   }
 
   private void completeRound(BackupTask.Export current) {
-    checkOwnership();
+    // A later owner advances the hold, after which an export can miss a dropped table's changes.
+    job.checkOwnership();
     Manifest manifest =
         new Manifest(
             node.getClusterId(),
@@ -304,17 +304,6 @@ final class BackupRun {
         version == null ? 0 : new BytesReader(version).readLong());
     round = null;
     isRoundRepeated = false;
-  }
-
-  /** A later owner advances the hold, after which an export can miss a dropped table's changes. */
-  private void checkOwnership() {
-    JobFence fence = job.getJob().getFence();
-    if (node.jobs()
-        .findJob(fence.jobId())
-        .filter(stored -> stored.getFence().equals(fence))
-        .isEmpty()) {
-      throw new MuroException(SqlState.QUERY_CANCELED, "job " + fence.jobId() + " has a new owner");
-    }
   }
 
   private @Nullable Bytes readSystemKey(Bytes key, long timestamp) {

@@ -11,6 +11,7 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TablePlacement;
+import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -21,6 +22,7 @@ import dev.muro.common.SqlState;
 import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobType;
+import dev.muro.jobs.Timers;
 import dev.muro.replica.Layout;
 import dev.muro.schema.rewrite.RewriteSteps;
 import dev.muro.schema.sequence.RestoredCounters;
@@ -66,8 +68,33 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   @Override
   public void runJob(JobContext job) {
+    Bytes failedCheckpoint = Bytes.EMPTY;
+    long outageStartNanos = 0;
+    while (true) {
+      try {
+        restoreBackup(job);
+        return;
+      } catch (MuroException e) {
+        JobRecord.Progress progress = job.getJob().progress();
+        if (!progress.checkpoint().equals(failedCheckpoint)) {
+          failedCheckpoint = progress.checkpoint();
+          outageStartNanos = node.getNowNanos();
+        }
+        // Before the first import, the location is more likely wrong than briefly unavailable.
+        if (e.getSqlState() != SqlState.IO_ERROR
+            || progress.fractionCompleted() == 0
+            || node.getNowNanos() - outageStartNanos > BackupRun.MAX_STALL.toNanos()) {
+          throw e;
+        }
+        job.saveError(e);
+        Timers.sleepFor(node.environment(), BackupRun.RETRY_INTERVAL);
+      }
+    }
+  }
+
+  private void restoreBackup(JobContext job) {
     Request request = Request.CODEC.decode(job.getJob().payload());
-    try (BackupRepository repository = new BackupRepository(request.location())) {
+    try (BackupRepository repository = node.openRepository(request.location())) {
       Optional<Checkpoint> saved = job.findCheckpoint(Checkpoint.CODEC);
       RestoreChain chain =
           RestoreChain.chooseChain(
@@ -164,11 +191,12 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         .isEmpty();
   }
 
+  /** An open session of a dropped role would become the restored role with its identifier. */
   private void checkEmpty(Catalog catalog) {
     if (!catalog.tables().isEmpty() || !catalog.views().isEmpty() || !catalog.objects().isEmpty()) {
       throw new MuroException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "a restore needs a cluster without tables, roles and other objects");
+          "a restore needs a cluster without tables and other objects, which has never had roles");
     }
   }
 
@@ -276,6 +304,11 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
                 .value()
                 .map(StoredCatalog::decode)
                 .orElse(StoredCatalog.EMPTY));
+    if (written.catalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE) {
+      throw new MuroException(
+          SqlState.DATA_CORRUPTED,
+          "the snapshot was taken during a restore, and has no tables; name an earlier time");
+    }
     // The archive has no record of the clearing of dropped key spaces.
     long stageVersion =
         clearSpans(

@@ -1,6 +1,7 @@
 package dev.muro.cli;
 
 import dev.muro.backup.repository.BackupLocation;
+import dev.muro.backup.repository.S3Settings;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.SqlProbe;
 import java.io.Closeable;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import org.jspecify.annotations.Nullable;
@@ -43,10 +43,7 @@ final class BackupSecrets {
     if (!path.contains("://")) {
       return new BackupLocation(Path.of(path).toAbsolutePath().normalize().toString(), options);
     }
-    for (String name : BackupLocation.S3_OPTIONS) {
-      Optional.ofNullable(System.getenv(name.toUpperCase(Locale.ROOT)))
-          .ifPresent(value -> options.put(name, value));
-    }
+    options.putAll(S3Settings.resolveOptions(System.getenv()));
     return new BackupLocation(path, options);
   }
 

@@ -15,6 +15,10 @@ public record RestorePoint(RestoreChain chain, long timestamp) {
   /** The resolution of a {@code timestamptz}, in which a time passes through SQL. */
   private static final long SQL_RESOLUTION_NANOS = 1000;
 
+  // A round of changes takes about 3 s.
+  private static final long MIN_JUMP_NANOS = Duration.ofSeconds(6).toNanos();
+  private static final long MAX_STANDSTILL_NANOS = Duration.ofMillis(100).toNanos();
+
   /**
    * Returns the state at {@code time}, or the newest one if that is null. Fails with 22023 if none
    * or several clusters can be meant, and with XX001 if the newest state has lost a manifest.
@@ -23,6 +27,7 @@ public record RestorePoint(RestoreChain chain, long timestamp) {
     List<RestoreChain> chains = index.listChains();
     long timestamp = time == null ? findNewestTimestamp(index, chains) : roundTime(chains, time);
     RestoreChain chain = RestoreChain.chooseChain(chains, timestamp);
+    checkClocks(index.selectCluster(chain.snapshot().clusterId()).changes(), timestamp);
     List<RestoreChain> ownChains = index.selectCluster(chain.snapshot().clusterId()).listChains();
     for (long clusterId : index.listClusterIds()) {
       List<RestoreChain> otherChains = index.selectCluster(clusterId).listChains();
@@ -33,6 +38,30 @@ public record RestorePoint(RestoreChain chain, long timestamp) {
       }
     }
     return new RestorePoint(chain, timestamp);
+  }
+
+  /**
+   * Timestamps follow wall clocks that jump ahead, and stand still once those are set back. Later
+   * commits then have timestamps above their wall times, which lie in the round of the jump.
+   */
+  private static void checkClocks(List<ManifestName> changes, long timestamp) {
+    for (ManifestName jump : changes) {
+      long jumpNanos = jump.timestamp() - jump.afterTimestamp();
+      if (jump.afterTimestamp() < timestamp
+          && timestamp < jump.timestamp()
+          && jumpNanos > MIN_JUMP_NANOS
+          && changes.stream()
+              .anyMatch(
+                  later ->
+                      later.afterTimestamp() >= jump.timestamp()
+                          && later.timestamp() - jump.timestamp() < jumpNanos
+                          && later.timestamp() - later.afterTimestamp() < MAX_STANDSTILL_NANOS)) {
+        throw new MuroException(
+            SqlState.INVALID_PARAMETER_VALUE,
+            "the cluster's clocks were ahead, so its state between %s and %s is unknown; name a time outside those"
+                .formatted(Instant.EPOCH.plusNanos(jump.afterTimestamp()), jump.getTime()));
+      }
+    }
   }
 
   private static long findNewestTimestamp(BackupIndex index, List<RestoreChain> chains) {

@@ -75,10 +75,32 @@ public final class DroppedSpanCollector {
       DroppedSpans dropped = DroppedSpans.CODEC.decode(row.value());
       // A bulk load can still commit a version that does not exist yet.
       if (dropped.version() > context.store().getCache().getCatalog().version()
-          || !tryClearRecord(row.key(), dropped)) {
+          || !tryClearRecord(row.key(), resolveReservation(row.key(), dropped))) {
         return;
       }
     }
+  }
+
+  /**
+   * A reservation names the first version that can use its spans, and the holds of backups need one
+   * after the last. This stores the current version in its place, once.
+   */
+  private DroppedSpans resolveReservation(Bytes key, DroppedSpans dropped) {
+    Bytes versionKey = SystemKeys.createDroppedSpansKey(dropped.version());
+    if (key.equals(versionKey) || !key.startsWith(versionKey)) {
+      return dropped;
+    }
+    DroppedSpans unused = selectUnusedSpans(dropped);
+    if (!unused.spans().isEmpty() && unused.version() > dropped.version()) {
+      context
+          .store()
+          .writeSystemKeys(
+              transaction -> {
+                transaction.requirePresent(key);
+                transaction.put(key, DroppedSpans.CODEC.encode(unused));
+              });
+    }
+    return unused;
   }
 
   /** Like {@link #tryClearSpans}, and deletes the record at {@code key} with its data. */

@@ -6,9 +6,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.backup.RecoveryPoints;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
+import dev.muro.catalog.Catalog;
+import dev.muro.common.Bytes;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobState;
+import dev.muro.schema.store.SystemKeys;
+import dev.muro.simenv.SimulatedNode;
+import dev.muro.testing.ExpectedFailure;
+import dev.muro.txn.api.KvTransaction;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -27,6 +36,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 
 /** An archive is healthy only while its newest time is recent and can be restored. */
 class ArchiveHealthTest {
+  private static final int LOADED_ROW_COUNT = 100;
+
   private final ArchivedCluster archived = new ArchivedCluster(1, 1);
   private final SqlCluster cluster = archived.getCluster();
 
@@ -155,6 +166,104 @@ class ArchiveHealthTest {
         .isBetween(newestTime.minusSeconds(5), newestTime);
   }
 
+  /** The hold of another job keeps the load's reservation until its table is truncated. */
+  @Test
+  void truncatedBulkLoadedTableKeepsItsChanges() {
+    Bytes holdKey = SystemKeys.createHoldKey(0);
+    writeSystemKeys(
+        transaction -> transaction.put(holdKey, new BytesWriter().writeLong(0).toBytes()));
+    archived.executeSql("CREATE TABLE items (id int PRIMARY KEY, body text)");
+    archived.runTask(
+        node -> {
+          SqlSession.beginLoad(node, "TRUNCATE items", "COPY items FROM STDIN", LOADED_ROW_COUNT)
+              .commit();
+          return true;
+        });
+    archived.runInsertions(Duration.ofSeconds(15));
+    callJobProcedure("pause_job");
+    archived.executeSql("INSERT INTO items VALUES (-1, 'last')");
+    archived.runInsertions(Duration.ofSeconds(1));
+    Instant time = archived.getTime();
+    archived.runInsertions(Duration.ofSeconds(1));
+    archived.executeSql("TRUNCATE items");
+    writeSystemKeys(transaction -> transaction.delete(holdKey));
+    archived.runInsertions(Duration.ofSeconds(20));
+    callJobProcedure("resume_job");
+    archived.runInsertions(Duration.ofSeconds(20));
+
+    assertThat(ArchivedCluster.readRows(location, time, "items").rows().size())
+        .isEqualTo(LOADED_ROW_COUNT + 1);
+    assertThat(
+            archived.runTask(node -> RewriteWorkload.readEntries(node, List.of(Span.USER))).size())
+        .as("entries after the clearing")
+        .isLessThan(LOADED_ROW_COUNT);
+  }
+
+  private void writeSystemKeys(Consumer<KvTransaction> writes) {
+    archived.runTask(
+        node -> {
+          node.getCatalogStore().writeSystemKeys(writes);
+          return true;
+        });
+  }
+
+  @Test
+  void timeThatTheClocksHaveSkippedIsRefused() {
+    Instant beforeJump = archived.getTime().minusSeconds(5);
+    List<SimulatedNode> nodes = cluster.getSimulation().getNodes();
+    nodes.forEach(node -> node.getClock().jumpWallClock(Duration.ofHours(1)));
+    cluster.getSimulation().runFor(Duration.ofSeconds(15));
+    nodes.forEach(node -> node.getClock().jumpWallClock(Duration.ofHours(-1)));
+    archived.runInsertions(Duration.ofSeconds(30));
+
+    assertThatThrownBy(() -> archived.checkRestore(location, archived.getTime().minusSeconds(10)))
+        .isInstanceOf(MuroException.class)
+        .hasMessageContaining("clocks were ahead");
+    archived.checkRestore(location, beforeJump);
+    archived.runInsertions(Duration.ofSeconds(1));
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+    archived.checkRestore(location, null);
+  }
+
+  @Test
+  void restoreOutlastsOutageOfItsLocation() throws IOException {
+    ArchivedCluster target = new ArchivedCluster(2, 2);
+    SqlCluster targetCluster = target.getCluster();
+    CompletableFuture<Boolean> restore =
+        target.startCommand(
+            targetCluster.getFirstNode(),
+            backups -> backups.restoreBackup(location, null, Set.of()));
+    while (target.runTask(node -> node.getData().jobs().listJobs()).stream()
+        .allMatch(job -> job.progress().fractionCompleted() == 0)) {
+      targetCluster.getSimulation().runFor(Duration.ofMillis(1));
+    }
+    Path unmounted = Files.move(root, directory.resolve("unmounted"));
+    targetCluster.getSimulation().runFor(Duration.ofSeconds(20));
+
+    assertThat(restore).isNotDone();
+    Files.move(unmounted, root);
+    targetCluster.await(restore);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "restore-after-dropped-role", message = "has never had roles")
+  void emptiedClusterCanBeRestored() {
+    callJobProcedure("cancel_job");
+    for (String sql :
+        List.of(
+            "CREATE ROLE teller",
+            "CREATE TYPE side AS ENUM ('debit')",
+            "GRANT SELECT ON payments TO teller",
+            "DROP TABLE payments",
+            "DROP TYPE side",
+            "DROP ROLE teller")) {
+      archived.executeSql(sql);
+    }
+
+    archived.runTask(node -> node.getData().backups().restoreBackup(location, null, Set.of()));
+    assertThat(cluster.getFirstNode().getCatalog().findTable("payments")).isPresent();
+  }
+
   @Test
   void snapshotDuringRestoreIsRefused() {
     ArchivedCluster target = new ArchivedCluster(2, 2);
@@ -167,7 +276,9 @@ class ArchiveHealthTest {
     targetCluster
         .getSimulation()
         .runUntil(
-            () -> targetCluster.getFirstNode().getCatalog().version() > 0,
+            () ->
+                targetCluster.getFirstNode().getCatalog().nextKeySpaceId()
+                    == Catalog.RESTORING_KEY_SPACE,
             SqlCluster.AWAIT_TIMEOUT);
 
     assertThatThrownBy(() -> target.takeSnapshot(location))

@@ -148,29 +148,38 @@ final class ArchivedCluster {
    * Throws the {@link MuroException} of a refused restore.
    */
   Instant checkRestore(BackupLocation location, @Nullable Instant time) {
+    RestoredRows restored = readRows(location, time, "payments");
+    List<Integer> ids = new ArrayList<>();
+    for (Object[] row : restored.rows()) {
+      assertThat(row[1]).as("the cluster of a restored row").isEqualTo(clusterId);
+      ids.add(((Number) row[0]).intValue());
+    }
+    for (Insertion insertion : insertions) {
+      if (insertion.end() != null
+          && insertion.end().plus(CLOCK_TOLERANCE).isBefore(restored.time())) {
+        assertThat(ids).as("rows at %s", restored.time()).contains(insertion.id());
+      } else if (insertion.start().minus(CLOCK_TOLERANCE).isAfter(restored.time())) {
+        assertThat(ids).as("rows at %s", restored.time()).doesNotContain(insertion.id());
+      }
+    }
+    return restored.time();
+  }
+
+  record RestoredRows(Instant time, List<Object[]> rows) {}
+
+  static RestoredRows readRows(BackupLocation location, @Nullable Instant time, String tableName) {
     Simulation scratch = new Simulation(0, ClusterTopology.createUniform(1, 1));
     try (BackupRepository repository = new BackupRepository(location)) {
       ArchivedState state =
           new ArchivedState(
               repository, time, new MemoryStore(scratch.getNodes().getFirst().getDisk()));
       Catalog catalog = state.readCatalog();
-      TableCursor cursor = state.extractTable(catalog, catalog.getTable("payments"));
-      List<Integer> ids = new ArrayList<>();
+      TableCursor cursor = state.extractTable(catalog, catalog.getTable(tableName));
+      List<Object[]> rows = new ArrayList<>();
       for (List<TableCursor.Match> page; (page = cursor.readNext(1024)) != null; ) {
-        for (TableCursor.Match match : page) {
-          assertThat(match.getRow()[1]).as("the cluster of a restored row").isEqualTo(clusterId);
-          ids.add(((Number) match.getRow()[0]).intValue());
-        }
+        page.forEach(match -> rows.add(match.getRow()));
       }
-      for (Insertion insertion : insertions) {
-        if (insertion.end() != null
-            && insertion.end().plus(CLOCK_TOLERANCE).isBefore(state.getTime())) {
-          assertThat(ids).as("rows at %s", state.getTime()).contains(insertion.id());
-        } else if (insertion.start().minus(CLOCK_TOLERANCE).isAfter(state.getTime())) {
-          assertThat(ids).as("rows at %s", state.getTime()).doesNotContain(insertion.id());
-        }
-      }
-      return state.getTime();
+      return new RestoredRows(state.getTime(), rows);
     }
   }
 }
