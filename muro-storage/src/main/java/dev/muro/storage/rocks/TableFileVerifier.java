@@ -6,6 +6,9 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import org.rocksdb.BlockBasedTableConfig;
+import org.rocksdb.BloomFilter;
+import org.rocksdb.Cache;
+import org.rocksdb.LRUCache;
 import org.rocksdb.LiveFileMetaData;
 import org.rocksdb.Options;
 import org.rocksdb.RocksDB;
@@ -19,6 +22,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class TableFileVerifier {
   private static final Logger LOG = LoggerFactory.getLogger(TableFileVerifier.class);
+  private static final long CACHE_BYTES = 1 << 20;
 
   /** A live table file. A newer file has a higher {@code number}. */
   public record TableFile(long number, String path, long sizeBytes) {}
@@ -74,11 +78,17 @@ public final class TableFileVerifier {
     store.runNative("verification of " + file.path(), () -> verifyChecksums(file));
   }
 
+  /**
+   * RocksDB reads the partitions of a filter only when it opens a file with a policy and a cache.
+   */
   private static void verifyChecksums(TableFile file) throws RocksDBException {
-    try (Options options =
+    try (Cache cache = new LRUCache(CACHE_BYTES);
+        BloomFilter filter = new BloomFilter();
+        Options options =
             new Options()
                 .setUseDirectReads(true)
-                .setTableFormatConfig(new BlockBasedTableConfig().setNoBlockCache(true));
+                .setTableFormatConfig(
+                    new BlockBasedTableConfig().setBlockCache(cache).setFilterPolicy(filter));
         SstFileReader reader = new SstFileReader(options)) {
       reader.open(file.path());
       reader.verifyChecksum();

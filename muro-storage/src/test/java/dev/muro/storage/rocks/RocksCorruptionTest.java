@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
 import dev.muro.common.CLibrary;
 import dev.muro.common.CorruptDataException;
 import dev.muro.common.Span;
@@ -17,10 +18,12 @@ import dev.muro.storage.StoreView;
 import dev.muro.storage.WriteBatch;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -103,6 +106,29 @@ final class RocksCorruptionTest {
       }
     }
     assertThat(failureCount).isGreaterThan(80);
+  }
+
+  @Test
+  void verifierFindsDamagedFilterPartition() throws IOException {
+    useSingleTable();
+    try (RocksStore store = RocksStore.open(directory)) {
+      TableFileVerifier verifier = store.createVerifier();
+      TableFileVerifier.TableFile file = verifier.listFiles().getFirst();
+      assertThat(verifier.isDamaged(file)).isFalse();
+
+      // The metaindex has the offset of the filter's index, which follows the last partition.
+      byte[] content = Files.readAllBytes(Path.of(file.path()));
+      String name = "partitionedfilter.rocksdb.BuiltinBloomFilter";
+      int handleOffset =
+          new String(content, StandardCharsets.ISO_8859_1).lastIndexOf(name) + name.length();
+      int indexOffset =
+          new BytesReader(Bytes.wrap(Arrays.copyOfRange(content, handleOffset, content.length)))
+              .readVarInt();
+      content[indexOffset - 32] ^= 0x10;
+      Files.write(Path.of(file.path()), content);
+
+      assertThat(verifier.isDamaged(file)).isTrue();
+    }
   }
 
   private static void checkPointReads(Store store) {
