@@ -15,5 +15,10 @@
       <groupId>dev.muro</groupId>
       <artifactId>muro-types</artifactId>
     </dependency>
+    <dependency>
+      <groupId>com.ongres.stringprep</groupId>
+      <artifactId>stringprep</artifactId>
+      <version>2.2</version>
+    </dependency>
   </dependencies>
 </project>

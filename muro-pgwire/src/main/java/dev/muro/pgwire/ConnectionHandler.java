@@ -57,7 +57,7 @@ final class ConnectionHandler {
     this.logins =
         new LoginHandler(
             config.user(),
-            new ScramAuthenticator(config.user(), config.password(), random),
+            new ScramAuthenticator(config.user(), config.password(), config.saltSeed(), random),
             services.engine()::awaitRoles,
             services.engine().getAuditLog(),
             config.clock());
@@ -66,7 +66,15 @@ final class ConnectionHandler {
   /** Serves {@code socket} until it ends. The caller closes it. */
   void serveConnection(ClientConnection socket) {
     SSLEngine tls = config.tls().createEngine(socket.getClientAddress());
-    serveClient(tls == null ? socket : new TlsConnection(socket, tls));
+    if (tls == null) {
+      serveClient(socket);
+      return;
+    }
+    try {
+      serveClient(new TlsConnection(socket, tls));
+    } finally {
+      config.tls().releaseEngine(tls);
+    }
   }
 
   private void serveClient(ClientConnection connection) {

@@ -2,6 +2,7 @@ package dev.muro.pgwire;
 
 import dev.muro.common.resource.DescriptorShare;
 import java.net.InetSocketAddress;
+import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.Map;
 
@@ -13,6 +14,7 @@ import java.util.Map;
  * @param engineSettings additional parameters for SET and SHOW, by lower-case name, with their
  *     defaults; the engine reads their unvalidated values from the evaluation context
  * @param clock the wall clock of {@code now()}
+ * @param saltSeed a value that is equal at all nodes, and unknown to clients before their login
  */
 public record PgServerConfig(
     InetSocketAddress address,
@@ -22,7 +24,8 @@ public record PgServerConfig(
     int maxConnections,
     Map<String, String> engineSettings,
     InstantSource clock,
-    ClientTls tls) {
+    ClientTls tls,
+    long saltSeed) {
   /** Leaves room for a session's buffers and stack, and for its accounts' unreserved bytes. */
   private static final long HEAP_BYTES_PER_CONNECTION = 96 * 1024;
 
@@ -41,7 +44,13 @@ public record PgServerConfig(
         Math.min(DEFAULT_MAX_CONNECTIONS, DescriptorShare.SQL_CONNECTIONS.computeLimit() / 16 * 15),
         Map.of(),
         InstantSource.system(),
-        tls);
+        tls,
+        new SecureRandom().nextLong());
+  }
+
+  public PgServerConfig withSaltSeed(long seed) {
+    return new PgServerConfig(
+        address, database, user, password, maxConnections, engineSettings, clock, tls, seed);
   }
 
   /** Omits the password. */

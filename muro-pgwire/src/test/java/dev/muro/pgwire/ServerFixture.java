@@ -38,7 +38,8 @@ abstract class ServerFixture {
             MAX_CONNECTIONS,
             Map.of(),
             InstantSource.system(),
-            tls),
+            tls,
+            /* saltSeed= */ 1),
         engine,
         controls);
   }

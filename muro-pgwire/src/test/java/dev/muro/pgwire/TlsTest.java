@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.NodeId;
+import dev.muro.net.netty.CertifiedKey;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
 import dev.muro.testpg.WireClient;
+import io.netty.util.ReferenceCounted;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.Socket;
@@ -19,6 +21,8 @@ import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSocket;
@@ -48,7 +52,7 @@ class TlsTest {
 
   @Test
   void onlyLoopbackClientsAreExempt() {
-    ClientTls tls = ClientTls.requireOffLoopback(engineFactory);
+    ClientTls tls = ClientTls.requireOffLoopback(engineFactory, CertifiedKey::releaseEngine);
 
     assertThat(tls.createEngine(InetAddress.ofLiteral("192.0.2.1"))).isNotNull();
     assertThat(tls.createEngine(InetAddress.ofLiteral("127.0.0.1"))).isNull();
@@ -67,6 +71,32 @@ class TlsTest {
         assertThat(result.getString(1)).isEqualTo("x".repeat(length));
       }
     }
+  }
+
+  @Test
+  void releasesTheEngineOfAClosedConnection() throws Exception {
+    CompletableFuture<SSLEngine> released = new CompletableFuture<>();
+    server.close();
+    server =
+        ServerFixture.startServer(
+            new InMemoryEngine(),
+            new ClientTls() {
+              @Override
+              public SSLEngine createEngine(InetAddress clientAddress) {
+                return engineFactory.get();
+              }
+
+              @Override
+              public void releaseEngine(SSLEngine engine) {
+                CertifiedKey.releaseEngine(engine);
+                released.complete(engine);
+              }
+            });
+
+    sendSslRequest(0).close();
+
+    assertThat(released.get(60, TimeUnit.SECONDS))
+        .matches(engine -> !(engine instanceof ReferenceCounted counted) || counted.refCnt() == 0);
   }
 
   @Test

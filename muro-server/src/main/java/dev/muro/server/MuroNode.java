@@ -418,7 +418,11 @@ public final class MuroNode implements AutoCloseable {
     PgServer server =
         register(
             PgServer.start(
-                config.createSqlPortConfig(credentials), engine, environment.controls()));
+                config
+                    .createSqlPortConfig(credentials)
+                    .withSaltSeed(topology.getMembership().clusterId()),
+                engine,
+                environment.controls()));
     register(
         new HttpEndpoints(
             config.createHttpPort(credentials),

@@ -13,6 +13,7 @@ import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.SiteId;
+import dev.muro.net.netty.CertifiedKey;
 import dev.muro.net.netty.TlsFiles;
 import dev.muro.pgwire.ClientTls;
 import dev.muro.pgwire.PgServerConfig;
@@ -177,7 +178,8 @@ public record NodeConfig(
         database,
         user,
         password,
-        ClientTls.requireOffLoopback(credentials::createSqlPortEngine));
+        ClientTls.requireOffLoopback(
+            credentials::createSqlPortEngine, CertifiedKey::releaseEngine));
   }
 
   /** Omits the password. */

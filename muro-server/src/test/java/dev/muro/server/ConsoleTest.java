@@ -4,12 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.sun.net.httpserver.HttpServer;
 import dev.muro.net.netty.SystemClock;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.server.console.ConsoleHandler;
 import dev.muro.server.console.ConsoleLogins;
+import dev.muro.server.http.HttpListener;
+import dev.muro.server.http.HttpPort;
 import dev.muro.server.status.AdminService;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -162,23 +163,21 @@ class ConsoleTest extends ClusterTestBase {
   @EnabledIfEnvironmentVariable(named = "MURO_BROWSER", matches = ".+")
   void pagesStaySmallWithAThousandNodes() throws Exception {
     AdminService admin = new SyntheticAdminService();
-    HttpServer server = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
-    server.createContext(
-        "/",
-        new ConsoleHandler(
-            admin,
-            new ConsoleLogins("muro", "secret", () -> CachedRoles.BOOTSTRAP_ONLY, AuditLog.NONE),
-            "s0-1",
-            new SystemClock()));
-    server.start();
-    try {
+    try (HttpListener server =
+        new HttpListener(
+            new HttpPort(new InetSocketAddress("127.0.0.1", 0), null),
+            Thread::startVirtualThread,
+            new ConsoleHandler(
+                admin,
+                new ConsoleLogins(
+                    "muro", "secret", () -> CachedRoles.BOOTSTRAP_ONLY, AuditLog.NONE),
+                "s0-1",
+                new SystemClock()))) {
       runBrowserScenario(
           "large-cluster",
           "http://127.0.0.1:" + server.getAddress().getPort() + "/",
           admin.getTopology().getNode(SyntheticAdminService.DEAD_NODE).name(),
           admin.getTopology().getSiteName(SyntheticAdminService.HOT_SITE));
-    } finally {
-      server.stop(0);
     }
   }
 

@@ -37,11 +37,18 @@ class HttpLimitsTest extends ClusterTestBase {
   }
 
   @Test
-  void connectionBeyondTheLimitIsClosed() throws IOException {
+  void connectionBeyondTheLimitClosesTheOldestOne() throws IOException {
     for (int count = 0; count < 256; count++) {
       openSocket(2);
     }
-    assertThat(sendRequest(2, REQUEST_START + "\r\n")).isEmpty();
+    assertThat(sendRequest(2, REQUEST_START + "\r\n")).startsWith("HTTP/1.1 200");
+    assertThat(completeRequest(sockets.getFirst(), REQUEST_START + "\r\n")).isEmpty();
+  }
+
+  @Test
+  void pipelinedRequestsAreNotQueued() throws IOException {
+    String response = sendRequest(0, "GET /health HTTP/1.1\r\n\r\n".repeat(3));
+    assertThat(response).containsOnlyOnce("HTTP/1.1 200").contains("connection: close");
   }
 
   @Test
@@ -79,7 +86,10 @@ class HttpLimitsTest extends ClusterTestBase {
 
   /** Returns what the node sends before it closes the connection; empty if it resets it. */
   private String sendRequest(int nodeIndex, String request) throws IOException {
-    Socket socket = openSocket(nodeIndex);
+    return completeRequest(openSocket(nodeIndex), request);
+  }
+
+  private static String completeRequest(Socket socket, String request) throws IOException {
     try {
       socket.getOutputStream().write(request.getBytes(UTF_8));
       return new String(socket.getInputStream().readAllBytes(), UTF_8);

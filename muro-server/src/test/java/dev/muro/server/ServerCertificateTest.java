@@ -27,6 +27,7 @@ import java.security.cert.CertificateFactory;
 import java.sql.DriverManager;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.List;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
@@ -79,16 +80,29 @@ class ServerCertificateTest {
       monitor.checkFiles();
       assertVerified("second.crt");
       assertThat(Duration.between(Instant.now(), monitor.getExpiry()).toDays()).isEqualTo(89);
+
+      for (String keyType : List.of("ed25519", "rsa-pss -pkeyopt rsa_keygen_bits:2048")) {
+        generateCertificate("server", keyType, 90);
+        monitor.checkFiles();
+        assertVerified("server.crt");
+      }
+
+      Files.copy(certificate, directory.resolve("valid.crt"));
+      runOpenSsl("x509 -in valid.crt -signkey server.key -days 0 -out server.crt");
+      assertThatThrownBy(monitor::checkFiles).hasMessageContaining("has expired");
+      assertVerified("valid.crt");
     }
   }
 
   private void generateCertificate(String name, String keyType, int dayCount) throws Exception {
-    String command =
-        "openssl req -x509 -nodes -newkey %s -days %d -keyout %s.key -out %3$s.crt -subj /CN=bank -addext subjectAltName=IP:127.0.0.1"
-            .formatted(keyType, dayCount, name);
-    assertThat(
-            new ProcessBuilder(command.split(" ")).directory(directory.toFile()).start().waitFor())
-        .isZero();
+    runOpenSsl(
+        "req -x509 -nodes -newkey %s -days %d -keyout %s.key -out %3$s.crt -subj /CN=bank -addext subjectAltName=IP:127.0.0.1"
+            .formatted(keyType, dayCount, name));
+  }
+
+  private void runOpenSsl(String arguments) throws Exception {
+    ProcessBuilder command = new ProcessBuilder(("openssl " + arguments).split(" "));
+    assertThat(command.directory(directory.toFile()).start().waitFor()).isZero();
   }
 
   /** Unlike a node's port, this one uses TLS on loopback. */

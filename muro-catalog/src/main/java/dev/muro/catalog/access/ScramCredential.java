@@ -1,11 +1,11 @@
 package dev.muro.catalog.access;
 
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.security.SecureRandom;
-import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.Optional;
@@ -37,9 +37,12 @@ public final class ScramCredential {
 
   /** Derives the keys from {@code password} and a new salt. */
   public ScramCredential(String password, SecureRandom random) {
+    this(password, generateSalt(random));
+  }
+
+  private ScramCredential(String password, byte[] salt) {
     iterationCount = ITERATION_COUNT;
-    salt = new byte[SALT_BYTES];
-    random.nextBytes(salt);
+    this.salt = salt;
     byte[] saltedPassword = derivePassword(password, salt, iterationCount);
     storedKey = computeSha256(computeHmac(saltedPassword, "Client Key"));
     serverKey = computeHmac(saltedPassword, "Server Key");
@@ -80,12 +83,25 @@ public final class ScramCredential {
    * Returns a credential that accepts no proof, and whose salt does not show that {@code user} is
    * unknown.
    */
-  public ScramCredential createUnusable(String user) {
-    return new ScramCredential(
-        ITERATION_COUNT,
-        Arrays.copyOf(computeHmac(serverKey, user), SALT_BYTES),
-        new byte[storedKey.length],
-        serverKey);
+  public static ScramCredential createUnusable(String user, long saltSeed) {
+    byte[] key = new byte[KEY_BITS / Byte.SIZE];
+    return new ScramCredential(ITERATION_COUNT, deriveSalt(user, saltSeed), key, key);
+  }
+
+  /** Returns a credential whose salt is that of {@link #createUnusable}. */
+  public static ScramCredential createSeeded(String user, String password, long saltSeed) {
+    return new ScramCredential(password, deriveSalt(user, saltSeed));
+  }
+
+  private static byte[] deriveSalt(String user, long saltSeed) {
+    byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(saltSeed).array();
+    return Arrays.copyOf(computeHmac(key, user), SALT_BYTES);
+  }
+
+  private static byte[] generateSalt(SecureRandom random) {
+    byte[] salt = new byte[SALT_BYTES];
+    random.nextBytes(salt);
+    return salt;
   }
 
   /** Returns the salt and the iteration count, as attributes of the server's first message. */
@@ -118,7 +134,7 @@ public final class ScramCredential {
   }
 
   private static byte[] derivePassword(String password, byte[] salt, int iterationCount) {
-    char[] normalized = Normalizer.normalize(password, Normalizer.Form.NFKC).toCharArray();
+    char[] normalized = SaslPrep.preparePassword(password).toCharArray();
     try {
       return SecretKeyFactory.getInstance("PBKDF2With" + MAC_ALGORITHM)
           .generateSecret(new PBEKeySpec(normalized, salt, iterationCount, KEY_BITS))

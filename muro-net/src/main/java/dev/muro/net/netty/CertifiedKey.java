@@ -3,6 +3,8 @@ package dev.muro.net.netty;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
 import java.security.GeneralSecurityException;
 import java.security.InvalidKeyException;
 import java.security.PrivateKey;
@@ -29,9 +31,19 @@ public record CertifiedKey(PrivateKey privateKey, List<X509Certificate> chain) {
    * a lost site's clients all connect before the JDK's handshake is compiled.
    */
   public Supplier<SSLEngine> createSqlPortEngineFactory() throws SSLException {
+    // Netty gives BoringSSL only these two kinds of key.
+    boolean isNativeKey = List.of("RSA", "EC").contains(privateKey.getAlgorithm());
     SslContext context =
-        SslContextBuilder.forServer(privateKey, chain).protocols("TLSv1.3", "TLSv1.2").build();
+        SslContextBuilder.forServer(privateKey, chain)
+            .sslProvider(isNativeKey ? SslContext.defaultServerProvider() : SslProvider.JDK)
+            .protocols("TLSv1.3", "TLSv1.2")
+            .build();
     return () -> context.newEngine(ByteBufAllocator.DEFAULT);
+  }
+
+  /** Frees an engine's native memory, which would otherwise wait for a major collection. */
+  public static void releaseEngine(SSLEngine engine) {
+    ReferenceCountUtil.release(engine);
   }
 
   void checkKeyPair() throws GeneralSecurityException {

@@ -30,11 +30,14 @@ public final class ScramAuthenticator {
 
   private final String expectedUser;
   private final ScramCredential configuredCredential;
+  private final long saltSeed;
   private final SecureRandom random;
 
-  public ScramAuthenticator(String user, String password, SecureRandom random) {
+  /** The salts of {@code user} and of unknown users follow from {@code saltSeed}. */
+  public ScramAuthenticator(String user, String password, long saltSeed, SecureRandom random) {
     this.expectedUser = user;
-    this.configuredCredential = new ScramCredential(password, random);
+    this.saltSeed = saltSeed;
+    this.configuredCredential = ScramCredential.createSeeded(user, password, saltSeed);
     this.random = random;
   }
 
@@ -90,7 +93,7 @@ public final class ScramAuthenticator {
       String user, Supplier<Optional<ScramCredential>> roleCredential) {
     return user.equals(expectedUser)
         ? configuredCredential
-        : roleCredential.get().orElseGet(() -> configuredCredential.createUnusable(user));
+        : roleCredential.get().orElseGet(() -> ScramCredential.createUnusable(user, saltSeed));
   }
 
   private static MuroException createPasswordError(String user) {

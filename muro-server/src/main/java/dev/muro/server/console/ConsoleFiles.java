@@ -1,7 +1,7 @@
 package dev.muro.server.console;
 
-import com.sun.net.httpserver.HttpExchange;
-import dev.muro.server.http.HttpResponses;
+import dev.muro.common.Bytes;
+import dev.muro.server.http.HttpResponse;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.HttpURLConnection;
@@ -28,22 +28,19 @@ final class ConsoleFiles {
 
   private ConsoleFiles() {}
 
-  static void sendFile(HttpExchange exchange, String path) throws IOException {
+  static HttpResponse readFile(String path) throws IOException {
     Matcher file = FILE_PATH.matcher(path.equals("/") ? "/index.html" : path);
     try (InputStream content =
         file.matches()
             ? ConsoleFiles.class.getResourceAsStream(
                 LIBRARY_FILES.getOrDefault(file.group(1), file.group(1)))
             : null) {
-      if (content == null) {
-        HttpResponses.sendText(exchange, HttpURLConnection.HTTP_NOT_FOUND, "not found\n");
-      } else {
-        HttpResponses.sendBody(
-            exchange,
-            HttpURLConnection.HTTP_OK,
-            MEDIA_TYPES.get(file.group(2)) + "; charset=utf-8",
-            content.readAllBytes());
-      }
+      return content == null
+          ? HttpResponse.ofText(HttpURLConnection.HTTP_NOT_FOUND, "not found\n")
+          : HttpResponse.ofBody(
+              HttpURLConnection.HTTP_OK,
+              MEDIA_TYPES.get(file.group(2)) + "; charset=utf-8",
+              Bytes.wrap(content.readAllBytes()));
     }
   }
 }

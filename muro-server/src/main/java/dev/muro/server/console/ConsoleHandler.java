@@ -3,20 +3,19 @@ package dev.muro.server.console;
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
-import com.sun.net.httpserver.Headers;
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpsExchange;
+import dev.muro.common.Bytes;
 import dev.muro.common.Clock;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
-import dev.muro.server.http.HttpResponses;
+import dev.muro.server.http.HttpRequest;
+import dev.muro.server.http.HttpResponse;
 import dev.muro.server.status.AdminService;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.HttpURLConnection;
 import java.net.InetAddress;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +24,7 @@ import org.slf4j.LoggerFactory;
  * Serves the console's files, and its requests as {@code POST /api/NAME} with JSON. The token
  * travels in the {@code Authorization} header, so no other site's page can make a browser send it.
  */
-public final class ConsoleHandler implements HttpHandler {
+public final class ConsoleHandler implements Function<HttpRequest, HttpResponse> {
   private static final Logger LOG = LoggerFactory.getLogger(ConsoleHandler.class);
   private static final String API_PREFIX = "/api/";
   private static final int MAX_REQUEST_BYTES = 16 << 10;
@@ -56,31 +55,34 @@ public final class ConsoleHandler implements HttpHandler {
   }
 
   @Override
-  public void handle(HttpExchange exchange) throws IOException {
-    Headers headers = exchange.getResponseHeaders();
-    headers.set("Content-Security-Policy", CONTENT_SECURITY_POLICY);
-    headers.set("X-Content-Type-Options", "nosniff");
-    headers.set("Cache-Control", "no-store");
-    String path = exchange.getRequestURI().getPath();
+  public HttpResponse apply(HttpRequest request) {
+    try {
+      return routeRequest(request)
+          .withHeader("Content-Security-Policy", CONTENT_SECURITY_POLICY)
+          .withHeader("X-Content-Type-Options", "nosniff")
+          .withHeader("Cache-Control", "no-store");
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private HttpResponse routeRequest(HttpRequest request) throws IOException {
+    String path = request.path();
     String expectedMethod = path.startsWith(API_PREFIX) ? "POST" : "GET";
-    if (!isConfidential(
-        exchange instanceof HttpsExchange, exchange.getRemoteAddress().getAddress())) {
-      HttpResponses.sendText(
-          exchange,
+    if (!isConfidential(request.isEncrypted(), request.client())) {
+      return HttpResponse.ofText(
           HttpURLConnection.HTTP_FORBIDDEN,
           "From another machine, the console needs HTTPS. Set tls.server_certificate and"
               + " tls.server_private_key in the node's configuration, or use an SSH tunnel.\n");
-    } else if (!exchange.getRequestMethod().equals(expectedMethod)) {
-      headers.set("Allow", expectedMethod);
-      HttpResponses.sendText(
-          exchange,
-          HttpURLConnection.HTTP_BAD_METHOD,
-          "the method must be " + expectedMethod + "\n");
-    } else if (path.startsWith(API_PREFIX)) {
-      serveRequest(exchange, path.substring(API_PREFIX.length()));
-    } else {
-      ConsoleFiles.sendFile(exchange, path);
     }
+    if (!request.method().equals(expectedMethod)) {
+      return HttpResponse.ofText(
+              HttpURLConnection.HTTP_BAD_METHOD, "the method must be " + expectedMethod + "\n")
+          .withHeader("Allow", expectedMethod);
+    }
+    return path.startsWith(API_PREFIX)
+        ? serveRequest(request, path.substring(API_PREFIX.length()))
+        : ConsoleFiles.readFile(path);
   }
 
   /** Returns whether a password may cross a connection from {@code client}. */
@@ -88,12 +90,12 @@ public final class ConsoleHandler implements HttpHandler {
     return isEncrypted || client.isLoopbackAddress();
   }
 
-  private void serveRequest(HttpExchange exchange, String name) throws IOException {
+  private HttpResponse serveRequest(HttpRequest request, String name) throws IOException {
     int statusCode = HttpURLConnection.HTTP_OK;
     Object result = null;
     String error = null;
     try {
-      result = executeRequest(exchange, name);
+      result = executeRequest(request, name);
     } catch (MuroException e) {
       statusCode = toStatusCode(e.getSqlState());
       error = e.getMessage();
@@ -102,19 +104,17 @@ public final class ConsoleHandler implements HttpHandler {
       statusCode = HttpURLConnection.HTTP_INTERNAL_ERROR;
       error = "internal error; see the node's log";
     }
-    HttpResponses.sendBody(
-        exchange,
+    return HttpResponse.ofBody(
         statusCode,
         "application/json",
-        Json.MAPPER.writeValueAsBytes(new Reply(System.currentTimeMillis(), result, error)));
+        Bytes.wrap(
+            Json.MAPPER.writeValueAsBytes(new Reply(System.currentTimeMillis(), result, error))));
   }
 
-  private Object executeRequest(HttpExchange exchange, String name) throws IOException {
-    ConsoleApi.Arguments arguments = readArguments(exchange);
-    InetAddress client = exchange.getRemoteAddress().getAddress();
-    String token =
-        Objects.toString(exchange.getRequestHeaders().getFirst("Authorization"), "")
-            .replaceFirst("^Bearer ", "");
+  private Object executeRequest(HttpRequest request, String name) {
+    ConsoleApi.Arguments arguments = readArguments(request.body().unwrap());
+    InetAddress client = request.client();
+    String token = request.authorization().replaceFirst("^Bearer ", "");
     return switch (name) {
       case "login" -> logins.createToken(arguments.user(), arguments.password(), client);
       case "logout" -> {
@@ -125,8 +125,7 @@ public final class ConsoleHandler implements HttpHandler {
     };
   }
 
-  private static ConsoleApi.Arguments readArguments(HttpExchange exchange) throws IOException {
-    byte[] body = exchange.getRequestBody().readNBytes(MAX_REQUEST_BYTES + 1);
+  private static ConsoleApi.Arguments readArguments(byte[] body) {
     MuroException refusal =
         new MuroException(
             SqlState.INVALID_PARAMETER_VALUE,

@@ -64,7 +64,7 @@ public final class ConsoleLogins {
     handler =
         new LoginHandler(
             bootstrapUser,
-            new ScramAuthenticator(bootstrapUser, bootstrapPassword, random),
+            new ScramAuthenticator(bootstrapUser, bootstrapPassword, random.nextLong(), random),
             roleSource,
             auditLog,
             InstantSource.system());

@@ -1,15 +1,7 @@
 package dev.muro.server.http;
 
-import static dev.muro.server.http.HttpResponses.sendText;
-
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpHandler;
-import com.sun.net.httpserver.HttpServer;
-import com.sun.net.httpserver.HttpsConfigurator;
-import com.sun.net.httpserver.HttpsServer;
 import dev.muro.common.DiskSpace;
 import dev.muro.common.Futures;
-import dev.muro.common.resource.DescriptorShare;
 import dev.muro.net.LinkStatistics;
 import dev.muro.net.TrafficClass;
 import dev.muro.raft.NodeHealth;
@@ -27,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 
@@ -35,21 +28,13 @@ import java.util.function.Supplier;
  * console.
  */
 public final class HttpEndpoints implements AutoCloseable {
-  private static final int MAX_CONNECTION_COUNT = DescriptorShare.MAX_HTTP_CONNECTION_COUNT;
-
-  // The port needs no login. The JDK's server takes its limits only from system properties.
-  static {
-    System.setProperty("jdk.httpserver.maxConnections", String.valueOf(MAX_CONNECTION_COUNT));
-    System.setProperty("sun.net.httpserver.maxReqHeaderSize", "32768");
-    System.setProperty("sun.net.httpserver.maxReqTime", "10");
-    System.setProperty("sun.net.httpserver.maxRspTime", "60");
-  }
-
-  private final HttpServer server;
+  private final HttpListener listener;
   private final StatusService statusService;
 
   private final IntSupplier sessionCount;
   private final BooleanSupplier isWarmingUp;
+  private final PrometheusMetrics metrics;
+  private final Function<HttpRequest, HttpResponse> console;
 
   /** Starts to listen on {@code port}, and handles requests on threads of {@code executor}. */
   public HttpEndpoints(
@@ -59,52 +44,46 @@ public final class HttpEndpoints implements AutoCloseable {
       IntSupplier sessionCount,
       BooleanSupplier isWarmingUp,
       PrometheusMetrics metrics,
-      HttpHandler console)
+      Function<HttpRequest, HttpResponse> console)
       throws IOException {
     this.statusService = statusService;
 
     this.sessionCount = sessionCount;
     this.isWarmingUp = isWarmingUp;
-    server = createServer(port, executor);
-    server.createContext(
-        "/health",
-        exchange ->
-            sendResponse(exchange, fetchStatus().map(status -> describeHealth(status.health()))));
-    server.createContext("/ready", this::sendReadiness);
-    server.createContext("/", console);
-    // The histograms matter most when the node loop is too slow to report its status.
-    server.createContext(
-        "/metrics",
-        exchange ->
-            sendText(
-                exchange,
-                HttpURLConnection.HTTP_OK,
-                fetchStatus().map(this::formatGauges).orElse("") + metrics.formatText()));
-
-    server.start();
+    this.metrics = metrics;
+    this.console = console;
+    listener = new HttpListener(port, executor, this::handleRequest);
   }
 
-  private static HttpServer createServer(HttpPort port, Executor executor) throws IOException {
-    HttpServer server = port.tls() == null ? HttpServer.create() : HttpsServer.create();
-    if (server instanceof HttpsServer secureServer) {
-      secureServer.setHttpsConfigurator(new HttpsConfigurator(port.tls()));
+  private HttpResponse handleRequest(HttpRequest request) {
+    if (request.path().startsWith("/health")) {
+      return createResponse(fetchStatus().map(status -> describeHealth(status.health())));
     }
-    server.bind(port.address(), MAX_CONNECTION_COUNT);
-    server.setExecutor(executor);
-    return server;
+    if (request.path().startsWith("/ready")) {
+      return checkReadiness();
+    }
+    // The histograms matter most when the node loop is too slow to report its status.
+    return request.path().startsWith("/metrics")
+        ? HttpResponse.ofText(
+            HttpURLConnection.HTTP_OK,
+            fetchStatus().map(this::formatGauges).orElse("") + metrics.formatText())
+        : console.apply(request);
   }
 
   /** Serves the checks of a node that is healthy, but not ready because of {@code reason}. */
   public static Closeable serveWaitingNode(
       HttpPort port, Executor executor, Supplier<String> reason) throws IOException {
-    HttpServer server = createServer(port, executor);
-    server.createContext(
-        "/health", exchange -> sendText(exchange, HttpURLConnection.HTTP_OK, "ok\n"));
-    server.createContext(
-        "/ready",
-        exchange -> sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, reason.get() + "\n"));
-    server.start();
-    return () -> server.stop(0);
+    return new HttpListener(
+        port,
+        executor,
+        request -> {
+          if (request.path().startsWith("/health")) {
+            return HttpResponse.ofText(HttpURLConnection.HTTP_OK, "ok\n");
+          }
+          return request.path().startsWith("/ready")
+              ? HttpResponse.ofText(HttpURLConnection.HTTP_UNAVAILABLE, reason.get() + "\n")
+              : HttpResponse.ofText(HttpURLConnection.HTTP_NOT_FOUND, "not found\n");
+        });
   }
 
   /** The request passes through the node loop, so a stalled loop shows as no status. */
@@ -118,30 +97,31 @@ public final class HttpEndpoints implements AutoCloseable {
   }
 
   /** One group's outage affects all nodes alike, and must not take them all out of service. */
-  private void sendReadiness(HttpExchange exchange) throws IOException {
+  private HttpResponse checkReadiness() {
     Optional<NodeStatus> status = fetchStatus();
     if (status.isPresent() && 2 * status.get().reachableGroupCount() < status.get().groupCount()) {
-      sendText(
-          exchange,
+      return HttpResponse.ofText(
           HttpURLConnection.HTTP_UNAVAILABLE,
           "this node reaches a majority of only %d of %d groups\n"
               .formatted(status.get().reachableGroupCount(), status.get().groupCount()));
     } else if (status.isPresent() && status.get().diskLost()) {
-      sendText(
-          exchange,
+      return HttpResponse.ofText(
           HttpURLConnection.HTTP_UNAVAILABLE,
           "this node started without data, and has not caught up yet\n");
     } else if (status.isPresent()
         && status.get().health().isDegraded()
         && status.get().leaderCount() == 0) {
       // A degraded node that still leads has no healthy peers, which could take its clients.
-      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, describeHealth(status.get().health()));
+      return HttpResponse.ofText(
+          HttpURLConnection.HTTP_UNAVAILABLE, describeHealth(status.get().health()));
     } else if (statusService.isDraining()) {
-      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "this node is being decommissioned\n");
+      return HttpResponse.ofText(
+          HttpURLConnection.HTTP_UNAVAILABLE, "this node is being decommissioned\n");
     } else if (isWarmingUp.getAsBoolean()) {
-      sendText(exchange, HttpURLConnection.HTTP_UNAVAILABLE, "this node is warming up its code\n");
+      return HttpResponse.ofText(
+          HttpURLConnection.HTTP_UNAVAILABLE, "this node is warming up its code\n");
     } else {
-      sendResponse(exchange, status.map(_ -> "ready\n"));
+      return createResponse(status.map(_ -> "ready\n"));
     }
   }
 
@@ -191,16 +171,14 @@ public final class HttpEndpoints implements AutoCloseable {
     return status.links().stream().mapToLong(link -> link.bytesSent().getOrDefault(type, 0L)).sum();
   }
 
-  private static void sendResponse(HttpExchange exchange, Optional<String> text)
-      throws IOException {
-    sendText(
-        exchange,
+  private static HttpResponse createResponse(Optional<String> text) {
+    return HttpResponse.ofText(
         text.isPresent() ? HttpURLConnection.HTTP_OK : HttpURLConnection.HTTP_UNAVAILABLE,
         text.orElse("the node loop does not respond\n"));
   }
 
   @Override
   public void close() {
-    server.stop(0);
+    listener.close();
   }
 }

@@ -58,6 +58,10 @@ public final class CertificateMonitor {
     byte[] content = Files.readAllBytes(files.certificate());
     if (!Arrays.equals(content, loadedContent)) {
       CertifiedKey key = files.readCertifiedKey();
+      if (key.getExpiry().isBefore(Instant.now()) && key.getExpiry().isBefore(expiry)) {
+        throw new IOException(
+            "the certificate " + files.certificate() + " has expired at " + key.getExpiry());
+      }
       listener.useKey(key);
       expiry = key.getExpiry();
       loadedContent = content;

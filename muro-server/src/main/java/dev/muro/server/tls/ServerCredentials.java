@@ -33,7 +33,7 @@ public final class ServerCredentials extends X509ExtendedKeyManager
     return versions.getLast().engineFactory().get();
   }
 
-  /** Returns a context for the JDK's HTTP server, which cannot replace it later. */
+  /** Returns a context for the HTTP port, which does not replace it later. */
   public SSLContext createHttpContext() throws IOException {
     try {
       SSLContext context = SSLContext.getInstance("TLS");
