@@ -5,11 +5,12 @@ import dev.muro.common.SqlState;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the functions that return the rows of a table in step with that table. */
+/** Keeps the routines, views and triggers that have the rows of a table in step with that table. */
 public final class RowTypes {
   private RowTypes() {}
 
@@ -50,17 +51,30 @@ public final class RowTypes {
 
   static Catalog updateResults(Catalog catalog, TableDescriptor table, TableDescriptor newForm) {
     List<RoutineDescriptor> routines = listRoutines(catalog, table);
+    RowType newRow = describeRow(newForm);
+    UnaryOperator<SqlType> mapper = type -> replaceRowType(type, table.name(), newRow);
     return SchemaObjects.mapObjects(
-        catalog,
+        Views.mapColumnTypes(catalog, mapper),
         object ->
-            object instanceof RoutineDescriptor routine
-                ? (routines.contains(routine) ? routine.withResultTable(newForm) : routine)
-                    .mapTypes(
-                        type ->
-                            containsRowType(type, table.name())
-                                ? type.withRowType(describeRow(newForm))
-                                : type)
-                : object);
+            switch (object) {
+              case RoutineDescriptor routine ->
+                  (routines.contains(routine) ? routine.withResultTable(newForm) : routine)
+                      .mapTypes(mapper);
+              case TriggerDescriptor trigger when trigger.tableName().equals(table.name()) ->
+                  trigger.mapCondition(
+                      condition -> StoredRows.adaptCondition(condition, table, newForm));
+              default -> object;
+            });
+  }
+
+  private static SqlType replaceRowType(SqlType type, String name, RowType replacement) {
+    RowType rowType = type.rowType();
+    return rowType == null
+        ? type
+        : type.withRowType(
+            rowType.name().equals(name)
+                ? replacement
+                : rowType.mapTypes(field -> replaceRowType(field, name, replacement)));
   }
 
   static List<RoutineDescriptor> listRoutines(Catalog catalog, TableDescriptor table) {
@@ -132,7 +146,7 @@ public final class RowTypes {
                             .anyMatch(used -> containsType(used, typeName)));
   }
 
-  private static boolean containsRowType(SqlType type, String typeName) {
+  static boolean containsRowType(SqlType type, String typeName) {
     return type.streamNestedTypes()
         .anyMatch(nested -> nested.rowType() != null && nested.rowType().name().equals(typeName));
   }

@@ -25,9 +25,14 @@ final class TableAlterer {
     if (!result.name().equals(original.name())) {
       catalog.checkRowTypeNameIsFree(result.name());
     }
+    TableDescriptor newForm = original.withColumns(result.name(), result.columns());
     TableDescriptor table =
         dropConstraints(
-            original.withColumns(result.name(), result.columns()),
+            newForm.withConstraints(
+                newForm.foreignKeys(),
+                newForm.checks().stream()
+                    .map(check -> StoredRows.adaptCheck(check, original, newForm))
+                    .toList()),
             original,
             alteration.droppedConstraints());
     catalog = catalog.putTable(table);

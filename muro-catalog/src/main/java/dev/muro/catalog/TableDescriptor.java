@@ -434,7 +434,13 @@ public record TableDescriptor(
   /** Returns this form with only the checks that {@code other}, another form, does not have. */
   public TableDescriptor withoutChecksOf(TableDescriptor other) {
     return withConstraints(
-        foreignKeys, checks.stream().filter(check -> !other.checks.contains(check)).toList());
+        foreignKeys,
+        checks.stream()
+            .filter(
+                check ->
+                    !other.checks.contains(check)
+                        && !other.checks.contains(StoredRows.adaptCheck(check, this, other)))
+            .toList());
   }
 
   /** Returns the foreign keys that {@code other}, another form of this table, does not have. */

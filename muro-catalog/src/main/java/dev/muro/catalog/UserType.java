@@ -3,9 +3,13 @@ package dev.muro.catalog;
 import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A type that CREATE TYPE or CREATE DOMAIN has defined. */
 public interface UserType {
+  /** Drivers test whether these extensions' types exist, so no new type may have their names. */
+  Set<String> EXTENSION_TYPE_NAMES = Set.of("citext", "geometry", "hstore", "lo", "vector");
+
   String name();
 
   SqlType toSqlType();

@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * A view. Each statement that reads it binds {@code sql} again.
  *
- * @param dependencies the names of the tables, views and sequences, and the signatures of the
- *     functions, that {@code sql} names
+ * @param dependencies the names of the tables, views, sequences and types, and the signatures of
+ *     the functions, that {@code sql} names
  * @param alteredTables the tables whose names or columns have changed since {@code sql} was written
  * @param truncatesByBytes false if a release up to 0.3.0 has stored {@code sql}; see {@link
  *     LongNames}

@@ -90,13 +90,22 @@ public final class Views {
   }
 
   /**
-   * Returns whether the text of {@code view} names {@code table} or a function that returns its
-   * rows.
+   * Returns whether the text of {@code view} names {@code table}, or has its rows from a routine, a
+   * parameter or another view.
    */
   public static boolean hasColumnsOf(Catalog catalog, ViewDescriptor view, TableDescriptor table) {
     return view.dependencies().contains(table.name())
         || RowTypes.listRoutines(catalog, table).stream()
-            .anyMatch(routine -> view.dependencies().contains(routine.getSignature()));
+            .anyMatch(routine -> view.dependencies().contains(routine.getSignature()))
+        || RowTypes.listRoutinesUsing(catalog, table.name()).stream()
+            .map(RoutineDescriptor::getSignature)
+            .anyMatch(
+                signature ->
+                    signature.equals(view.name()) || view.dependencies().contains(signature))
+        || view.dependencies().stream()
+            .flatMap(name -> Stream.ofNullable(catalog.views().get(name)))
+            .flatMap(inner -> inner.columnTypes().stream())
+            .anyMatch(type -> RowTypes.containsRowType(type, table.name()));
   }
 
   /** Keeps the meaning of all views while {@code table} gets {@code newName} or other columns. */

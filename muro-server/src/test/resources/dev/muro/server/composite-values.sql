@@ -27,3 +27,57 @@ SELECT coalesce(r, ROW(0.125)) FROM (VALUES (ROW(1)), (NULL), (ROW(2))) v (r)
 WITH RECURSIVE steps (n, path) AS (SELECT 1, ARRAY[ROW(0)] UNION ALL SELECT n + 1, path || ROW(n + 0.5) FROM steps WHERE n < 3) TABLE steps
 WITH RECURSIVE steps (n, last) AS (SELECT 1, ROW(fee) FROM rates UNION ALL SELECT n + 1, ROW(0.125) FROM steps WHERE n < 2) TABLE steps
 DROP TABLE rates
+# The alias of a scalar function is its value, and that of any other item a row.
+CREATE FUNCTION list_ids() RETURNS TABLE (account_id int) LANGUAGE sql AS 'VALUES (7), (8)'
+SELECT jsonb_agg(ids), string_agg(ids::text, ','), sum(ids + 1), json_agg(ids.*) FROM list_ids() ids
+SELECT item, to_json(numbered) FROM unnest(ARRAY[7]) item (id), unnest(ARRAY[8]) WITH ORDINALITY numbered
+SELECT item, other, item ->> 'a' FROM jsonb_array_elements('[{"a": 1}]') item (document), jsonb_array_elements('[2]') other
+SELECT to_json(t), to_json(item) FROM (SELECT 1 AS value) t LEFT JOIN unnest(ARRAY[7]) item (id) ON false
+DROP FUNCTION list_ids
+# Results with one field, overloads, and comparisons of stars.
+CREATE TABLE codes (code text PRIMARY KEY); INSERT INTO codes VALUES ('XA'); CREATE TYPE counter AS (value int); CREATE TYPE box2 AS (content counter)
+CREATE FUNCTION list_codes() RETURNS SETOF codes LANGUAGE sql AS 'SELECT c FROM codes c'
+CREATE FUNCTION create_counter() RETURNS counter RETURN ROW(0)::counter
+CREATE FUNCTION wrap_field() RETURNS box2 LANGUAGE sql AS 'SELECT create_counter()'
+CREATE FUNCTION wrap_whole() RETURNS box2 LANGUAGE sql AS 'SELECT ROW(create_counter())::box2'
+SELECT code, to_json(c), create_counter(), wrap_field(), wrap_whole() FROM list_codes() c
+SELECT to_json(c), (c).renamed, c.* IS NULL, c.*::text FROM codes c (renamed)
+CREATE FUNCTION describe(codes) RETURNS text RETURN 'codes'; CREATE FUNCTION describe(counter) RETURNS text RETURN 'counter'
+CREATE FUNCTION describe(numeric) RETURNS text RETURN 'one'; CREATE FUNCTION describe(VARIADIC numeric[]) RETURNS text RETURN 'many'
+CREATE FUNCTION describe(text) RETURNS text RETURN 'text'
+SELECT describe(c), describe(create_counter()), describe(10), describe(10.5), describe(1, 2), describe(VARIADIC ARRAY[1.5]), describe('x') FROM codes c
+DROP FUNCTION list_codes, create_counter, wrap_field, wrap_whole, describe(codes), describe(counter), describe(numeric), describe(numeric[]), describe(text)
+DROP TABLE codes; DROP TYPE box2; DROP TYPE counter
+CREATE TABLE rates (id int, rate numeric); INSERT INTO rates VALUES (1, NULL), (2, 1.5)
+SELECT a.id, b.id, ROW(a.*) = ROW(b.*), ROW(a.*) <> ROW(b.*), ROW(a.*) <= ROW((b).*), ROW(a.*) = (1, NULL), a = b FROM rates a, rates b
+SELECT a.id, ROW(b.*) IS DISTINCT FROM ROW(NULL::int, NULL::numeric), ROW(a.*) IN (SELECT * FROM rates), ROW(a.*) IN ((1, 2), (2, 1.5))
+  FROM rates a LEFT JOIN rates b ON false
+DROP TABLE rates
+# Whole rows in checks and triggers follow their table.
+CREATE TABLE owners (id int PRIMARY KEY, fax text, code varchar(2), CHECK (owners IS NOT NULL), CHECK (owners::text NOT LIKE '%bad%'),
+  CHECK (to_jsonb(owners) ->> 'label' IS DISTINCT FROM 'no')); INSERT INTO owners VALUES (1, 'f', 'a')
+CREATE FUNCTION announce() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RAISE EXCEPTION USING ERRCODE = TG_ARGV[0]; END $$
+ALTER TABLE owners ADD country text
+INSERT INTO owners VALUES (2, 'f', 'a', NULL)
+INSERT INTO owners VALUES (2, 'f', 'a', 'bad')
+ALTER TABLE owners DROP fax; ALTER TABLE owners RENAME country TO label; UPDATE owners SET label = 'x'
+ALTER TABLE owners ALTER code TYPE varchar(9)
+INSERT INTO owners VALUES (2, 'a', 'no')
+INSERT INTO owners VALUES (2, 'a bad', 'x')
+INSERT INTO owners VALUES (2, 'long', 'x')
+CREATE TABLE payments (id int, legacy int, amount int, fee int)
+CREATE TRIGGER large AFTER INSERT ON payments FOR EACH ROW WHEN ((NEW).amount > 100) EXECUTE FUNCTION announce('22001')
+CREATE TRIGGER whole AFTER INSERT ON payments FOR EACH ROW WHEN (NEW IS NOT NULL) EXECUTE FUNCTION announce('22002')
+ALTER TABLE payments DROP amount
+ALTER TABLE payments DROP legacy, ADD note text
+INSERT INTO payments VALUES (1, 500, 5)
+INSERT INTO payments VALUES (1, 5, 500)
+INSERT INTO payments VALUES (1, 5, 500, 'x')
+DO $$ DECLARE old payments; fee int; BEGIN SELECT * INTO old FROM payments; ALTER TABLE payments DROP id;
+  EXECUTE 'SELECT ($1).fee' INTO fee USING old; INSERT INTO payments (fee) VALUES (fee); END $$; TABLE payments
+DROP TABLE owners, payments; DROP FUNCTION announce
+# Drivers find the fields of a type through its relation.
+CREATE TYPE amount AS (cents bigint); CREATE TABLE fees (id int, fax text, fee amount); ALTER TABLE fees DROP fax; CREATE VIEW fee_ids AS SELECT id FROM fees
+SELECT typname, typtype, format_type(typarray, NULL), attname, format_type(atttypid, NULL) FROM pg_type t JOIN pg_class c ON reltype = t.oid AND typrelid = c.oid
+  JOIN pg_attribute ON attrelid = c.oid WHERE typname IN ('amount', 'fees', 'fee_ids') AND attnum > 0 AND NOT attisdropped
+DROP VIEW fee_ids; DROP TABLE fees; DROP TYPE amount

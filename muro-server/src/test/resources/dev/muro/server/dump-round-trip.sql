@@ -20,7 +20,40 @@ CREATE VIEW swapped (id, rate, cents) AS SELECT id, cents, rate FROM payments
 CREATE VIEW type_names AS SELECT 'grade'::regtype AS name, 'grade[]'::regtype AS array_name, 'next_number'::regproc AS routine
 CREATE FUNCTION plan_payments(OUT month int, OUT amount numeric, principal numeric) RETURNS SETOF record
   LANGUAGE plpgsql AS 'BEGIN month := 1; amount := $3; RETURN NEXT; END'
+# Whole rows have the present columns, and fields and stars those of the definition.
+CREATE TABLE accounts (id int PRIMARY KEY, fax text, balance numeric, CHECK (accounts IS NOT NULL))
+INSERT INTO accounts VALUES (1, 'f', 10)
+CREATE FUNCTION list_accounts() RETURNS SETOF accounts LANGUAGE sql AS 'TABLE north.accounts'
+CREATE FUNCTION get_balance(account accounts) RETURNS text RETURN account.balance || ' ' || (account).balance || ' ' || to_json($1)
+CREATE FUNCTION count_accounts() RETURNS bigint RETURN (SELECT count(*) FROM (SELECT balance FROM accounts GROUP BY id) a)
+CREATE VIEW documents AS SELECT to_json(a), get_balance(a), (a).balance, (SELECT to_json(f) FROM list_accounts() f) AS listed FROM accounts a
+CREATE VIEW grouped AS SELECT a::text, count(*) FROM accounts a GROUP BY id
+CREATE VIEW account_rows AS SELECT a AS account, NULL::accounts AS missing FROM accounts a
+CREATE VIEW fields AS SELECT balance FROM (SELECT (account).balance FROM account_rows) s
+ALTER TABLE accounts DROP fax
+CREATE VIEW stars AS SELECT *, ROW(a.*)::text AS a, to_json(a), ROW((r.account).*)::text AS b FROM accounts a, account_rows r
+CREATE VIEW field_stars AS SELECT (account).*, (SELECT json_agg(u) FROM unnest(ARRAY[account]) u WHERE balance > 0) FROM account_rows
+ALTER TABLE accounts ADD is_frozen bool DEFAULT true; ALTER TABLE accounts RENAME balance TO booked
+ALTER TABLE accounts DROP booked
+# A view keeps its types.
+CREATE TYPE south.rating AS ENUM ('low', 'high'); CREATE TYPE south.bounds AS (minimum int, maximum int); CREATE TABLE south.spans (a int, b int)
+CREATE VIEW limits AS SELECT 'low'::rating < 'high'::rating AS is_ascending, ('(1,9)'::bounds).minimum, ('(1,2)'::spans).a
+CREATE FUNCTION get_minimum() RETURNS int RETURN ('(1,9)'::bounds).minimum
+CREATE TYPE rating AS ENUM ('high', 'low'); CREATE TYPE bounds AS (maximum int, minimum int); CREATE TABLE spans (b int, a int)
+ALTER TABLE south.spans RENAME TO ranges
+DROP TYPE south.rating
+DROP TABLE ranges
+CREATE TABLE cards (id int CHECK (north.cards.id > 0)); CREATE VIEW card_ids AS SELECT north.cards.id FROM cards; ALTER TABLE cards RENAME id TO number
+SELECT north.c.number FROM cards c
+SELECT missing.s.a FROM (SELECT 1 AS a) s
 # Probes
+TABLE card_ids
+SELECT *, count_accounts() FROM documents
+SELECT * FROM grouped, account_rows, fields
+SELECT * FROM stars, field_stars
+ALTER TABLE accounts ADD note text; INSERT INTO accounts VALUES (2, 1, true)
+ALTER TABLE accounts ADD note text; SELECT * FROM documents, stars, field_stars
+SELECT *, get_minimum() FROM limits
 INSERT INTO payments (id, cents) VALUES (2, 1000099)
 INSERT INTO payments (id, cents) VALUES (2, 1) RETURNING *
 INSERT INTO invoices DEFAULT VALUES; SELECT * FROM list_invoices()

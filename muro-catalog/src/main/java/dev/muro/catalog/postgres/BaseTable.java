@@ -10,7 +10,7 @@ import java.util.List;
  */
 public enum BaseTable {
   RELATIONS(
-      "oid oid, relname name, relkind char, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text, relowner oid, relacl text[]"),
+      "oid oid, relname name, relkind char, reltype oid, relnatts int2, relchecks int2, relhasindex bool, relhastriggers bool, definition text, relowner oid, relacl text[]"),
   COLUMNS(
       "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text, attacl text[], base_type_oid oid, base_type_modifier int4, domain_oid oid"),
   INDEXES(
@@ -20,7 +20,7 @@ public enum BaseTable {
   SEQUENCES(
       "seqrelid oid, seqtypid oid, seqstart int8, seqincrement int8, seqmax int8, seqmin int8, seqcache int8, seqcycle bool, owner_oid oid, owner_column int4, is_identity bool"),
   TYPES(
-      "oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool, typowner oid, typbasetype oid, typtypmod int4, typnotnull bool, typdefault text"),
+      "oid oid, typname name, typlen int2, typelem oid, typarray oid, typcategory char, is_user_type bool, typowner oid, typbasetype oid, typtypmod int4, typnotnull bool, typdefault text, typrelid oid"),
   EXTENSIONS("oid oid, extname name, extversion text"),
   ENUM_LABELS("oid oid, enumtypid oid, enumsortorder float4, enumlabel name"),
   ROUTINES(

@@ -9,6 +9,7 @@ import dev.muro.catalog.IndexOptions;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.UserType;
 import dev.muro.types.Identifiers;
@@ -110,6 +111,18 @@ public record Definitions(Catalog catalog, SearchPath path) {
         && cast.operand().type().equals(SqlType.RECORD)
         && GatewayFunctions.findRoutineKey(cast.operand()) != null) {
       return printer.apply(cast.operand());
+    }
+    Expression testedRow = Composites.findNullTestedRow(node);
+    if (testedRow != null) {
+      return (node instanceof Expression.Or ? "(NOT (%s IS NOT NULL))" : "(%s IS NULL)")
+          .formatted(printer.apply(testedRow));
+    }
+    Expression completeRow =
+        node instanceof Expression.Not(Expression.Or test)
+            ? Composites.findNullTestedRow(test)
+            : null;
+    if (completeRow != null) {
+      return "(" + printer.apply(completeRow) + " IS NOT NULL)";
     }
     if (node instanceof Expression.Cast cast && !cast.explicit()) {
       return printer.apply(cast.operand());
@@ -298,8 +311,23 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   public String formatExpression(TableDescriptor table, Expression expression) {
-    return formatExpression(
-        expression, column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()));
+    String tableName = Schemas.splitName(catalog, table.name()).name();
+    return ExpressionPrinter.print(
+        expression,
+        column -> Identifiers.quoteIfNeeded(table.columns().get(column).name()),
+        (node, printer) -> {
+          if (StoredRows.isWholeRow(node, table)) {
+            return Identifiers.quoteIfNeeded(tableName)
+                + (table.listColumnNames().contains(tableName) ? ".*" : "");
+          }
+          // An index keeps the columns that its whole row had.
+          return node.type().getUserTypeName().equals(table.name())
+                  && Composites.findConstructorArguments(node) != null
+              ? Composites.expandFields(node).stream()
+                  .map(printer)
+                  .collect(Collectors.joining(", ", "ROW(", ")"))
+              : formatNode(node, printer);
+        });
   }
 
   String formatExpression(Expression expression, IntFunction<String> columnNames) {

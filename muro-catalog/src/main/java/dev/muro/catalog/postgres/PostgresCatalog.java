@@ -4,7 +4,6 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
-import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.EvaluationContext;
@@ -167,16 +166,16 @@ public final class PostgresCatalog implements CatalogAccess {
         }
       }
       default -> {
-        for (UserType type : UserType.listTypes(catalog)) {
-          addUserName.accept(type.name(), (long) type.toSqlType().getCatalogOid());
-          if (type.toSqlType().kind().isArray()) {
-            continue;
+        for (SqlType type : TypeRows.listNamedTypes(catalog)) {
+          String name = type.getUserTypeName();
+          addUserName.accept(name, (long) type.getCatalogOid());
+          if (!type.kind().isArray()) {
+            index.addObject(
+                Schemas.getSchema(catalog, name),
+                Schemas.splitName(catalog, name).name(),
+                true,
+                type.getArrayType().getCatalogOid());
           }
-          index.addObject(
-              Schemas.getSchema(catalog, type.name()),
-              Schemas.splitName(catalog, type.name()).name(),
-              true,
-              type.toSqlType().getArrayType().getCatalogOid());
         }
       }
     }

@@ -5,24 +5,49 @@ import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.UserType;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.types.DomainType;
+import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
 
 /** Adds to {@code rows} the types, with the labels of enums and the constraints of domains. */
 record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIdentifiers oids) {
   private static final int SUPERUSER_OID = 10;
 
   void addRows() {
-    UserType.listTypes(catalog).forEach(this::addUserType);
+    listNamedTypes(catalog).forEach(this::addUserType);
     catalog.listObjects(EnumDescriptor.class).forEach(this::addLabels);
     catalog.listObjects(DomainDescriptor.class).forEach(this::addChecks);
     Arrays.stream(TypeKind.values())
         .filter(kind -> !kind.hasEnumType() && kind != TypeKind.RECORD)
         .forEach(kind -> addType(kind.getCatalogName(), SqlType.of(kind)));
+  }
+
+  /** Returns the users' types, and the row types of tables and views without their fields. */
+  static List<SqlType> listNamedTypes(Catalog catalog) {
+    // Drivers look up the reserved names without a current catalog.
+    Stream<SqlType> rowTypes =
+        Stream.concat(
+                catalog.tables().values().stream().map(TableDescriptor::name),
+                catalog.views().keySet().stream())
+            .filter(name -> !isReservedName(Schemas.splitName(catalog, name).name()))
+            .map(name -> new RowType(name, List.of()).toSqlType());
+    return Stream.concat(UserType.listTypes(catalog).stream().map(UserType::toSqlType), rowTypes)
+        .toList();
+  }
+
+  private static boolean isReservedName(String name) {
+    return SqlType.isBuiltInName(name) || UserType.EXTENSION_TYPE_NAMES.contains(name);
+  }
+
+  static int computeRowTypeOid(String relationName) {
+    return new RowType(relationName, List.of()).toSqlType().getOid();
   }
 
   /** Returns the modifier of a use of {@code type}. That of a domain is part of its definition. */
@@ -57,15 +82,15 @@ record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIden
     }
   }
 
-  private void addUserType(UserType type) {
-    addType(type.name(), type.toSqlType());
-    if (type.toSqlType().kind().isArray()) {
+  private void addUserType(SqlType type) {
+    String name = type.getUserTypeName();
+    addType(name, type);
+    if (type.kind().isArray()) {
       return;
     }
     addType(
-        Schemas.toSiblingName(
-            catalog, type.name(), "_" + Schemas.splitName(catalog, type.name()).name()),
-        type.toSqlType().getArrayType());
+        Schemas.toSiblingName(catalog, name, "_" + Schemas.splitName(catalog, name).name()),
+        type.getArrayType());
   }
 
   private void addLabels(EnumDescriptor type) {
@@ -84,6 +109,9 @@ record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIden
     TypeKind kind = type.kind();
     DomainType domain = type.isDomain() ? type.domain() : null;
     boolean isUserType = !type.getUserTypeName().isEmpty();
+    String userName = type.getUserTypeName();
+    boolean isRelation =
+        catalog.findTable(userName).isPresent() || catalog.views().containsKey(userName);
     String category =
         switch (kind) {
           case BOOLEAN -> "B";
@@ -108,13 +136,17 @@ record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIden
         category,
         isUserType,
         isUserType
-            ? access.getOwnerId(new SecuredObject(SecuredObject.Kind.TYPE, type.getUserTypeName()))
+            ? access.getOwnerId(
+                isRelation
+                    ? SecuredObject.ofTable(userName)
+                    : new SecuredObject(SecuredObject.Kind.TYPE, userName))
             : SUPERUSER_OID,
         domain == null ? 0 : domain.baseType().getCatalogOid(),
         domain == null ? -1 : getModifier(domain.baseType()),
         domain != null && domain.notNull(),
         domain == null || domain.defaultValue() == null
             ? null
-            : rows.getDefinitions().formatDefault(domain.defaultValue()));
+            : rows.getDefinitions().formatDefault(domain.defaultValue()),
+        !category.equals("C") ? 0 : isRelation ? oids.getRelationOid(userName) : type.getOid());
   }
 }

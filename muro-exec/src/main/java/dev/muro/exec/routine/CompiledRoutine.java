@@ -148,7 +148,7 @@ public final class CompiledRoutine {
   EmbeddedStatement bindDynamicStatement(
       Statement statement, List<SqlType> parameterTypes, Frame frame) {
     BoundStatement bound =
-        Binder.bind(statement, createResolver(frame.getCatalog(), frame), parameterTypes, false);
+        Binder.bindForValues(statement, createResolver(frame.getCatalog(), frame), parameterTypes);
     if (bound.parameterTypes().size() > parameterTypes.size()) {
       throw new MuroException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + bound.parameterTypes().size());
@@ -174,7 +174,7 @@ public final class CompiledRoutine {
           fieldsBySlot.put(slot, frame.getFields(slot));
           return Composites.nameFields(
               new Expression.Parameter(slot, SqlType.RECORD),
-              ResultColumn.toRowType("", frame.getFields(slot)));
+              ResultColumn.toRowType(getRowTypeName(slot), frame.getFields(slot)));
         }
         if (slot != null) {
           return new Expression.Parameter(slot, slotTypes.get(slot));
@@ -196,6 +196,18 @@ public final class CompiledRoutine {
         return sql.nameConflict();
       }
     };
+  }
+
+  /** The parameters of a RETURN body have their declared types, as when the body was created. */
+  private String getRowTypeName(int slot) {
+    return descriptor.boundBody() == null
+        ? ""
+        : descriptor.listCallParameters().stream()
+            .filter(RoutineDescriptor.Parameter::isInput)
+            .toList()
+            .get(slot)
+            .type()
+            .getUserTypeName();
   }
 
   private BoundStatement checkVolatility(BoundStatement bound) {

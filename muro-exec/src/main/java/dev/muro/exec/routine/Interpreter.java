@@ -376,13 +376,22 @@ final class Interpreter {
     addValue(frame.convertValue(result, type, expected));
   }
 
+  /** Returns whether a query's only column, of {@code type}, has all the fields of the result. */
+  private boolean isWholeResult(SqlType type) {
+    RoutineDescriptor descriptor = routine.descriptor;
+    if (type.kind() != TypeKind.COMPOSITE || !descriptor.returnsFields()) {
+      return false;
+    }
+    return descriptor.resultColumns().size() != 1
+        || descriptor.resultColumns().getFirst().type().kind() != TypeKind.COMPOSITE
+        || type.getUserTypeName().equals(descriptor.resultTableName());
+  }
+
   private void emitRows(Sql query) {
     StatementRunner.Invocation statement = prepareStatement(query);
     List<ResultColumn> columns = statement.getColumns();
     int maxRowCount = routine.descriptor.returnsSet() ? ALL_ROWS : 1;
-    if (routine.descriptor.resultColumns().size() > 1
-        && columns.size() == 1
-        && columns.getFirst().type().kind() == TypeKind.COMPOSITE) {
+    if (columns.size() == 1 && isWholeResult(columns.getFirst().type())) {
       SqlType type = columns.getFirst().type();
       var _ = matchResultTypes(ResultColumn.listFields(type));
       runAndCountRows(statement, maxRowCount, true)

@@ -182,6 +182,9 @@ public final class SchemaGenerator {
     String query =
         choices.pickText(
             "AS SELECT * FROM %1$s",
+            "AS SELECT to_jsonb(t), t.%2$s FROM %1$s t",
+            "AS SELECT *, t::text AS whole FROM %1$s t",
+            "AS SELECT (r).%2$s, to_json(r) FROM (SELECT t AS r FROM %1$s t) s",
             "(amount, id) AS SELECT id, amount, %2$s FROM %1$s",
             "(p, q) AS SELECT t.id, u.id FROM %1$s t JOIN %4$s u USING (id)",
             "AS SELECT id, amount / 100::numeric AS units, %3$s AS fixed FROM %1$s",
@@ -258,7 +261,8 @@ public final class SchemaGenerator {
               "CREATE TRIGGER %s BEFORE INSERT ON %s FOR EACH ROW WHEN (%s) EXECUTE FUNCTION %s()",
               name,
               table.name,
-              choices.pickText("NEW.amount / 100::numeric > 10000"),
+              choices.pickText(
+                  "NEW.amount / 100::numeric > 10000", "(NEW).amount > 1", "NEW IS NOT NULL"),
               addObject(
                   "CREATE FUNCTION @() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN NEW.rate := -1; RETURN NEW; END'"));
     }

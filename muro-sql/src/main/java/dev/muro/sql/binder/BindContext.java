@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.LongNames;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -27,6 +28,7 @@ import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
+import dev.muro.types.NameString;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
@@ -147,6 +149,11 @@ public final class BindContext {
 
   public boolean isInViewText() {
     return view != null;
+  }
+
+  /** Returns whether the text is a RETURN body, at its creation or later. */
+  public boolean isInReturnBody() {
+    return variables != null && (view != null || variables.isReturnBody());
   }
 
   public TimeLiterals getTimeLiterals() {
@@ -342,6 +349,26 @@ public final class BindContext {
   /** Declares that {@code item} has the rows of {@code table}. */
   public void recordFromItem(FromItem item, FromItem.Alias alias, TableDescriptor table) {
     editViewDefinition(definition -> definition.recordItem(item, alias, table));
+  }
+
+  /** Fails with 42P01 if {@code name} has a schema that no relation in {@code scope} has. */
+  public void checkQualifiedColumn(Expr.Column name, Scope scope) {
+    if (name.schema() != null && name.table() != null) {
+      editViewDefinition(definition -> definition.recordQualifiedColumn(name));
+      // Earlier releases have stored views with any schema here.
+      if (view == null) {
+        scope.checkQualifiedName(name.schema(), name.table());
+      }
+    }
+  }
+
+  /** Returns the scope of an expression that the catalog stores for the table {@code tableName}. */
+  public Scope createStoredRowScope(String tableName, List<NamedValue> columns) {
+    wholeRows.recordStoredRow(columns, tableName);
+    NameString name = Schemas.splitName(resolver.getCatalog(), tableName);
+    return Scope.EMPTY
+        .createChild(name.name(), columns)
+        .addQualifiedName(requireNonNull(name.schema()), name.name());
   }
 
   public void setColumnUsage(@Nullable ViewColumnUsage usage) {

@@ -28,6 +28,7 @@ import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The binder's entry point. Binding reads only its arguments and is thread-safe. */
@@ -60,8 +61,30 @@ public final class Binder {
    */
   public static BoundStatement bind(
       Statement statement, NameResolver resolver, List<SqlType> declaredTypes, boolean isCursor) {
+    return bindForTypes(
+        statement,
+        resolver,
+        () -> declaredTypes.stream().map(resolver::refreshType).toList(),
+        isCursor);
+  }
+
+  /** As {@link #bind}, for parameters whose values exist already, and so keep their fields. */
+  public static BoundStatement bindForValues(
+      Statement statement, NameResolver resolver, List<SqlType> types) {
+    return bindForTypes(
+        statement,
+        resolver,
+        () ->
+            types.stream()
+                .map(type -> type.rowType() == null ? resolver.refreshType(type) : type)
+                .toList(),
+        false);
+  }
+
+  private static BoundStatement bindForTypes(
+      Statement statement, NameResolver resolver, Supplier<List<SqlType>> types, boolean isCursor) {
     try {
-      return bindWithParameters(statement, resolver, declaredTypes, isCursor);
+      return bindWithParameters(statement, resolver, types.get(), isCursor);
     } catch (SqlSyntaxException e) {
       // No catalog makes a routine's body valid, and the client needs the error's position.
       throw e;
@@ -72,8 +95,7 @@ public final class Binder {
 
   private static BoundStatement bindWithParameters(
       Statement statement, NameResolver resolver, List<SqlType> declaredTypes, boolean isCursor) {
-    BindContext context =
-        new BindContext(resolver, declaredTypes.stream().map(resolver::refreshType).toList(), null);
+    BindContext context = new BindContext(resolver, declaredTypes, null);
     context.setCursor(isCursor);
     BoundStatement bound = bindStatement(statement, context);
     List<SqlType> types = bound.parameterTypes();

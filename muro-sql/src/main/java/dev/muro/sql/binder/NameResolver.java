@@ -65,6 +65,12 @@ public final class NameResolver {
   private final Set<Dependency> dependencies;
   private final Set<Requirement> requirements;
 
+  /**
+   * The stored names of the users' types, and of the tables, that this resolver's text has as
+   * types.
+   */
+  private final Set<String> namedTypes = new LinkedHashSet<>(0);
+
   /** The view whose text has the names. It sees only the objects that it was created with. */
   private final @Nullable ViewDescriptor view;
 
@@ -126,7 +132,12 @@ public final class NameResolver {
 
   /** Returns the path of relations and types, which differs for a view that has stored none. */
   public SearchPath getRelationPath() {
-    return view != null && view.searchPath() == null ? SearchPath.USER_SCHEMA_FIRST : searchPath;
+    return isInEarlierDefinition() ? SearchPath.USER_SCHEMA_FIRST : searchPath;
+  }
+
+  /** Returns whether a release up to 0.4.0 has stored the text. */
+  public boolean isInEarlierDefinition() {
+    return view != null && view.searchPath() == null;
   }
 
   void setSession(@Nullable SessionAccess newSession) {
@@ -244,6 +255,10 @@ public final class NameResolver {
     }
   }
 
+  public Set<String> getNamedTypes() {
+    return namedTypes;
+  }
+
   public void addDependency(Dependency dependency) {
     dependencies.add(dependency);
   }
@@ -340,15 +355,35 @@ public final class NameResolver {
 
   private QualifiedName resolveTypeName(
       QualifiedName name, Dependency.Kind kind, Predicate<String> isUserName) {
-    return resolveName(
-        name,
-        kind,
-        isUserName,
-        schema -> schema.equals(SearchPath.SYSTEM_SCHEMA) && SqlType.isSystemName(name.name()));
+    Predicate<String> isSystemName =
+        schema -> schema.equals(SearchPath.SYSTEM_SCHEMA) && SqlType.isSystemName(name.name());
+    if (view != null) {
+      // A type that is created later, earlier in the path, does not hide that of a view.
+      QualifiedName own = resolveName(name, kind, this::isTypeOfView, isSystemName);
+      if (isUserObject(own) && isTypeOfView(own.name())) {
+        return new QualifiedName(own.schema(), toPresentName(own.name()));
+      }
+    }
+    return resolveName(name, kind, isUserName, isSystemName);
+  }
+
+  private boolean isTypeOfView(String originalName) {
+    String name = toPresentName(originalName);
+    return view != null
+        && view.namesRelation(originalName)
+        && (UserType.findType(catalog, name).isPresent() || catalog.findTable(name).isPresent());
   }
 
   /** Returns the enum or built-in type {@code type}, or fails with 42704 or 0A000. */
   public SqlType resolveType(TypeName type) {
+    SqlType resolved = lookUpType(type);
+    if (!resolved.getUserTypeName().isEmpty()) {
+      namedTypes.add(resolved.getUserTypeName());
+    }
+    return resolved;
+  }
+
+  private SqlType lookUpType(TypeName type) {
     if (type.isArray()) {
       return resolveType(type.getElementType()).getArrayType();
     }

@@ -122,12 +122,7 @@ public record Scope(
 
   /** Returns whether the unqualified {@code name} denotes the row of a table. */
   public boolean isWholeRow(String name) {
-    return hasTable(name) && !hasColumn(null, name) && !isSingleValue(getTableColumns(name));
-  }
-
-  /** The JSON set functions name their column "value", and their alias stands for it too. */
-  private static boolean isSingleValue(List<NamedValue> tableColumns) {
-    return tableColumns.size() == 1 && tableColumns.getFirst().name().equals("value");
+    return hasTable(name) && !hasColumn(null, name);
   }
 
   /** Only the users' relations have qualified names. Any other table matches by its name alone. */
@@ -142,6 +137,13 @@ public record Scope(
       }
     }
     return getTableColumns(table);
+  }
+
+  /** Fails with 42P01 unless the user's relation {@code schema.table} is visible by that name. */
+  public void checkQualifiedName(String schema, String table) {
+    if (!SearchPath.isBuiltInSchema(schema) && !hasTable(formatQualifiedKey(schema, table))) {
+      throw createMissingTableError(table);
+    }
   }
 
   public Expression resolveColumn(Expr.Column reference) {
@@ -165,9 +167,7 @@ public record Scope(
         return column.value();
       }
     }
-    if (hasTable(name) && isSingleValue(getTableColumns(name))) {
-      return getTableColumns(name).getFirst().value();
-    }
+
     throw new MuroException(SqlState.UNDEFINED_COLUMN, "column \"" + name + "\" does not exist");
   }
 

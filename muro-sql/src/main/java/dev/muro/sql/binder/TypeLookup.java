@@ -8,7 +8,6 @@ import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
-import dev.muro.types.EnumType;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SqlArray;
@@ -23,9 +22,7 @@ import org.jspecify.annotations.Nullable;
  * no other site. Callers pass only bound statements that use no relation or routine of a user.
  */
 public final class TypeLookup {
-  /** Drivers test whether these extensions' types exist, so no new enum may have their names. */
-  public static final Set<String> EXTENSION_TYPE_NAMES =
-      Set.of("citext", "geometry", "hstore", "lo", "vector");
+  private static final int FIRST_USER_OID = 16_384;
 
   private static final Pattern WHITESPACE = Pattern.compile("\\s+");
 
@@ -73,7 +70,7 @@ public final class TypeLookup {
   }
 
   private static boolean isBuiltInOid(@Nullable Object value) {
-    return value instanceof Long oid && oid >= 0 && oid < EnumType.FIRST_OID;
+    return value instanceof Long oid && oid >= 0 && oid < FIRST_USER_OID;
   }
 
   private boolean isConstantQuery(Query query) {
@@ -168,7 +165,8 @@ public final class TypeLookup {
   private boolean isReservedName(Expr expression) {
     return findValue(expression) instanceof String name
         && (SqlType.isBuiltInName(name)
-            || (EXTENSION_TYPE_NAMES.contains(name) && UserType.findType(catalog, name).isEmpty()));
+            || (UserType.EXTENSION_TYPE_NAMES.contains(name)
+                && UserType.findType(catalog, name).isEmpty()));
   }
 
   private boolean isReservedOid(Expr expression) {

@@ -75,10 +75,11 @@ final class ExpressionParser {
   /** Parses an expression whose operators all bind tighter than {@code bound}. */
   private Expr parseAbove(Precedence bound) {
     int previousDepth = tokens.increaseDepth();
+    int start = tokens.peek().start();
     Expr left = parsePrefix();
     for (Precedence next = peekPrecedence(); next.compareTo(bound) > 0; next = peekPrecedence()) {
       tokens.increaseDepth();
-      left = parseInfix(left, next);
+      left = parseInfix(left, start, next);
     }
     tokens.restoreDepth(previousDepth);
     return left;
@@ -114,7 +115,7 @@ final class ExpressionParser {
     };
   }
 
-  private Expr parseInfix(Expr left, Precedence precedence) {
+  private Expr parseInfix(Expr left, int start, Precedence precedence) {
     return switch (precedence) {
       case OR -> new Expr.Or(parseChain(left, "or", precedence));
       case AND -> new Expr.And(parseChain(left, "and", precedence));
@@ -130,7 +131,8 @@ final class ExpressionParser {
         parseCollation();
         yield left;
       }
-      case CAST -> tokens.accept("::") ? TypeParser.parseCast(tokens, left) : parseSubscript(left);
+      case CAST ->
+          tokens.accept("::") ? TypeParser.parseCast(tokens, left) : parseSubscript(left, start);
       default -> parseRightOperand(parseOperatorSymbol(), left, precedence);
     };
   }
@@ -161,7 +163,7 @@ final class ExpressionParser {
     return symbol;
   }
 
-  private Expr parseSubscript(Expr array) {
+  private Expr parseSubscript(Expr array, int start) {
     tokens.expect("[");
     Expr index = tokens.isAt(":") ? new Expr.NumberLiteral("0") : parseExpression();
     Expr lastIndex = null;
@@ -175,7 +177,7 @@ final class ExpressionParser {
     if (lastIndex != null && tokens.isAt("[")) {
       throw SqlArray.createMultidimensionalError();
     }
-    return parseFields(new Expr.Subscript(array, index, lastIndex));
+    return parseFields(new Expr.Subscript(array, index, lastIndex), start);
   }
 
   private Expr parseArray() {
@@ -331,27 +333,32 @@ final class ExpressionParser {
   }
 
   private Expr parseParameter() {
+    int start = tokens.peek().start();
     String digits = tokens.next().text();
     int number = digits.length() <= 9 ? Integer.parseInt(digits) : 0;
     if (number < 1 || number > MAX_PARAMETER_NUMBER) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + digits);
     }
-    return parseFields(new Expr.Parameter(number));
+    return parseFields(new Expr.Parameter(number), start);
   }
 
   private Expr parseParenthesized() {
+    int start = tokens.peek().start();
     if (tokens.isAtParenthesizedQuery()) {
-      return parseFields(new Expr.ScalarSubquery(queries.parseParenthesizedQuery()));
+      return parseFields(new Expr.ScalarSubquery(queries.parseParenthesizedQuery()), start);
     }
     List<Expr> fields = tokens.parseParenthesizedList(this::parseExpression);
-    return parseFields(fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields));
+    return parseFields(fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields), start);
   }
 
-  private Expr parseFields(Expr row) {
+  /** Parses the selections after {@code row}, whose text is at the offset {@code start}. */
+  private Expr parseFields(Expr row, int start) {
     Expr value = row;
     while (tokens.accept(".")) {
       tokens.increaseDepth();
-      value = new Expr.Field(value, tokens.accept("*") ? "*" : tokens.parseLabel());
+      value =
+          tokens.recordSelection(
+              new Expr.Field(value, tokens.accept("*") ? "*" : tokens.parseLabel()), start);
     }
     return value;
   }
@@ -406,20 +413,21 @@ final class ExpressionParser {
   }
 
   private Expr parseColumn() {
+    int start = tokens.peek().start();
     String first = tokens.parseIdentifier();
     if (!tokens.accept(".")) {
       return new Expr.Column(null, first);
     }
     if (tokens.accept("*")) {
-      return new Expr.WholeRow(first);
+      return tokens.recordSelection(new Expr.WholeRow(first), start);
     }
     String second = tokens.parseLabel();
     if (tokens.isAt(".") && tokens.peek(1).is("*")) {
       throw SqlErrors.createUnsupported("a schema before " + second + ".*");
     }
     return tokens.accept(".")
-        ? new Expr.Column(first, second, tokens.parseLabel())
-        : new Expr.Column(first, second);
+        ? tokens.recordSelection(new Expr.Column(first, second, tokens.parseLabel()), start)
+        : tokens.recordSelection(new Expr.Column(first, second), start);
   }
 
   private Expr parseCase() {

@@ -236,17 +236,20 @@ final class QueryParser {
   }
 
   List<SelectItem> parseSelectItems() {
-    return tokens.parseList(this::parseSelectItem);
+    return tokens.parseList(() -> tokens.parseWithRange(this::parseSelectItem));
   }
 
   private SelectItem parseSelectItem() {
+    int start = tokens.peek().start();
     if (tokens.accept("*")) {
-      return new SelectItem.Star(null);
+      return tokens.recordSelection(new SelectItem.Star(null), start);
     }
-    if (tokens.peek(1).is(".") && tokens.peek(2).is("*")) {
+    if (tokens.peek(1).is(".")
+        && tokens.peek(2).is("*")
+        && Stream.of("::", "is", "=", "<>").noneMatch(tokens.peek(3)::is)) {
       String table = tokens.parseIdentifier();
       tokens.expect(".", "*");
-      return new SelectItem.Star(table);
+      return tokens.recordSelection(new SelectItem.Star(table), start);
     }
     Expr expression = expressions.parseExpression();
     boolean hasAlias = tokens.accept("as") || tokens.peek().isIdentifier();

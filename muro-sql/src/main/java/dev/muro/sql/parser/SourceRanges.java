@@ -7,11 +7,20 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
-/** The offsets of the call arguments and GROUP BY lists of one parsed text, by identity. */
+/**
+ * The offsets of the call arguments, select items, selections and GROUP BY lists of one parsed
+ * text, by identity.
+ */
 public final class SourceRanges {
   /** The characters from {@code start} up to {@code end}. */
   public record Range(int start, int end) {}
 
+  /**
+   * A text such as {@code (row).name} or {@code table.*}, whose last part is at {@code nameStart}.
+   */
+  public record Selection(int start, int nameStart, int end) {}
+
+  private final IdentityHashMap<Object, Selection> selections = new IdentityHashMap<>();
   private final NavigableMap<Integer, Object> namedNodes = new TreeMap<>();
   private final IdentityHashMap<Object, Range> ranges = new IdentityHashMap<>();
 
@@ -22,6 +31,14 @@ public final class SourceRanges {
   /** Returns the calls and type names by the offsets of their names. */
   public NavigableMap<Integer, Object> getNamedNodes() {
     return namedNodes;
+  }
+
+  public @Nullable Selection findSelection(Object node) {
+    return selections.get(node);
+  }
+
+  void recordSelection(Object node, Selection selection) {
+    selections.put(node, selection);
   }
 
   void recordRange(

@@ -82,6 +82,16 @@ final class TokenStream {
     return node;
   }
 
+  /** Records that {@code node} starts at the offset {@code start}, and ends with the last token. */
+  <T> T recordSelection(T node, int start) {
+    if (ranges != null) {
+      ranges.recordSelection(
+          node,
+          new SourceRanges.Selection(start, tokens.get(getPosition() - 1).start(), getEndOffset()));
+    }
+    return node;
+  }
+
   int getPosition() {
     return index;
   }

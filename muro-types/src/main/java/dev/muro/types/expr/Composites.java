@@ -47,6 +47,37 @@ public final class Composites {
             .toList();
   }
 
+  /**
+   * Returns whether all fields of {@code row} are NULL, or with {@code acceptsAnyField} any, in a
+   * form from which {@link #findNullTestedRow} recovers the row.
+   */
+  public static Expression buildStoredNullTest(Expression row, boolean acceptsAnyField) {
+    List<RowType.Field> fields = row.type().getFields();
+    List<Expression> tests =
+        IntStream.range(0, fields.size())
+            .<Expression>mapToObj(
+                index ->
+                    new Expression.IsNull(
+                        PlanFunctions.getField(row, index, fields.get(index).type())))
+            .toList();
+    return acceptsAnyField ? new Expression.Or(tests) : new Expression.And(tests);
+  }
+
+  /** Returns the row if {@code node} is a result of {@link #buildStoredNullTest}, or else null. */
+  public static @Nullable Expression findNullTestedRow(Expression node) {
+    if ((node instanceof Expression.And || node instanceof Expression.Or)
+        && Expressions.getChildren(node).stream().findFirst().orElse(node)
+            instanceof Expression.IsNull(Expression.Call field)
+        && field.getName().equals("$field")) {
+      Expression row = field.arguments().getFirst();
+      return row.type().kind() == TypeKind.COMPOSITE
+              && node.equals(buildStoredNullTest(row, node instanceof Expression.Or))
+          ? row
+          : null;
+    }
+    return null;
+  }
+
   /** Returns {@code value}, or NULL where {@code condition} holds. */
   public static Expression replaceWithNull(Expression value, Expression condition) {
     return new Expression.Case(

@@ -25,7 +25,6 @@ import dev.muro.sql.ast.Statement.ObjectKind;
 import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
-import dev.muro.sql.binder.TypeLookup;
 import dev.muro.sql.binder.routine.VariableTypeResolver;
 import dev.muro.sql.parser.RoutineParser;
 import dev.muro.sql.plan.BoundStatement;
@@ -48,6 +47,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the statements that create, drop or comment on sequences, routines and types. */
@@ -70,7 +70,7 @@ public record ObjectBinder(BindContext context) {
       throw SqlErrors.createUnsupported(
           description + " with the name of the built-in type " + name);
     }
-    if (TypeLookup.EXTENSION_TYPE_NAMES.contains(name)) {
+    if (UserType.EXTENSION_TYPE_NAMES.contains(name)) {
       throw SqlErrors.createUnsupported(
           description + " with the name of the extension type " + name);
     }
@@ -312,14 +312,15 @@ public record ObjectBinder(BindContext context) {
         }
         Catalog result =
             type.dropFrom(
-                drop.cascade()
-                    ? Views.dropDefinitions(
-                        catalog,
-                        RowTypes.listRoutinesUsing(catalog, type.name()).stream()
-                            .map(RoutineDescriptor::getSignature)
-                            .toList(),
-                        true)
-                    : catalog);
+                Views.dropDefinitions(
+                    catalog,
+                    Stream.concat(
+                            Stream.of(type.name()),
+                            RowTypes.listRoutinesUsing(catalog, type.name()).stream()
+                                .filter(_ -> drop.cascade())
+                                .map(RoutineDescriptor::getSignature))
+                        .toList(),
+                    drop.cascade()));
         ViewBinder.checkTypesExist(createNameResolver(result), name);
         return result;
       }

@@ -9,6 +9,7 @@ import dev.muro.catalog.ViewDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Expr;
+import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.RoutineBody;
 import dev.muro.sql.ast.RoutineSpecification;
 import dev.muro.sql.ast.Statement;
@@ -43,11 +44,14 @@ public final class ReturnBodyBinder {
     BindContext context = new BindContext(resolver, listInputTypes(routine), literals);
     SqlType type = bindBody(routine, context).columns().getFirst().type();
     context.checkCreatedRelations(Set.of());
-    List<SqlType> expected =
-        routine.resultColumns().stream().map(RoutineDescriptor.Column::type).toList();
+    SqlType expected = routine.getResultType();
     if (!routine.returnsVoid()
-        && (expected.size() != 1
-            || !Casts.canCast(type.kind(), expected.getFirst().kind(), CastContext.ASSIGNMENT))) {
+        && !Casts.canCast(type.kind(), expected.kind(), CastContext.ASSIGNMENT)
+        && (routine.resultColumns().size() != 1
+            || !Casts.canCast(
+                type.kind(),
+                routine.resultColumns().getFirst().type().kind(),
+                CastContext.ASSIGNMENT))) {
       throw new MuroException(
           SqlState.INVALID_FUNCTION_DEFINITION,
           "function %s must return %s, not %s".formatted(routine.name(), expected, type));
@@ -58,7 +62,7 @@ public final class ReturnBodyBinder {
             literals.replaceLiterals(routine.body()),
             List.of(),
             List.of(),
-            List.copyOf(context.getNamedRelations()),
+            ViewBinder.listDependencies(context),
             resolver.getSearchPath()));
   }
 
@@ -141,6 +145,12 @@ public final class ReturnBodyBinder {
 
   /** Binds the query of {@code routine}, whose inputs are the parameters of {@code context}. */
   static Relation bindBody(RoutineDescriptor routine, BindContext context) {
+    return bindBody(routine, context, null);
+  }
+
+  /** As above. {@code parsedBody} is the query, if the caller needs to know its syntax tree. */
+  static Relation bindBody(
+      RoutineDescriptor routine, BindContext context, @Nullable Query parsedBody) {
     RoutineBody.Step step =
         RoutineParser.parseBody(routine, context.getNames().getCatalog()).steps().getFirst();
     RoutineBody.Sql sql =
@@ -159,7 +169,13 @@ public final class ReturnBodyBinder {
           public RoutineBody.NameConflict getNameConflict() {
             return sql.nameConflict();
           }
+
+          @Override
+          public boolean isReturnBody() {
+            return true;
+          }
         });
-    return new ViewBinder(context).planQuery(((Statement.Select) sql.statement()).query());
+    return new ViewBinder(context)
+        .planQuery(parsedBody != null ? parsedBody : ((Statement.Select) sql.statement()).query());
   }
 }

@@ -529,11 +529,9 @@ public final class SchemaBinder {
             .filter(i -> !names.get(i).isEmpty())
             .mapToObj(i -> new NamedValue(names.get(i), ids.get(i)))
             .toList();
+
     Expression value =
-        new ExpressionBinder(
-                context,
-                Scope.EMPTY.createChild(context.getNames().removeSchema(table), values),
-                clauseName)
+        new ExpressionBinder(context, context.createStoredRowScope(table, values), clauseName)
             .bindWithoutSubquery(expr);
     return Relation.resolve(value, ids);
   }

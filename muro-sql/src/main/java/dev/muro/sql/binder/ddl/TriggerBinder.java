@@ -7,6 +7,7 @@ import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggerDescriptor.Event;
@@ -160,9 +161,12 @@ record TriggerBinder(BindContext context) {
     Expression value =
         new ExpressionBinder(context, Scope.EMPTY, "trigger WHEN conditions")
             .bindWithoutSubquery(condition);
-    return Expressions.replaceColumns(
-        context.getBuilder().coerceToBoolean(value, "WHEN"),
-        column -> requireNonNull(conditionColumns.get(column)));
+    return StoredRows.adaptCondition(
+        Expressions.replaceColumns(
+            context.getBuilder().coerceToBoolean(value, "WHEN"),
+            column -> requireNonNull(conditionColumns.get(column))),
+        table,
+        table);
   }
 
   private Catalog dropTrigger(

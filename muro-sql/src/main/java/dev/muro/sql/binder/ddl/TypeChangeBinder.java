@@ -23,6 +23,7 @@ import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -106,7 +107,7 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
           Stream.concat(index.expressions().stream(), Stream.ofNullable(index.predicate()))
               .toList()) {
         rebinder.accept(old);
-        if (mayChangeMeaning(old, columns)) {
+        if (expressions.containsKey(old) && mayChangeMeaning(old, columns)) {
           // A conversion, even one that changes no value, rebuilds the indexes.
           retyped.stream()
               .forEach(
@@ -188,14 +189,17 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
 
   /** Returns whether {@code expression} may resolve to other functions for {@code columns}. */
   private boolean mayChangeMeaning(Expression expression, List<ColumnDescriptor> columns) {
-    return Expressions.getReferencedColumns(expression).stream()
-        .anyMatch(
-            index -> {
-              TypeKind oldKind = table.columns().get(index).type().kind();
-              SqlType newType = columns.get(index).type();
-              return newType.getOid() != table.columns().get(index).type().getOid()
-                  && !(oldKind.isString() && newType.kind().isString());
-            });
+    // A row constructor applies the modifiers of its fields.
+    return Expressions.containsNode(
+            expression, node -> Composites.findConstructorArguments(node) != null)
+        || Expressions.getReferencedColumns(expression).stream()
+            .anyMatch(
+                index -> {
+                  TypeKind oldKind = table.columns().get(index).type().kind();
+                  SqlType newType = columns.get(index).type();
+                  return newType.getOid() != table.columns().get(index).type().getOid()
+                      && !(oldKind.isString() && newType.kind().isString());
+                });
   }
 
   private Expression rebindExpression(Expression old, List<ColumnDescriptor> columns) {

@@ -27,6 +27,7 @@ import dev.muro.types.expr.Expression;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the definitions of views, and inlines their queries where a statement reads them. */
@@ -80,9 +81,17 @@ public final class ViewBinder {
             context.getTimeLiterals().replaceLiterals(create.sql()),
             columnNames,
             types,
-            List.copyOf(context.getNamedRelations()),
+            listDependencies(context),
             context.getNames().getSearchPath()),
         create.replace());
+  }
+
+  /** Returns the {@link ViewDescriptor#dependencies} of the text that {@code context} has bound. */
+  static List<String> listDependencies(BindContext context) {
+    return Stream.concat(
+            context.getNamedRelations().stream(), context.getNames().getNamedTypes().stream())
+        .distinct()
+        .toList();
   }
 
   /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */

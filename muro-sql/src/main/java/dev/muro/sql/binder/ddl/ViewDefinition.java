@@ -15,11 +15,14 @@ import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
+import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
+import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
+import dev.muro.sql.binder.expression.CompositeBinder;
 import dev.muro.sql.binder.query.FromBinder;
 import dev.muro.sql.binder.query.QueryBinder;
 import dev.muro.sql.parser.SourceRanges;
@@ -29,18 +32,25 @@ import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.function.FunctionRegistry;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /**
@@ -64,6 +74,21 @@ public final class ViewDefinition {
 
   /** The aliases of the tables that a subquery replaces, which has no primary key. */
   private final Set<String> subqueryAliases = new HashSet<>();
+
+  /**
+   * By the alias of an altered table, the edit that lets its whole row have the present columns.
+   */
+  private final IdentityHashMap<FromItem.Alias, Runnable> wholeRowEdits = new IdentityHashMap<>();
+
+  private final Set<String> wholeRowAliases = new HashSet<>();
+
+  /** The aliases whose text has columns that the view lacks, so that a star must be spelled out. */
+  private final Set<String> widenedAliases = new HashSet<>();
+
+  private final List<Runnable> starEdits = new ArrayList<>();
+
+  /** The offsets of the field names that have changed. */
+  private final NavigableSet<Integer> renamedFields = new TreeSet<>();
 
   /** Resolves names as the reader of the result does. */
   private final NameResolver reader;
@@ -107,25 +132,33 @@ public final class ViewDefinition {
       // One definition that no longer binds must not hide the whole system catalog.
       return view.sql();
     }
-    definition.insertions.forEach(
+    definition.starEdits.forEach(Runnable::run);
+    StringBuilder text = definition.formatRange(0, view.sql().length());
+    String query = definition.qualifyRoutinesAndTypes(text, longNames);
+    return outputNames.equals(view.columnNames()) ? query : definition.addColumnNames(query);
+  }
+
+  /** Returns the text from the offset {@code start} up to {@code end}, with the edits so far. */
+  private StringBuilder formatRange(int start, int end) {
+    NavigableMap<Integer, Replacement> edits = new TreeMap<>(replacements);
+    insertions.forEach(
         (offset, inserted) ->
-            definition.replacements.merge(
+            edits.merge(
                 offset,
                 new Replacement(offset, inserted),
                 (other, _) -> new Replacement(other.end(), inserted + other.text())));
-    StringBuilder text = new StringBuilder(view.sql());
-    definition
-        .replacements
+    StringBuilder text = new StringBuilder(view.sql().substring(0, end));
+    edits
+        .subMap(start, true, end, end == view.sql().length())
         .descendingMap()
         .forEach(
-            (start, replacement) ->
+            (offset, edit) ->
                 text.replace(
-                    start,
-                    replacement.end(),
-                    (start < text.length() && text.charAt(start) == '"' ? " " : "")
-                        + replacement.text()));
-    String query = definition.qualifyRoutinesAndTypes(text, longNames);
-    return outputNames.equals(view.columnNames()) ? query : definition.addColumnNames(query);
+                    offset,
+                    edit.end(),
+                    (offset < text.length() && text.charAt(offset) == '"' ? " " : "")
+                        + edit.text()));
+    return text.delete(0, start);
   }
 
   /** Names the outputs of {@code query} as the view does. pg_dump writes no column list. */
@@ -146,13 +179,13 @@ public final class ViewDefinition {
         new BindContext(
             reader, routine == null ? List.of() : ReturnBodyBinder.listInputTypes(routine), null);
     context.setViewDefinition(this);
+    Query query =
+        ((Statement.Select) SqlParser.parseWithRanges(view.sql(), longNames, ranges)).query();
     if (routine == null) {
-      Query query =
-          ((Statement.Select) SqlParser.parseWithRanges(view.sql(), longNames, ranges)).query();
       return context.bindViewText(
           view, () -> new QueryBinder(context).bindQuery(query, Scope.EMPTY).getOutputNames());
     }
-    context.bindRoutineBody(view, () -> ReturnBodyBinder.bindBody(routine, context));
+    context.bindRoutineBody(view, () -> ReturnBodyBinder.bindBody(routine, context, query));
     return List.of();
   }
 
@@ -168,18 +201,30 @@ public final class ViewDefinition {
         .getNamedNodes()
         .descendingMap()
         .forEach(
-            (offset, node) ->
-                listObjects(own, node).stream()
-                    .findFirst()
-                    .filter(name -> !listObjects(reader, node).contains(name))
-                    .ifPresent(
-                        name ->
-                            text.insert(
-                                offset.intValue(),
-                                (text.charAt(offset) == '"' ? " " : "")
-                                    + Identifiers.quoteIfNeeded(
-                                        Schemas.getSchema(reader.getCatalog(), name))
-                                    + ".")));
+            (offset, node) -> {
+              String space = text.charAt(offset) == '"' ? " " : "";
+              if (node instanceof TypeName type
+                  && own.findRowType(type).isPresent()
+                  && !own.findRowType(type).equals(reader.findRowType(type))) {
+                // The table may have another name now.
+                text.replace(
+                    offset,
+                    requireNonNull(names.findRange(node)).end(),
+                    space + formatType(own.resolveType(type)));
+                return;
+              }
+              listObjects(own, node).stream()
+                  .findFirst()
+                  .filter(name -> !listObjects(reader, node).contains(name))
+                  .ifPresent(
+                      name ->
+                          text.insert(
+                              offset.intValue(),
+                              space
+                                  + Identifiers.quoteIfNeeded(
+                                      Schemas.getSchema(reader.getCatalog(), name))
+                                  + "."));
+            });
     return text.toString();
   }
 
@@ -237,18 +282,68 @@ public final class ViewDefinition {
     if (view.alteredTables().stream().noneMatch(altered -> altered.name().equals(table.name()))) {
       return;
     }
+    editItem(item, alias, table, false);
+    wholeRowEdits.put(alias, () -> editItem(item, alias, table, true));
+  }
+
+  /**
+   * Declares that the text uses the whole row of {@code alias}, an argument of {@link #recordItem}.
+   */
+  public void recordWholeRow(FromItem.Alias alias) {
+    wholeRowAliases.add(alias.name());
+    Runnable edit = wholeRowEdits.get(alias);
+    if (edit != null) {
+      edit.run();
+    }
+  }
+
+  /** Removes the schema of {@code column} if its table is altered, and so gets an alias. */
+  public void recordQualifiedColumn(Expr.Column column) {
+    SourceRanges.Selection range = ranges.findSelection(column);
+    String table = requireNonNull(column.table());
+    String originalName = StoredNames.join(requireNonNull(column.schema()), table);
+    if (range != null
+        && view.alteredTables().stream()
+            .anyMatch(altered -> altered.originalName().equals(originalName))) {
+      replacements.put(
+          range.start(),
+          new Replacement(range.nameStart(), Identifiers.quoteIfNeeded(table) + "."));
+    }
+  }
+
+  /** Returns an alias for the column {@code index}, which no name in the text denotes. */
+  public static String nameAddedColumn(FromItem.Alias alias, int index) {
+    return Identifiers.truncateName("added column " + (index + 1) + " of " + alias.name());
+  }
+
+  /** A subquery hides added columns. With {@code keepsRowType}, they get unused names instead. */
+  private void editItem(
+      FromItem item, FromItem.Alias alias, TableDescriptor table, boolean keepsRowType) {
     List<String> presentNames = table.listColumnNames();
     List<String> originalNames = view.listOriginalColumnNames(table);
+    List<String> knownNames =
+        originalNames.stream()
+            .filter(name -> !name.isEmpty())
+            .collect(Collectors.toCollection(ArrayList::new));
+    if (item instanceof FromItem.Function function && function.withOrdinality()) {
+      knownNames.add("ordinality");
+    }
+    Iterator<String> aliases =
+        FromBinder.applyColumnAliases(alias.name(), knownNames, alias.columns()).iterator();
     List<String> names = new ArrayList<>();
     List<String> values = new ArrayList<>();
     boolean needsSubquery = false;
     for (int index = 0; index < presentNames.size(); index++) {
       boolean isKnown = index < originalNames.size() && !originalNames.get(index).isEmpty();
       boolean isPresent = !presentNames.get(index).isEmpty();
-      needsSubquery |= isKnown != isPresent;
-      if (isKnown) {
-        names.add(originalNames.get(index));
+      needsSubquery |= isKnown != isPresent && !keepsRowType;
+      String name = isKnown ? aliases.next() : nameAddedColumn(alias, index);
+      if (keepsRowType ? isPresent : isKnown) {
+        names.add(name);
         values.add(isPresent ? Identifiers.quoteIfNeeded(presentNames.get(index)) : "NULL");
+      }
+      if (keepsRowType && isPresent && !isKnown) {
+        widenedAliases.add(alias.name());
       }
     }
     if (needsSubquery) {
@@ -259,7 +354,7 @@ public final class ViewDefinition {
     if (item instanceof FromItem.Function function) {
       position = function.position();
       if (function.withOrdinality()) {
-        names.add("ordinality");
+        names.add(aliases.next());
         values.add("ordinality");
       }
       if (needsSubquery) {
@@ -276,9 +371,7 @@ public final class ViewDefinition {
           new Replacement(position.aliasStart(), head + formatName(table.name())));
     }
     String columnList =
-        FromBinder.applyColumnAliases(alias.name(), names, alias.columns()).stream()
-            .map(Identifiers::quoteIfNeeded)
-            .collect(Collectors.joining(", ", "(", ")"));
+        names.stream().map(Identifiers::quoteIfNeeded).collect(Collectors.joining(", ", "(", ")"));
     replacements.put(
         position.aliasStart(),
         new Replacement(
@@ -286,6 +379,94 @@ public final class ViewDefinition {
             (needsSubquery ? ") " : " ")
                 + Identifiers.quoteIfNeeded(alias.name())
                 + (names.isEmpty() ? "" : columnList)));
+  }
+
+  /** Declares that {@code star} stands for {@code columns} of FROM items. */
+  public void recordStar(Object star, List<NamedValue> columns, BindContext context) {
+    SourceRanges.Selection range = ranges.findSelection(star);
+    StringJoiner list = new StringJoiner(", ", " ", " ");
+    Set<String> aliases = new HashSet<>();
+    for (NamedValue column : columns) {
+      BindContext.ColumnOrigin origin =
+          column.value() instanceof Expression.ColumnReference reference
+              ? context.findOrigin(reference)
+              : null;
+      // A column that USING has merged, or of a subquery without an alias, has only its name.
+      boolean hasAlias = origin != null && !origin.tableAlias().matches("subquery \\d+");
+      String alias = hasAlias ? requireNonNull(origin).tableAlias() : "";
+      aliases.add(alias);
+      list.add(
+          (hasAlias ? Identifiers.quoteIfNeeded(alias) + "." : "")
+              + Identifiers.quoteIfNeeded(column.name()));
+    }
+    starEdits.add(
+        () -> {
+          if (range != null && !Collections.disjoint(aliases, widenedAliases)) {
+            replacements.put(range.start(), new Replacement(range.end(), list.toString()));
+          }
+        });
+  }
+
+  /** Declares that {@code star} stands for {@code fields} of the composite value {@code row}. */
+  public void recordFields(
+      Expr star, Expression row, List<NamedValue> fields, boolean isSelectItem) {
+    SourceRanges.Selection range = ranges.findSelection(star);
+    if (range == null
+        || fields.stream()
+            .map(NamedValue::name)
+            .toList()
+            .equals(requireNonNull(row.type().rowType()).listFieldNames())) {
+      return;
+    }
+    replacements.put(
+        range.nameStart(),
+        new Replacement(
+            range.end(),
+            fields.stream()
+                .map(
+                    field ->
+                        Identifiers.quoteIfNeeded(findPresentName(row, field))
+                            + (isSelectItem
+                                ? " AS " + Identifiers.quoteIfNeeded(field.name())
+                                : ""))
+                .collect(
+                    Collectors.joining(
+                        ", " + formatRange(range.start(), range.nameStart()), "", " "))));
+  }
+
+  /** Declares that {@code selection} denotes {@code field} of the composite value {@code row}. */
+  public void recordField(Expr selection, Expression row, NamedValue field) {
+    SourceRanges.Selection range = ranges.findSelection(selection);
+    String name = findPresentName(row, field);
+    if (range != null && !name.equals(field.name())) {
+      replacements.put(
+          range.nameStart(), new Replacement(range.end(), Identifiers.quoteIfNeeded(name) + " "));
+      renamedFields.add(range.nameStart());
+    }
+  }
+
+  private static String findPresentName(Expression row, NamedValue field) {
+    List<NamedValue> matches =
+        CompositeBinder.listFields(row).stream()
+            .filter(present -> present.value().equals(field.value()))
+            .toList();
+    return matches.stream().anyMatch(present -> present.name().equals(field.name()))
+        ? field.name()
+        : matches.getFirst().name();
+  }
+
+  /**
+   * Declares that {@code item} has the output name {@code name}, which a renamed field would
+   * change.
+   */
+  public void recordOutput(SelectItem.Value item, String name) {
+    SourceRanges.Range range = ranges.findRange(item);
+    if (range != null
+        && item.alias() == null
+        && !view.columnNames().isEmpty()
+        && !renamedFields.subSet(range.start(), range.end()).isEmpty()) {
+      insertText(range.end(), " AS " + Identifiers.quoteIfNeeded(name) + " ");
+    }
   }
 
   public void addGroupingKeys(
@@ -302,6 +483,12 @@ public final class ViewDefinition {
                         + "."
                         + Identifiers.quoteIfNeeded(column.name()))
             .collect(Collectors.joining());
+    // PostgreSQL does not derive a whole row from its grouped columns.
+    for (String alias : isForDump ? new TreeSet<>(wholeRowAliases) : Set.<String>of()) {
+      if (dependentColumns.stream().anyMatch(column -> column.tableAlias().equals(alias))) {
+        keys += ", " + Identifiers.quoteIfNeeded(alias) + ".*";
+      }
+    }
     if (!keys.isEmpty()) {
       insertText(requireNonNull(ranges.findRange(select.groupingSets())).end(), keys + " ");
     }
@@ -315,9 +502,18 @@ public final class ViewDefinition {
     List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
     for (int index = 0; index < call.arguments().size(); index++) {
       if (call.arguments().get(index) instanceof Expr.NamedArgument(String name, Expr value)) {
-        castArgument(value, parameters.get(names.indexOf(name)).type());
+        castArgument(
+            value,
+            (name.equals(Expr.NamedArgument.VARIADIC)
+                    ? parameters.getLast()
+                    : parameters.get(names.indexOf(name)))
+                .type());
       } else {
-        castArgument(call.arguments().get(index), parameters.get(index).type());
+        RoutineDescriptor.Parameter parameter =
+            parameters.get(Math.min(index, parameters.size() - 1));
+        castArgument(
+            call.arguments().get(index),
+            parameter.isVariadic() ? parameter.type().getElementType() : parameter.type());
       }
     }
   }
@@ -364,10 +560,13 @@ public final class ViewDefinition {
     SourceRanges.Range range = ranges.findRange(argument);
     if (range != null) {
       insertText(range.start(), "(");
-      // The name "character" would truncate the value to one character.
-      insertText(
-          range.end(), ")::" + type.toString().replaceFirst("^character(?=\\[|$)", "bpchar"));
+      insertText(range.end(), ")::" + formatType(type));
     }
+  }
+
+  /** Qualifies a user's type, since the paths of the view and of the reader may differ. */
+  private String formatType(SqlType type) {
+    return new Definitions(reader.getCatalog(), new SearchPath(List.of())).formatType(type);
   }
 
   private void insertText(int offset, String text) {

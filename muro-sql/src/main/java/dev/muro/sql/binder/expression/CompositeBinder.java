@@ -1,5 +1,7 @@
 package dev.muro.sql.binder.expression;
 
+import dev.muro.catalog.RowTypes;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Expr;
@@ -9,13 +11,14 @@ import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.WholeRows;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
 import dev.muro.sql.binder.routine.VariableScope;
-import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** Binds row constructors, whole-row references and field selections. */
@@ -25,17 +28,72 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
 
   /** Returns the values for which {@code table.*} or {@code (row).*} stands, or else null. */
   public @Nullable List<NamedValue> expandStar(Expr expr) {
-    if (expr instanceof Expr.WholeRow(String table) && scope.hasTable(table)) {
-      List<NamedValue> columns = scope.getTableColumns(table);
-      columns.forEach(column -> column.useListener().run());
-      return columns;
+    return expandStar(expr, false);
+  }
+
+  /** As above. With {@code isSelectItem}, the names of the values are those of outputs. */
+  public @Nullable List<NamedValue> expandStar(Expr expr, boolean isSelectItem) {
+    Expr row =
+        expr instanceof Expr.Field field && field.name().equals(ALL_FIELDS)
+            ? field.row()
+            : expr instanceof Expr.WholeRow ? expr : null;
+    if (row == null) {
+      return null;
     }
-    if (expr instanceof Expr.WholeRow) {
-      return listFields(binder.bind(expr));
+    List<NamedValue> columns = findItemColumns(row);
+    List<NamedValue> values;
+    if (columns != null) {
+      values = columns;
+      context.editViewDefinition(definition -> definition.recordStar(expr, columns, context));
+    } else {
+      Expression value = binder.bind(row);
+      values = listKnownFields(value);
+      context.editViewDefinition(
+          definition -> definition.recordFields(expr, value, values, isSelectItem));
     }
-    return expr instanceof Expr.Field(Expr row, String name) && name.equals(ALL_FIELDS)
-        ? listFields(binder.bind(row))
-        : null;
+    values.forEach(value -> value.useListener().run());
+    return values;
+  }
+
+  /** Returns the columns of the FROM item whose row {@code row} denotes, or else null. */
+  private @Nullable List<NamedValue> findItemColumns(Expr row) {
+    if (row instanceof Expr.WholeRow(String table) && scope.hasTable(table)) {
+      return scope.getTableColumns(table);
+    }
+    VariableScope variables = context.getVariables();
+    if (!(row instanceof Expr.Column name)
+        || name.table() != null
+        || !scope.isWholeRow(name.name())
+        || (variables != null && variables.findVariable(name) != null)) {
+      return null;
+    }
+    List<NamedValue> columns = scope.getTableColumns(name.name());
+    // The alias of a function with one composite output stands for that output.
+    return columns.size() == 1 && columns.getFirst().value().type().kind() == TypeKind.COMPOSITE
+        ? null
+        : columns;
+  }
+
+  /** Binds the fields of {@code row}, with those for which a star stands. */
+  List<Expression> bindFields(Expr.Row row, Function<Expr, Expression> fieldBinder) {
+    List<Expression> values = new ArrayList<>();
+    for (Expr field : row.fields()) {
+      List<NamedValue> expanded = expandStar(field);
+      if (expanded == null) {
+        values.add(fieldBinder.apply(field));
+      } else {
+        expanded.forEach(value -> values.add(value.value()));
+      }
+    }
+    return values;
+  }
+
+  static boolean hasStar(Expr.Row row) {
+    return row.fields().stream()
+        .anyMatch(
+            field ->
+                field instanceof Expr.WholeRow
+                    || (field instanceof Expr.Field all && all.name().equals(ALL_FIELDS)));
   }
 
   /** Returns {@code exprs} with a reference to each field in place of {@code row.*}. */
@@ -46,7 +104,8 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
       if (fields == null) {
         result.add(expr);
       } else {
-        fields.forEach(field -> result.add(new Expr.Field(expr, field.name())));
+        Expr row = expr instanceof Expr.Field all ? all.row() : expr;
+        fields.forEach(field -> result.add(new Expr.Field(row, field.name())));
       }
     }
     return result;
@@ -54,16 +113,11 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
 
   Expression bindConstructor(Expr.Row row) {
     List<NamedValue> fields = new ArrayList<>();
-    for (Expr field : row.fields()) {
-      List<NamedValue> expanded = expandStar(field);
-      for (NamedValue value :
-          expanded == null ? List.of(new NamedValue("", binder.bind(field))) : expanded) {
-        fields.add(
-            new NamedValue(
-                "f" + (fields.size() + 1), context.getBuilder().resolveUnknown(value.value())));
-      }
+    for (Expression value : bindFields(row, binder::bind)) {
+      fields.add(
+          new NamedValue("f" + (fields.size() + 1), context.getBuilder().resolveUnknown(value)));
     }
-    return construct("", fields);
+    return WholeRows.constructRow("", fields);
   }
 
   /** Returns the row of the FROM item {@code alias}, or else the record variable of that name. */
@@ -77,11 +131,12 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
       return variable;
     }
     List<NamedValue> columns = scope.getTableColumns(alias);
-    columns.forEach(column -> column.useListener().run());
     WholeRows rows = context.getWholeRows();
-    Expression row = construct(rows.getTypeName(columns), columns);
+    Expression row = rows.bindRow(columns);
     Expression marker = rows.findPresenceMarker(columns);
-    return marker == null ? row : Composites.replaceWithNull(row, new Expression.IsNull(marker));
+    return marker == null || row instanceof Expression.ColumnReference
+        ? row
+        : Composites.replaceWithNull(row, new Expression.IsNull(marker));
   }
 
   /**
@@ -93,21 +148,79 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
   }
 
   Expression bindField(Expr.Field field) {
-    Expression row = binder.bind(field.row());
+    List<NamedValue> columns = findItemColumns(field.row());
+    NamedValue column = columns == null ? null : Scope.findColumn(columns, field.name());
+    return column != null
+        ? column.value()
+        : selectField(field, binder.bind(field.row()), field.name());
+  }
+
+  /** Binds {@code name} if it is a field of a parameter in a RETURN body, or else returns null. */
+  @Nullable Expression findParameterField(Expr.Column name, VariableScope variables) {
+    Expression row =
+        context.isInReturnBody() && name.table() != null && !scope.hasTable(name.table())
+            ? variables.findVariable(new Expr.Column(null, name.table()))
+            : null;
+    return row == null || row.type().kind() != TypeKind.COMPOSITE
+        ? null
+        : selectField(name, row, name.name());
+  }
+
+  private Expression selectField(Expr selection, Expression row, String name) {
     if (row.type().kind() == TypeKind.RECORD) {
-      return SystemCatalogBinder.selectField(row, field.name());
+      return SystemCatalogBinder.selectField(row, name);
     }
-    NamedValue match = Scope.findColumn(listFields(row), field.name());
-    if (match == null && !field.name().equals(ALL_FIELDS)) {
+    NamedValue match = Scope.findColumn(listKnownFields(row), name);
+    if (match == null && !name.equals(ALL_FIELDS)) {
       throw new MuroException(
           SqlState.UNDEFINED_COLUMN,
-          "column \"%s\" not found in data type %s".formatted(field.name(), row.type()));
+          "column \"%s\" not found in data type %s".formatted(name, row.type()));
     }
-    return match == null ? row : match.value();
+    if (match == null) {
+      return row;
+    }
+    context.editViewDefinition(definition -> definition.recordField(selection, row, match));
+    return match.value();
+  }
+
+  /** Returns the table whose present row type is {@code type}, or null. */
+  public static @Nullable TableDescriptor findRowTable(BindContext context, SqlType type) {
+    return context
+        .getNames()
+        .getCatalog()
+        .findTable(type.getUserTypeName())
+        .filter(table -> RowTypes.describeRow(table).equals(type.rowType()))
+        .orElse(null);
+  }
+
+  /**
+   * As {@link #listFields}. The text of a view knows the fields of a table's row as of its
+   * creation.
+   */
+  private List<NamedValue> listKnownFields(Expression row) {
+    List<NamedValue> present = listFields(row);
+    TableDescriptor table = context.isInViewText() ? findRowTable(context, row.type()) : null;
+    if (table == null) {
+      return present;
+    }
+    List<String> names = context.listColumnNames(table);
+    Iterator<NamedValue> fields = present.iterator();
+    List<NamedValue> known = new ArrayList<>();
+    for (int index = 0; index < names.size(); index++) {
+      Expression value = table.columns().get(index).hidden() ? null : fields.next().value();
+      if (value != null && !names.get(index).isEmpty()) {
+        context.recordColumnSource(value, table, index);
+        known.add(new NamedValue(names.get(index), value, context.getUseListener(value)));
+      }
+    }
+    return known;
   }
 
   /** Returns whether all fields of {@code row} are NULL, or with {@code acceptsAnyField} any. */
   Expression buildNullTest(Expression row, boolean acceptsAnyField) {
+    if (context.getWholeRows().isStored(row)) {
+      return Composites.buildStoredNullTest(row, acceptsAnyField);
+    }
     List<Expression> tests = testFields(binder.computeOnce(row));
     return acceptsAnyField ? new Expression.Or(tests) : new Expression.And(tests);
   }
@@ -127,15 +240,5 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
       fields.add(new NamedValue(row.type().getFields().get(fields.size()).name(), value));
     }
     return fields;
-  }
-
-  private static Expression construct(String typeName, List<NamedValue> fields) {
-    return Composites.construct(
-        new RowType(
-            typeName,
-            fields.stream()
-                .map(field -> new RowType.Field(field.name(), field.value().type()))
-                .toList()),
-        fields.stream().map(NamedValue::value).toList());
   }
 }

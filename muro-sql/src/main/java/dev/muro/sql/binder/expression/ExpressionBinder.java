@@ -34,7 +34,6 @@ import dev.muro.types.function.SetFunctions;
 import dev.muro.types.window.WindowFunction;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -143,12 +142,8 @@ public final class ExpressionBinder {
           new Expression.Coalesce(
               List.of(bindCondition(operand, "IS"), Constant.FALSE), SqlType.BOOLEAN);
       case Expr.IsNull test -> bindIsNull(test);
-      case Expr.IsDistinct(Expr.Row(var left), Expr.Row(var right))
-          when left.size() == right.size() && !left.isEmpty() ->
-          new Expression.Or(
-              IntStream.range(0, left.size())
-                  .mapToObj(index -> bind(new Expr.IsDistinct(left.get(index), right.get(index))))
-                  .toList());
+      case Expr.IsDistinct(Expr.Row left, Expr.Row right) when !left.fields().isEmpty() ->
+          countNodes(new RowComparisons(builder, this).bindDistinction(left, right));
       case Expr.IsDistinct(Expr left, Expr.NullLiteral _) ->
           new Expression.Not(new Expression.IsNull(builder.resolveUnknown(bind(left))));
       case Expr.IsDistinct(Expr left, Expr right) ->
@@ -175,8 +170,13 @@ public final class ExpressionBinder {
   }
 
   private Expression bindName(Expr.Column name) {
+    context.checkQualifiedColumn(name, scope);
     VariableScope variables = context.getVariables();
     if (variables != null) {
+      Expression field = createCompositeBinder().findParameterField(name, variables);
+      if (field != null) {
+        return field;
+      }
       boolean isColumn = scope.hasColumn(name.table(), name.name());
       Expression variable =
           isColumn && variables.getNameConflict() == RoutineBody.NameConflict.USE_COLUMN
@@ -362,9 +362,7 @@ public final class ExpressionBinder {
     List<Expr> operands = operator.operands();
     if (operands.size() == 2
         && operands.get(0) instanceof Expr.Row left
-        && operands.get(1) instanceof Expr.Row right
-        && Stream.concat(left.fields().stream(), right.fields().stream())
-            .noneMatch(Expr.WholeRow.class::isInstance)) {
+        && operands.get(1) instanceof Expr.Row right) {
       return countNodes(
           new RowComparisons(builder, this).bindComparison(operator.symbol(), left, right));
     }
@@ -419,8 +417,11 @@ public final class ExpressionBinder {
   }
 
   private Expression bindInSubquery(Expr.InSubquery in) {
-    List<Expr> fields = in.operand() instanceof Expr.Row row ? row.fields() : List.of(in.operand());
-    List<Expression> operands = new ArrayList<>(fields.stream().map(this::bindOnce).toList());
+    Expr.Row row = in.operand() instanceof Expr.Row fields ? fields : null;
+    List<Expression> operands =
+        row != null
+            ? createCompositeBinder().bindFields(row, this::bindOnce)
+            : new ArrayList<>(List.of(bindOnce(in.operand())));
     QueryBlock block = bindSubquery(in.query());
     if (block.outputs().size() != operands.size()) {
       throw SqlErrors.createSyntaxError(

@@ -17,12 +17,44 @@ import java.util.stream.IntStream;
 record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
   private static final int MAX_FIELD_COUNT = 100;
 
+  /** Binds IS DISTINCT FROM. */
+  Expression bindDistinction(Expr.Row leftRow, Expr.Row rightRow) {
+    List<Expression> tests = new ArrayList<>();
+    if (CompositeBinder.hasStar(leftRow) || CompositeBinder.hasStar(rightRow)) {
+      List<Expression> left = binder.createCompositeBinder().bindFields(leftRow, binder::bindOnce);
+      List<Expression> right =
+          binder.createCompositeBinder().bindFields(rightRow, binder::bindOnce);
+      checkSameSize(left, right);
+      for (int index = 0; index < left.size(); index++) {
+        tests.add(
+            new Expression.Not(
+                ExpressionBinder.buildNullSafeEquality(
+                    builder, left.get(index), right.get(index))));
+      }
+    } else {
+      checkSameSize(leftRow.fields(), rightRow.fields());
+      for (Expr field : leftRow.fields()) {
+        tests.add(binder.bind(new Expr.IsDistinct(field, rightRow.fields().get(tests.size()))));
+      }
+    }
+    return new Expression.Or(List.copyOf(tests));
+  }
+
+  private static void checkSameSize(List<?> left, List<?> right) {
+    if (left.size() != right.size()) {
+      throw SqlErrors.createSyntaxError("unequal number of entries in row expressions");
+    }
+  }
+
   Expression bindComparison(String symbol, Expr.Row leftRow, Expr.Row rightRow) {
     List<Expression> left = new ArrayList<>();
     List<Expression> right = new ArrayList<>();
     bindFields(leftRow, rightRow, left, right);
     int fieldCount = left.size();
-    if (fieldCount > MAX_FIELD_COUNT) {
+    // Only an inequality grows with the square of the fields.
+    if (fieldCount > MAX_FIELD_COUNT
+        && !(List.of("=", "<>").contains(symbol)
+            && (CompositeBinder.hasStar(leftRow) || CompositeBinder.hasStar(rightRow)))) {
       throw SqlErrors.createTooComplex("row value has more than " + MAX_FIELD_COUNT + " fields");
     }
     List<Expression> equalities = new ArrayList<>();
@@ -61,9 +93,13 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
    */
   private void bindFields(
       Expr.Row leftRow, Expr.Row rightRow, List<Expression> left, List<Expression> right) {
-    if (leftRow.fields().size() != rightRow.fields().size()) {
-      throw SqlErrors.createSyntaxError("unequal number of entries in row expressions");
+    if (CompositeBinder.hasStar(leftRow) || CompositeBinder.hasStar(rightRow)) {
+      left.addAll(binder.createCompositeBinder().bindFields(leftRow, binder::bind));
+      right.addAll(binder.createCompositeBinder().bindFields(rightRow, binder::bind));
+      checkSameSize(left, right);
+      return;
     }
+    checkSameSize(leftRow.fields(), rightRow.fields());
     for (int i = 0; i < leftRow.fields().size(); i++) {
       Expr leftField = leftRow.fields().get(i);
       Expr rightField = rightRow.fields().get(i);

@@ -1,6 +1,5 @@
 package dev.muro.sql.binder.query;
 
-import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
@@ -10,7 +9,6 @@ import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
-import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.FromItem.JoinKind;
 import dev.muro.sql.ast.QualifiedName;
@@ -21,34 +19,25 @@ import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.WholeRows;
 import dev.muro.sql.binder.ddl.ViewBinder;
-import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ExpressionBinder;
-import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.LockWaitPolicy;
-import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
-import dev.muro.types.TypeKind;
 import dev.muro.types.expr.ComparisonOperator;
-import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
 import dev.muro.types.expr.Expression.Constant;
 import dev.muro.types.expr.ExpressionBuilder;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CastContext;
-import dev.muro.types.function.PlanFunctions;
-import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -114,7 +103,8 @@ public final class FromBinder {
       case FromItem.Table table -> bindNamedRelation(table);
       case FromItem.Subquery subquery ->
           bindSubquery(subquery, subquery.lateral() ? lateralScope : outer);
-      case FromItem.Function function -> bindFunction(function, lateralScope);
+      case FromItem.Function function ->
+          new FunctionItemBinder(context, this).bindFunction(function, lateralScope);
       case FromItem.Join join -> context.bindNested(() -> bindJoin(join, lateralScope));
     };
   }
@@ -170,12 +160,15 @@ public final class FromBinder {
         throw SqlErrors.createUnsupported("locking clause on a view");
       }
       Relation rows = new ViewBinder(context).bindReference(userView);
-      return requireSelectOnUse(
-          createSource(rows, alias, userView.columnNames()),
-          alias,
-          item.alias() == null,
-          userView.name(),
-          IntStream.range(0, userView.columnNames().size()).boxed().toList());
+      Source source =
+          requireSelectOnUse(
+              createSource(rows, alias, userView.columnNames()),
+              alias,
+              item.alias() == null,
+              userView.name(),
+              IntStream.range(0, userView.columnNames().size()).boxed().toList());
+      recordNamedRow(source, userView.name(), userView.columnNames());
+      return source;
     }
     TableDescriptor table = context.getNames().resolveTable(item.name());
     context.recordFromItem(item, alias, table);
@@ -233,8 +226,42 @@ public final class FromBinder {
     if (!primaryKey.isEmpty()) {
       context.getWholeRows().recordPresenceMarker(scope.columns(), primaryKey.getFirst());
     }
+    context
+        .getWholeRows()
+        .recordRow(
+            scope.columns(),
+            () -> {
+              List<Integer> visible =
+                  IntStream.range(0, table.columns().size())
+                      .filter(index -> !table.columns().get(index).hidden())
+                      .boxed()
+                      .toList();
+              context.getNames().requireTablePrivilege(table.name(), Privilege.SELECT, visible);
+              return new TableRowBinder(context, table, alias).bindRow(scan.columns(), primaryKey);
+            });
     return requireSelectOnUse(
         new Source(scan, scope), alias, isOwnName, table.name(), columnIndexes);
+  }
+
+  /**
+   * Declares that the row of {@code source} has the type {@code typeName}, whatever its aliases.
+   */
+  void recordNamedRow(Source source, String typeName, List<String> fieldNames) {
+    List<NamedValue> columns = source.scope().columns();
+    context
+        .getWholeRows()
+        .recordRow(
+            columns,
+            () -> {
+              columns.forEach(column -> column.useListener().run());
+              return WholeRows.constructRow(
+                  typeName,
+                  IntStream.range(0, columns.size())
+                      .mapToObj(
+                          index ->
+                              new NamedValue(fieldNames.get(index), columns.get(index).value()))
+                      .toList());
+            });
   }
 
   /**
@@ -263,7 +290,7 @@ public final class FromBinder {
                     SecuredObject.ofTable(relationName), Privilege.SELECT, columnIndex);
               }));
     }
-    context.getWholeRows().recordType(values, relationName);
+
     Scope scope = outer.createChild(alias.name(), List.copyOf(values));
     return new Source(
         source.relation(),
@@ -301,116 +328,6 @@ public final class FromBinder {
             : context.getLockedRows().planWithKeys(block, planner, context.isCursor()),
         alias,
         block.getOutputNames());
-  }
-
-  private Source bindFunction(FromItem.Function item, Scope scope) {
-    if (item.call().name().equals("pg_options_to_table")) {
-      QueryBlock block =
-          new QueryBinder(context).bindQuery(SystemCatalogBinder.createOptionsQuery(item), scope);
-      return createSource(
-          new BlockPlanner(context).planBlock(block),
-          getAlias(item.alias(), item.call().getQualifiedName().name()),
-          block.getOutputNames());
-    }
-    Expr.Call call = item.call();
-    FromItem.Alias alias = getAlias(item.alias(), call.getQualifiedName().name());
-    ExpressionBinder binder = new ExpressionBinder(context, scope, "functions in FROM");
-    RoutineCallBinder.BoundCall routineCall =
-        new RoutineCallBinder(context).bindCall(call, binder, false);
-    if (routineCall != null) {
-      return bindRoutineRows(item, routineCall);
-    }
-    NamedValue systemCall = new SystemCatalogBinder(context).bindCall(call, binder);
-    List<SetFunctions.Column> outputs;
-    if (systemCall != null
-        && context.findDeferredValue(systemCall.value())
-            instanceof DeferredValue.Element(Expression array)) {
-      outputs =
-          List.of(new SetFunctions.Column(systemCall.name(), array, systemCall.value().type()));
-    } else if (SetFunctions.isSetFunction(call.name())) {
-      outputs = SetFunctions.buildColumns(builder, call.name(), binder.bindAll(call.arguments()));
-    } else {
-      Expression value = binder.bind(call);
-      outputs =
-          List.of(
-              new SetFunctions.Column(
-                  null, PlanFunctions.construct(List.of(value), SqlType.RECORD), value.type()));
-    }
-    List<String> names =
-        new ArrayList<>(
-            outputs.stream()
-                .map(output -> Objects.requireNonNullElse(output.name(), alias.name()))
-                .toList());
-    List<ColumnReference> columns =
-        new ArrayList<>(
-            outputs.stream().map(output -> context.createColumn(output.type())).toList());
-    ColumnReference position = item.withOrdinality() ? context.createColumn(SqlType.INT8) : null;
-    Relation relation =
-        new RowSetPlanner(context)
-            .expandSets(
-                Relation.SINGLE_ROW,
-                outputs.stream().map(SetFunctions.Column::array).toList(),
-                List.copyOf(columns),
-                position);
-    RowType rowType =
-        columns.size() == 1 && columns.getFirst().type().kind() == TypeKind.COMPOSITE
-            ? columns.getFirst().type().rowType()
-            : null;
-    List<Expression> values = new ArrayList<>(columns);
-    if (rowType != null) {
-      values = new ArrayList<>(Composites.expandFields(columns.getFirst()));
-      columns = new ArrayList<>(context.createColumnsFor(values));
-      names = new ArrayList<>(rowType.listFieldNames());
-    }
-    if (position != null) {
-      names.add("ordinality");
-      columns.add(position);
-      values.add(position);
-    }
-    return createSource(relation.project(values, columns), alias, names);
-  }
-
-  private Source bindRoutineRows(FromItem.Function item, RoutineCallBinder.BoundCall call) {
-    FromItem.Alias alias = getAlias(item.alias(), item.call().getQualifiedName().name());
-    Relation rows = new RoutineCallBinder(context).planRows(call);
-    List<String> names = new ArrayList<>();
-    String tableName = call.routine().resultTableName();
-    if (tableName == null || !context.getNames().getCatalog().containsName(tableName)) {
-      call.routine()
-          .resultColumns()
-          .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
-    } else {
-      TableDescriptor table = context.getNames().getCatalog().getTable(tableName);
-      context.recordFromItem(item, alias, table);
-      rows = selectKnownFields(rows, table, names);
-    }
-    if (item.withOrdinality()) {
-      names.add("ordinality");
-    }
-    return createSource(rows, alias, names);
-  }
-
-  /**
-   * Reduces {@code rows}, which have the visible columns of {@code table} and a position, to the
-   * columns that the text knows and that position. Adds the former's names to {@code names}.
-   */
-  private Relation selectKnownFields(Relation rows, TableDescriptor table, List<String> names) {
-    List<String> columnNames = context.listColumnNames(table);
-    Iterator<ColumnReference> fields = rows.columns().iterator();
-    List<Expression> values = new ArrayList<>();
-    List<ColumnReference> outputs = new ArrayList<>();
-    for (int index = 0; index < columnNames.size(); index++) {
-      ColumnDescriptor column = table.columns().get(index);
-      if (!columnNames.get(index).isEmpty()) {
-        names.add(columnNames.get(index));
-        values.add(column.hidden() ? Constant.of(null, column.type()) : fields.next());
-        outputs.add(context.createColumn(column.type()));
-        context.recordColumnSource(outputs.getLast(), table, index);
-      }
-    }
-    values.add(rows.columns().getLast());
-    outputs.add(rows.columns().getLast());
-    return rows.project(values, outputs);
   }
 
   private Source bindJoin(FromItem.Join join, Scope lateralScope) {
@@ -562,15 +479,15 @@ public final class FromBinder {
         : null;
   }
 
-  private static FromItem.Alias getAlias(FromItem.@Nullable Alias alias, String defaultName) {
+  static FromItem.Alias getAlias(FromItem.@Nullable Alias alias, String defaultName) {
     return alias != null ? alias : new FromItem.Alias(defaultName, List.of());
   }
 
-  private Source createSource(Relation relation, FromItem.Alias alias, List<String> names) {
+  Source createSource(Relation relation, FromItem.Alias alias, List<String> names) {
     return new Source(relation, createScope(alias, names, relation.columns(), List.of()));
   }
 
-  private Scope createScope(
+  Scope createScope(
       FromItem.Alias alias,
       List<String> names,
       List<ColumnReference> columns,

@@ -200,10 +200,11 @@ public final class SelectBinder {
                   : requireNonNull(
                       values.createCompositeBinder().expandStar(new Expr.WholeRow(star.table())));
           expanded.forEach(column -> column.useListener().run());
+          context.editViewDefinition(definition -> definition.recordStar(star, expanded, context));
           outputs.addAll(expanded);
         }
         case SelectItem.Value(Expr.Field field, var _) when field.name().equals("*") ->
-            outputs.addAll(requireNonNull(values.createCompositeBinder().expandStar(field)));
+            outputs.addAll(requireNonNull(values.createCompositeBinder().expandStar(field, true)));
         case SelectItem.Value value -> {
           Expression bound = values.bind(value.expression());
           String name =
@@ -211,6 +212,7 @@ public final class SelectBinder {
                   ? value.alias()
                   : ColumnNames.deriveName(context, value.expression(), bound);
           outputs.add(new NamedValue(name, bound));
+          context.editViewDefinition(definition -> definition.recordOutput(value, name));
         }
       }
       if (outputs.size() > MAX_OUTPUT_COLUMN_COUNT) {

@@ -11,6 +11,7 @@ import dev.muro.types.function.SetFunctions;
 import dev.muro.types.window.WindowFunction;
 import java.util.List;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -19,7 +20,23 @@ public final class BuiltInFunctions {
   /** An argument of exactly its parameter's type outweighs all casts to preferred types. */
   private static final int EXACT_SCORE = 10_000;
 
+  /** The registered functions that release 0.4.0 lacked. */
+  private static final Pattern NEWER_NAMES =
+      Pattern.compile(
+          "broadcast|family|host|hostmask|inet_same_family|(set_)?masklen|netmask|network|row_to_json"
+              + "|has_\\w+_privilege|pg_(has_role|blocking_pids|trigger_depth|\\w+_size|size_\\w+)"
+              + "|pg_(try_)?advisory_(xact_)?(un)?lock(_shared)?");
+
   private BuiltInFunctions() {}
+
+  /**
+   * Returns whether a user's routine {@code name} always hid the built-in function in the releases
+   * up to 0.4.0. Their views and RETURN bodies keep calling the former.
+   */
+  static boolean wasHiddenByRoutines(String name) {
+    return NEWER_NAMES.matcher(name).matches()
+        || (!AggregateBuilder.isAggregate(name) && listRegistered(name).isEmpty());
+  }
 
   /** Returns the parameter kinds of each overload of {@code name}. */
   public static List<List<TypeKind>> listSignatures(String name) {

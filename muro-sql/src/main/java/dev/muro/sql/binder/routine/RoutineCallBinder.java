@@ -41,6 +41,7 @@ import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.PlanFunctions;
 import dev.muro.types.function.Volatility;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -60,14 +61,18 @@ public record RoutineCallBinder(BindContext context) {
   public record BoundCall(RoutineDescriptor routine, Expression value) {}
 
   /** An overload that accepts the arguments, with these in the order of its parameters. */
-  private record Match(RoutineDescriptor routine, List<Expression> arguments, int score) {
+  private record Match(
+      RoutineDescriptor routine, List<Expression> arguments, int score, boolean isPacked) {
+    /** Of two overloads with the same types, that which needs no variadic array wins. */
     static final Comparator<Match> ORDER =
-        Comparator.comparingInt(Match::score).thenComparingInt(Match::scoreDomains);
+        Comparator.comparingInt(Match::score)
+            .thenComparingInt(Match::scoreDomains)
+            .thenComparing(match -> !match.isPacked());
 
     /** An argument's own domain fits best, and its base type next. */
     int scoreDomains() {
       List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
-      return IntStream.range(0, arguments.size())
+      return IntStream.range(0, parameters.size() - (isPacked ? 1 : 0))
           .filter(index -> parameters.get(index).type().domain() != null)
           .map(index -> parameters.get(index).type().equals(arguments.get(index).type()) ? 1 : -1)
           .sum();
@@ -112,6 +117,8 @@ public record RoutineCallBinder(BindContext context) {
     int builtInScore =
         name.schema() == null
                 && !isProcedure
+                && !(context.getNames().isInEarlierDefinition()
+                    && BuiltInFunctions.wasHiddenByRoutines(name.name()))
                 && arguments.stream().allMatch(argument -> argument.name().isEmpty())
             ? BuiltInFunctions.scoreCall(name.name(), kinds)
             : -1;
@@ -141,9 +148,17 @@ public record RoutineCallBinder(BindContext context) {
           routine.getSignature() + " is not an aggregate or window function");
     }
     List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
+    List<Expression> values = matches.getFirst().arguments();
     List<Expression> inputs = new ArrayList<>();
     for (int index = 0; index < parameters.size(); index++) {
-      Expression argument = matches.getFirst().arguments().get(index);
+      Expression argument =
+          matches.getFirst().isPacked() && index == parameters.size() - 1
+              ? context
+                  .getBuilder()
+                  .buildArray(
+                      values.subList(index, values.size()),
+                      parameters.getLast().type().getElementType())
+              : values.get(index);
       if (argument.type().kind() != TypeKind.VOID) {
         Expression value =
             context
@@ -352,46 +367,38 @@ public record RoutineCallBinder(BindContext context) {
     }
   }
 
-  /**
-   * Returns {@code arguments} with one array for the last of {@code parameters}, or null if they do
-   * not fit it.
-   */
-  private @Nullable List<NamedValue> packVariadicArguments(
-      List<RoutineDescriptor.Parameter> parameters, List<NamedValue> arguments) {
-    int lastIndex = parameters.size() - 1;
-    List<NamedValue> packed = new ArrayList<>(arguments.subList(0, lastIndex));
-    List<NamedValue> elements = arguments.subList(lastIndex, arguments.size());
-    SqlType type = parameters.getLast().type().getElementType();
-    if (elements.size() == 1 && elements.getFirst().name().equals(Expr.NamedArgument.VARIADIC)) {
-      packed.add(new NamedValue("", elements.getFirst().value()));
-    } else if (elements.stream()
-        .allMatch(
-            element ->
-                element.name().isEmpty()
-                    && Casts.canCast(
-                        element.value().type().kind(), type.kind(), CastContext.IMPLICIT))) {
-      packed.add(
-          new NamedValue(
-              "",
-              context
-                  .getBuilder()
-                  .buildArray(elements.stream().map(NamedValue::value).toList(), type)));
-    } else {
-      return null;
-    }
-    return packed;
+  /** Returns whether {@code argument} converts implicitly to {@code expected}. */
+  private static boolean acceptsArgument(SqlType expected, SqlType argument) {
+    boolean hasOtherRowType =
+        expected.rowType() != null
+            && argument.rowType() != null
+            && !argument.rowType().isAnonymous()
+            && !argument.rowType().name().equals(expected.rowType().name());
+    return Casts.canCast(argument.kind(), expected.kind(), CastContext.IMPLICIT)
+        && !expected.hasOtherEnumThan(argument)
+        && !hasOtherRowType;
   }
 
-  private @Nullable Match matchArguments(RoutineDescriptor routine, List<NamedValue> written) {
-    List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
-    List<NamedValue> arguments =
+  /** With {@link Match#isPacked}, the last arguments of the result are the variadic elements. */
+  private static @Nullable Match matchArguments(
+      RoutineDescriptor routine, List<NamedValue> written) {
+    List<RoutineDescriptor.Parameter> parameters = new ArrayList<>(routine.listCallParameters());
+    List<NamedValue> arguments = new ArrayList<>(written);
+    boolean isPacked =
         !parameters.isEmpty()
-                && parameters.getLast().isVariadic()
-                && written.size() >= parameters.size()
-            ? packVariadicArguments(parameters, written)
-            : written;
-    if (arguments == null) {
-      return null;
+            && parameters.getLast().isVariadic()
+            && written.size() >= parameters.size();
+    if (isPacked
+        && written.size() == parameters.size()
+        && written.getLast().name().equals(Expr.NamedArgument.VARIADIC)) {
+      arguments.set(arguments.size() - 1, new NamedValue("", written.getLast().value()));
+      isPacked = false;
+    } else if (isPacked) {
+      SqlType elementType = parameters.removeLast().type().getElementType();
+      parameters.addAll(
+          Collections.nCopies(
+              written.size() - parameters.size(),
+              new RoutineDescriptor.Parameter("", elementType, true, false, null, false)));
     }
     List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
     Map<Integer, Expression> values = new HashMap<>();
@@ -403,7 +410,7 @@ public record RoutineCallBinder(BindContext context) {
       }
       TypeKind kind = argument.value().type().kind();
       TypeKind expected = parameters.get(index).type().kind();
-      if (!Casts.canCast(kind, expected, CastContext.IMPLICIT)
+      if (!acceptsArgument(parameters.get(index).type(), argument.value().type())
           && (kind != TypeKind.VOID || parameters.get(index).isInput())) {
         return null;
       }
@@ -420,6 +427,6 @@ public record RoutineCallBinder(BindContext context) {
       }
       ordered.add(value);
     }
-    return new Match(routine, ordered, score);
+    return new Match(routine, ordered, score, isPacked);
   }
 }

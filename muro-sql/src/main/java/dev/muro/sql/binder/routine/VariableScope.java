@@ -14,4 +14,8 @@ public interface VariableScope {
   @Nullable Expression findVariable(Expr.Column name);
 
   RoutineBody.NameConflict getNameConflict();
+
+  default boolean isReturnBody() {
+    return false;
+  }
 }

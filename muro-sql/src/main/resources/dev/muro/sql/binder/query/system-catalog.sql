@@ -6,7 +6,7 @@ CREATE VIEW pg_catalog.pg_namespace AS TABLE muro_catalog.schemas;
 CREATE VIEW pg_catalog.pg_default_acl AS TABLE muro_catalog.default_grants;
 
 CREATE VIEW pg_catalog.pg_class AS
-  SELECT oid, relname, schema_oid relnamespace, 0::oid reltype, 0::oid reloftype, relowner,
+  SELECT oid, relname, schema_oid relnamespace, reltype, 0::oid reloftype, relowner,
     CASE relkind WHEN 'r' THEN 2 WHEN 'i' THEN 403 ELSE 0 END::oid relam, 0::oid reltablespace, 0 relpages,
     '-1'::real reltuples, 0::oid reltoastrelid, relhasindex, false relisshared, CASE WHEN schema_name LIKE 'pg\_temp%' THEN 't' ELSE 'p' END::"char" relpersistence, relkind, relnatts,
     relchecks, false relhasrules, relhastriggers, false relhassubclass, false relrowsecurity, false relforcerowsecurity,
@@ -45,7 +45,7 @@ CREATE VIEW pg_catalog.pg_constraint AS
 CREATE VIEW pg_catalog.pg_type AS
   SELECT oid, typname, CASE WHEN is_user_type THEN schema_oid ELSE 11::oid END::oid typnamespace, typowner, typlen,
     CASE WHEN typbasetype <> 0 THEN 'd' WHEN typcategory IN ('E', 'C', 'P') THEN lower(typcategory) ELSE 'b' END::"char" typtype, typcategory, true typisdefined,
-    ','::"char" typdelim, CASE typcategory WHEN 'C' THEN oid ELSE 0::oid END typrelid, typelem, typarray, CASE left(typname, 1) WHEN '_' THEN 750 ELSE 0 END::regproc typinput,
+    ','::"char" typdelim, typrelid, typelem, typarray, CASE left(typname, 1) WHEN '_' THEN 750 ELSE 0 END::regproc typinput,
     typnotnull, typbasetype, typtypmod, 0 typndims, 0::oid typcollation, typdefault typdefaultbin, typdefault, NULL::text[] typacl,
     CASE typlen WHEN -1 THEN 'x' ELSE 'p' END::"char" typstorage
   FROM muro_catalog.types;
