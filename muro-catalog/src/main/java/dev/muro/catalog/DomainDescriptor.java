@@ -17,8 +17,7 @@ public record DomainDescriptor(DomainType domain) implements SchemaObject, UserT
 
   /** Gives this definition to the domain of its name, and to all uses of that. */
   public Catalog replaceIn(Catalog catalog) {
-    return UserTypes.mapTypes(
-        catalog, type -> type.mapDomains(old -> old.name().equals(name()) ? domain : old));
+    return UserTypes.replaceDomain(catalog, domain);
   }
 
   @Override

@@ -123,7 +123,7 @@ public final class EnumTypes {
         .withVersion(catalog.version());
   }
 
-  private static TableDescriptor mapTypes(TableDescriptor table, UnaryOperator<SqlType> mapper) {
+  static TableDescriptor mapTypes(TableDescriptor table, UnaryOperator<SqlType> mapper) {
     Shadow shadow = table.shadow();
     return table
         .mapDefinitions(mapper, expression -> Expressions.mapTypes(expression, mapper))

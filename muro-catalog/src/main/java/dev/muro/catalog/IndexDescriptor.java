@@ -195,7 +195,7 @@ public record IndexDescriptor(
   }
 
   /** Returns whether a node of {@code expressions} or {@code predicate} meets {@code condition}. */
-  boolean containsNode(Predicate<Expression> condition) {
+  public boolean containsNode(Predicate<Expression> condition) {
     return Stream.concat(expressions.stream(), Stream.ofNullable(predicate))
         .anyMatch(expression -> Expressions.containsNode(expression, condition));
   }

@@ -81,3 +81,21 @@ CREATE TYPE amount AS (cents bigint); CREATE TABLE fees (id int, fax text, fee a
 SELECT typname, typtype, format_type(typarray, NULL), attname, format_type(atttypid, NULL) FROM pg_type t JOIN pg_class c ON reltype = t.oid AND typrelid = c.oid
   JOIN pg_attribute ON attrelid = c.oid WHERE typname IN ('amount', 'fees', 'fee_ids') AND attnum > 0 AND NOT attisdropped
 DROP VIEW fee_ids; DROP TABLE fees; DROP TYPE amount
+# Where the checks of domains run.
+CREATE DOMAIN total AS numeric NOT NULL; CREATE DOMAIN code AS varchar(3); CREATE DOMAIN quantity AS int
+CREATE TABLE stock (id int PRIMARY KEY, n int, total total, q quantity); INSERT INTO stock VALUES (1, -1, 0, -1), (2, -2, 0, -2); CREATE TABLE shelf (n int); INSERT INTO shelf VALUES (-1)
+DO $$ DECLARE t total := 0; BEGIN SELECT total INTO t FROM stock WHERE false; END $$
+DO $$ DECLARE t total := 0; BEGIN FOR t IN SELECT total FROM stock WHERE false LOOP END LOOP; END $$
+DO $$ DECLARE r record; n int := 1; BEGIN SELECT * INTO r FROM stock WHERE false; SELECT id INTO n FROM stock WHERE false; ASSERT r.total IS NULL AND n IS NULL; END $$
+SELECT {{ABCDEF}}::code
+SELECT {{ABC}}::code, 'ABCDEF'::code
+SELECT '{ABCDEF}'::code[]::text
+PREPARE to_code AS SELECT $1::code
+EXECUTE to_code ('ABCDEF')
+DEALLOCATE to_code; CREATE INDEX ON shelf ((n::quantity))
+CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW; END $$
+CREATE TRIGGER keep_row BEFORE UPDATE OR DELETE ON stock FOR EACH ROW EXECUTE FUNCTION keep_row(); ALTER DOMAIN quantity ADD CHECK (VALUE > 0) NOT VALID
+UPDATE stock SET n = 0; DELETE FROM stock WHERE id = 1
+UPDATE stock SET q = -3
+INSERT INTO shelf VALUES (-1)
+DROP TABLE stock, shelf; DROP FUNCTION keep_row; DROP DOMAIN total, code, quantity

@@ -46,7 +46,11 @@ DROP TABLE ranges
 CREATE TABLE cards (id int CHECK (north.cards.id > 0)); CREATE VIEW card_ids AS SELECT north.cards.id FROM cards; ALTER TABLE cards RENAME id TO number
 SELECT north.c.number FROM cards c
 SELECT missing.s.a FROM (SELECT 1 AS a) s
+# These names have equal hashes.
+CREATE DOMAIN code_an AS text; CREATE DOMAIN code_c0 AS int; CREATE TYPE pair_an AS (a code_c0); CREATE TYPE pair_c0 AS (b text, c code_an)
+CREATE TABLE items_an (a code_an, b code_c0, c pair_an, d pair_c0[]); CREATE TABLE items_c0 (id int); INSERT INTO items_an VALUES ('x', 1, '(2)', '{"(y,z)"}')
 # Probes
+SELECT *, pg_typeof(b) = 'code_c0'::regtype, pg_typeof(a) = 'code_c0'::regtype FROM items_an
 TABLE card_ids
 SELECT *, count_accounts() FROM documents
 SELECT * FROM grouped, account_rows, fields

@@ -43,19 +43,22 @@ public record DomainType(
 
   /** Applies {@code mapper} to the base type and to the types in the checks and the default. */
   public DomainType mapTypes(UnaryOperator<SqlType> mapper) {
-    return new DomainType(
-        name,
-        mapper.apply(baseType),
-        notNull,
-        checks.stream()
-            .map(
-                check ->
-                    new Check(
-                        check.name(),
-                        Expressions.mapTypes(check.condition(), mapper),
-                        check.isNotValid()))
-            .toList(),
-        defaultValue == null ? null : Expressions.mapTypes(defaultValue, mapper));
+    DomainType result =
+        new DomainType(
+            name,
+            mapper.apply(baseType),
+            notNull,
+            checks.stream()
+                .map(
+                    check ->
+                        new Check(
+                            check.name(),
+                            Expressions.mapTypes(check.condition(), mapper),
+                            check.isNotValid()))
+                .toList(),
+            defaultValue == null ? null : Expressions.mapTypes(defaultValue, mapper));
+    // The uses of an unchanged domain keep sharing it.
+    return result.equals(this) ? this : result;
   }
 
   /** Returns the types that {@link #mapTypes} visits. */

@@ -198,7 +198,7 @@ public record SqlType(
         : withDomain(mapper.apply(domain.mapTypes(type -> type.mapDomains(mapper))));
   }
 
-  SqlType withDomain(@Nullable DomainType newDomain) {
+  public SqlType withDomain(@Nullable DomainType newDomain) {
     return new SqlType(kind, precision, scale, enumType, rowType, newDomain);
   }
 

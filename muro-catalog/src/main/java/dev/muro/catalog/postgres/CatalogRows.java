@@ -67,6 +67,7 @@ final class CatalogRows {
   private final Map<BaseTable, List<SqlArray>> rows = new EnumMap<>(BaseTable.class);
   private final ObjectIdentifiers oids;
   private final AccessRows access;
+  private final TypeOids typeOids;
   private final Definitions definitions;
   private final Map<String, Long> schemaOids =
       new HashMap<>(
@@ -93,6 +94,7 @@ final class CatalogRows {
     this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     this.oids = new ObjectIdentifiers(catalog);
+    this.typeOids = new TypeOids(catalog);
     this.access = new AccessRows(catalog, settings);
     access.addRows(this::addRow);
     Set<Integer> referencedTableIds =
@@ -137,6 +139,10 @@ final class CatalogRows {
         _ -> oids.assignOid(getRelationOid(table.name()) + " " + name));
   }
 
+  int getTypeOid(SqlType type) {
+    return typeOids.getOid(type);
+  }
+
   Definitions getDefinitions() {
     return definitions;
   }
@@ -170,7 +176,7 @@ final class CatalogRows {
         oid,
         table.name(),
         "r",
-        TypeRows.computeRowTypeOid(table.name()),
+        typeOids.getRowTypeOid(table.name()),
         table.computeColumnNumber(table.columns().size() - 1),
         table.checks().size(),
         !indexes.isEmpty(),
@@ -244,7 +250,7 @@ final class CatalogRows {
         relationOid,
         columnNumber,
         column.name(),
-        type.getCatalogOid(),
+        getTypeOid(type),
         TypeRows.getModifier(type),
         type.kind().getLengthBytes(),
         column.notNull(),
@@ -253,9 +259,9 @@ final class CatalogRows {
             ? null
             : definitions.formatDefault(column.defaultValue()),
         acl,
-        type.isDomain() ? type.getOid() : type.getCatalogOid(),
+        getTypeOid(type.isDomain() ? type.toBaseType() : type),
         type.getTypeModifier(),
-        type.isDomain() ? type.getCatalogOid() : 0);
+        type.isDomain() ? getTypeOid(type) : 0);
   }
 
   /** A dropped column has the type 0. pg_dump fails on a gap in the column numbers. */
@@ -404,7 +410,7 @@ final class CatalogRows {
         oid,
         view.name(),
         "v",
-        TypeRows.computeRowTypeOid(view.name()),
+        typeOids.getRowTypeOid(view.name()),
         view.columnNames().size(),
         0,
         false,
@@ -456,7 +462,7 @@ final class CatalogRows {
   private void addRoutine(RoutineDescriptor routine) {
     List<RoutineDescriptor.Parameter> parameters = routine.parameters();
     Function<RoutineDescriptor.Parameter, Object> toTypeOid =
-        parameter -> (long) parameter.type().getCatalogOid();
+        parameter -> (long) getTypeOid(parameter.type());
     String outputMode = Definitions.returnsTable(routine) ? "t" : "o";
     boolean hasModes =
         parameters.stream().anyMatch(parameter -> parameter.isOutput() || parameter.isVariadic());
@@ -466,7 +472,7 @@ final class CatalogRows {
         routine.name(),
         routine.isProcedure() ? "p" : "f",
         routine.language().name().toLowerCase(Locale.ROOT),
-        Definitions.getResultType(routine).getCatalogOid(),
+        getTypeOid(Definitions.getResultType(routine)),
         routine.returnsSet(),
         routine.volatility().name().substring(0, 1).toLowerCase(Locale.ROOT),
         routine.strict(),
@@ -494,7 +500,7 @@ final class CatalogRows {
 
   /** The relation of a composite type has the type's OID. */
   private void addAttributes(CompositeDescriptor type) {
-    int oid = type.toSqlType().getOid();
+    int oid = getTypeOid(type.toSqlType());
     List<RowType.Field> fields = type.rowType().fields();
     addRow(
         BaseTable.RELATIONS,
@@ -530,7 +536,7 @@ final class CatalogRows {
           case TYPE ->
               Map.entry(
                   "pg_type",
-                  UserType.findType(catalog, name).orElseThrow().toSqlType().getCatalogOid());
+                  getTypeOid(UserType.findType(catalog, name).orElseThrow().toSqlType()));
           case SCHEMA -> Map.entry("pg_namespace", getSchemaOid(name));
         };
     addRow(

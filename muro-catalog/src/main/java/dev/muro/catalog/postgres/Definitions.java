@@ -188,10 +188,10 @@ public record Definitions(Catalog catalog, SearchPath path) {
   }
 
   private String formatTypeName(NamedOid type) {
-    for (UserType candidate : UserType.listTypes(catalog)) {
-      SqlType found = candidate.toSqlType();
-      if (found.getCatalogOid() == (type.oid() & ~1)) {
-        return formatType(found) + (found.getCatalogOid() == type.oid() ? "" : "[]");
+    TypeOids oids = new TypeOids(catalog);
+    for (SqlType found : TypeRows.listNamedTypes(catalog)) {
+      if (oids.getOid(found) == (type.oid() & ~1)) {
+        return formatType(found) + (oids.getOid(found) == type.oid() ? "" : "[]");
       }
     }
     return type.name();

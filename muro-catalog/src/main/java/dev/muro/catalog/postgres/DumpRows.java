@@ -73,9 +73,9 @@ record DumpRows(
                 rows.addRow(
                     BaseTable.DEPENDENCIES,
                     catalogOid,
-                    type.toSqlType().getCatalogOid(),
+                    rows.getTypeOid(type.toSqlType()),
                     catalogOid,
-                    used.toSqlType().getCatalogOid()));
+                    rows.getTypeOid(used.toSqlType())));
   }
 
   private void addSchema(String name, long oid) {

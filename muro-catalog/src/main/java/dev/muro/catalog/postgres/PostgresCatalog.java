@@ -166,15 +166,16 @@ public final class PostgresCatalog implements CatalogAccess {
         }
       }
       default -> {
+        TypeOids oids = new TypeOids(catalog);
         for (SqlType type : TypeRows.listNamedTypes(catalog)) {
           String name = type.getUserTypeName();
-          addUserName.accept(name, (long) type.getCatalogOid());
+          addUserName.accept(name, (long) oids.getOid(type));
           if (!type.kind().isArray()) {
             index.addObject(
                 Schemas.getSchema(catalog, name),
                 Schemas.splitName(catalog, name).name(),
                 true,
-                type.getArrayType().getCatalogOid());
+                oids.getOid(type.getArrayType()));
           }
         }
       }

@@ -169,7 +169,7 @@ record PrivilegeInquiry(
             .equals(
                 routine.parameters().stream()
                     .filter(RoutineDescriptor.Parameter::isInput)
-                    .map(parameter -> (long) parameter.type().getCatalogOid())
+                    .map(parameter -> (long) rows.getTypeOid(parameter.type()))
                     .toList());
   }
 

@@ -46,10 +46,6 @@ record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIden
     return SqlType.isBuiltInName(name) || UserType.EXTENSION_TYPE_NAMES.contains(name);
   }
 
-  static int computeRowTypeOid(String relationName) {
-    return new RowType(relationName, List.of()).toSqlType().getOid();
-  }
-
   /** Returns the modifier of a use of {@code type}. That of a domain is part of its definition. */
   static int getModifier(SqlType type) {
     return type.domain() == null ? type.getTypeModifier() : -1;
@@ -78,7 +74,7 @@ record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIden
           false,
           false,
           !check.isNotValid(),
-          type.toSqlType().getCatalogOid());
+          rows.getTypeOid(type.toSqlType()));
     }
   }
 
@@ -128,11 +124,11 @@ record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIden
         };
     rows.addRow(
         BaseTable.TYPES,
-        type.getCatalogOid(),
+        rows.getTypeOid(type),
         name,
         kind.getLengthBytes(),
-        kind.isArray() && domain == null ? type.getElementType().getCatalogOid() : 0,
-        kind.findArrayKind().isPresent() ? type.getArrayType().getCatalogOid() : 0,
+        kind.isArray() && domain == null ? rows.getTypeOid(type.getElementType()) : 0,
+        kind.findArrayKind().isPresent() ? rows.getTypeOid(type.getArrayType()) : 0,
         category,
         isUserType,
         isUserType
@@ -141,12 +137,14 @@ record TypeRows(Catalog catalog, CatalogRows rows, AccessRows access, ObjectIden
                     ? SecuredObject.ofTable(userName)
                     : new SecuredObject(SecuredObject.Kind.TYPE, userName))
             : SUPERUSER_OID,
-        domain == null ? 0 : domain.baseType().getCatalogOid(),
+        domain == null ? 0 : rows.getTypeOid(domain.baseType()),
         domain == null ? -1 : getModifier(domain.baseType()),
         domain != null && domain.notNull(),
         domain == null || domain.defaultValue() == null
             ? null
             : rows.getDefinitions().formatDefault(domain.defaultValue()),
-        !category.equals("C") ? 0 : isRelation ? oids.getRelationOid(userName) : type.getOid());
+        !category.equals("C")
+            ? 0
+            : isRelation ? oids.getRelationOid(userName) : rows.getTypeOid(type));
   }
 }

@@ -139,13 +139,16 @@ final class Frame {
     setValue(slot, SqlArray.of(Arrays.asList(row)));
   }
 
-  /** Assigns {@code row} to one record or to several variables. Targets beyond its end get NULL. */
+  /**
+   * Assigns {@code row} to one record or to several variables. Targets beyond its end get NULL,
+   * which their domains check.
+   */
   void assignRow(
       List<RoutineBody.Target> targets, @Nullable Object[] row, List<ResultColumn> columns) {
     int slot = targets.getFirst().slot();
     if (targets.size() > 1 || targets.getFirst().field() != null || !routine.isRecord(slot)) {
       for (int index = 0; index < targets.size(); index++) {
-        boolean isPresent = index < columns.size();
+        boolean isPresent = index < Math.min(row.length, columns.size());
         assignValue(
             targets.get(index),
             isPresent ? row[index] : null,
@@ -165,7 +168,9 @@ final class Frame {
   @Nullable Object[] convertRow(
       @Nullable Object[] row, List<ResultColumn> columns, List<SqlType> types) {
     @Nullable Object[] converted = new Object[types.size()];
-    for (int index = 0; index < Math.min(converted.length, columns.size()); index++) {
+    for (int index = 0;
+        index < Math.min(converted.length, Math.min(row.length, columns.size()));
+        index++) {
       converted[index] = convertValue(row[index], columns.get(index).type(), types.get(index));
     }
     return converted;
@@ -176,7 +181,12 @@ final class Frame {
    */
   @Nullable Object convertValue(@Nullable Object value, SqlType source, SqlType target) {
     Object converted = castValue(value, source, target);
-    if (target.containsDomain() && !source.equals(target)) {
+    // The conversion of a row has checked the fields whose types differ.
+    boolean hasAllFields =
+        source.kind() == TypeKind.COMPOSITE
+            && target.kind() == TypeKind.COMPOSITE
+            && source.getFields().size() >= target.getFields().size();
+    if (target.containsDomain() && !source.equals(target) && !hasAllFields) {
       new DomainChecker(target).checkValue(converted, host.createEvaluation(Rows.EMPTY));
     }
     return converted;

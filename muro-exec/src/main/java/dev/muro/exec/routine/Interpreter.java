@@ -264,7 +264,7 @@ final class Interpreter {
     }
     List<@Nullable Object[]> rows = source.run(ALL_ROWS).rows();
     if (rows.isEmpty()) {
-      frame.assignRow(loop.targets(), new Object[columns.size()], columns);
+      frame.assignRow(loop.targets(), Rows.EMPTY, columns);
     }
     long heapBytes = rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum();
     frame.changeHeapBytes(heapBytes);
@@ -339,9 +339,7 @@ final class Interpreter {
     }
     if (hasTargets) {
       frame.assignRow(
-          execute.targets(),
-          rows.isEmpty() ? new Object[statement.getColumns().size()] : rows.getFirst(),
-          statement.getColumns());
+          execute.targets(), rows.isEmpty() ? Rows.EMPTY : rows.getFirst(), statement.getColumns());
     }
   }
 

@@ -5,6 +5,7 @@ import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.LostParents;
 import dev.muro.catalog.RewriteJob;
+import dev.muro.catalog.StoredDomains;
 import dev.muro.catalog.StoredLiterals;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.AddedField;
@@ -72,7 +73,9 @@ public record StoredCatalog(
         formatVersion <= RELEASE_0_4_FORMAT_VERSION && stored.handledLosses().isEmpty()
             ? InvalidIndexes.validateReleaseIndependentIndexes(stored.catalog())
             : stored.catalog();
-    catalog = StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(catalog));
+    catalog =
+        StoredDomains.restoreDefinitions(
+            StoredLiterals.resolveLiterals(EnumTypes.restoreLabels(catalog)));
     if (formatVersion <= RELEASE_0_4_FORMAT_VERSION) {
       catalog =
           ReturnBodyBinder.bindStoredBodies(
@@ -83,7 +86,8 @@ public record StoredCatalog(
 
   Bytes encode() {
     BytesWriter writer = new BytesWriter().writeVarInt(FORMAT_VERSION);
-    CODEC.write(writer, withCatalog(EnumTypes.omitRepeatedLabels(catalog)));
+    CODEC.write(
+        writer, withCatalog(EnumTypes.omitRepeatedLabels(StoredDomains.omitDefinitions(catalog))));
     Bytes encoded = writer.toBytes();
     // This stands for the version that its node has computed, and never decodes.
     HeapGuard.PROCESS.recordAllocation(encoded.length());

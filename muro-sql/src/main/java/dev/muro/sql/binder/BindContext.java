@@ -179,6 +179,14 @@ public final class BindContext {
     return new Expression.Parameter(index, parameterTypes.get(index));
   }
 
+  /** Gives {@code parameter}, whose type is unknown, {@code type} with its modifiers. */
+  public Expression inferParameterType(Expression.Parameter parameter, SqlType type) {
+    if (parameterTypes.get(parameter.index()).kind() == TypeKind.UNKNOWN) {
+      parameterTypes.set(parameter.index(), type);
+    }
+    return createParameter(parameter.index());
+  }
+
   public List<SqlType> getParameterTypes() {
     return List.copyOf(parameterTypes);
   }

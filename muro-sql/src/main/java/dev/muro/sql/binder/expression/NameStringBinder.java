@@ -1,9 +1,12 @@
 package dev.muro.sql.binder.expression;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
+import dev.muro.catalog.postgres.TypeOids;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.TypeName;
@@ -113,7 +116,8 @@ record NameStringBinder(BindContext context) {
    * Returns {@code type}, a result of {@code pg_typeof}, so that an enum's name is qualified where
    * the reader's path does not find it. A check or default cannot read the catalog for that.
    */
-  Expression qualifyTypeName(Expression type) {
+  Expression qualifyTypeName(Expression result) {
+    Expression type = Expressions.rewrite(result, this::useCatalogOid);
     boolean mayBeHidden =
         context.isInViewText()
             || !(context.isSchemaChange()
@@ -123,6 +127,25 @@ record NameStringBinder(BindContext context) {
         ? new SystemCatalogBinder(context)
             .castValue(context.getBuilder().cast(type, SqlType.of(TypeKind.OID)), type.type())
         : type;
+  }
+
+  /** Gives a constant regtype the OID that the system catalog has for the name. */
+  private Expression useCatalogOid(Expression node) {
+    if (!(node instanceof Expression.Constant constant
+        && node.type().kind() == TypeKind.REGTYPE
+        && constant.getValue() instanceof NamedOid value
+        && SqlType.findByOid((int) value.oid()).isEmpty())) {
+      return node;
+    }
+    Catalog catalog = context.getNames().getCatalog();
+    for (UserType candidate : UserType.listTypes(catalog)) {
+      SqlType type = candidate.toSqlType();
+      if (value.name().equals(type.toString()) || value.name().equals(type + "[]")) {
+        long oid = new TypeOids(catalog).getOid(type) + (value.oid() & 1);
+        return Expression.Constant.of(new NamedOid(oid, value.name()), node.type());
+      }
+    }
+    return node;
   }
 
   private static boolean isEnumOid(Expression node) {

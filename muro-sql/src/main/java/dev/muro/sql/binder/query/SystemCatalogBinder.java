@@ -322,6 +322,23 @@ public record SystemCatalogBinder(BindContext context) {
       context.getRoutineUsage().recordCatalogRead();
     }
     TypeKind source = value.type().kind();
+    if (source == TypeKind.UNKNOWN
+        && type.domain() != null
+        && (type.kind().isArray() || type.kind().isCharacter())) {
+      // PostgreSQL reads these with the domain's input function, which does not truncate.
+      if (value instanceof Expression.Parameter parameter) {
+        return context
+            .getBuilder()
+            .cast(context.inferParameterType(parameter, type.toBaseType()), type);
+      }
+      if (!type.isDomain()) {
+        return context
+            .getBuilder()
+            .cast(
+                context.getBuilder().coerce(value, type.toBaseType(), CastContext.ASSIGNMENT),
+                type);
+      }
+    }
     boolean needsCatalog =
         type.kind().isNamedOid()
             && source != type.kind()
