@@ -29,6 +29,7 @@ record RestoredTable(Catalog catalog, TableDescriptor table, NameString newName)
   /** Fails if a composite type of the target would change the backup's values. */
   void createTable(Statement statement) throws SQLException {
     statement.execute(formatCreation());
+    revokeDefaultGrants(statement);
     String columnGroups = formatColumnGroups();
     if (!columnGroups.isEmpty()) {
       statement.execute(
@@ -44,6 +45,19 @@ record RestoredTable(Catalog catalog, TableDescriptor table, NameString newName)
             .toList()) {
       checkFields(statement, type);
     }
+  }
+
+  /** The original may have been hidden from the roles that default privileges name. */
+  private void revokeDefaultGrants(Statement statement) throws SQLException {
+    List<String> grantees = new ArrayList<>(List.of("PUBLIC"));
+    try (ResultSet roles =
+        statement.executeQuery(
+            "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname <> current_user")) {
+      while (roles.next()) {
+        grantees.add(roles.getString(1));
+      }
+    }
+    statement.execute("REVOKE ALL ON " + newName.toSql() + " FROM " + String.join(", ", grantees));
   }
 
   private String formatCreation() {

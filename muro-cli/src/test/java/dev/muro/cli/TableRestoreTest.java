@@ -92,11 +92,14 @@ class TableRestoreTest {
         "ALTER TABLE scans SET (column_groups = 'b; c')",
         "INSERT INTO scans SELECT n, x, x, x FROM generate_series(1, 3) n, decode(repeat('ab', CASE n WHEN 2 THEN 3000000 ELSE 1 END), 'hex') x",
         "CALL muro.backup('" + location.path() + "')",
+        "CREATE ROLE \"Teller\"; ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO \"Teller\", PUBLIC",
         "DROP TABLE loans; DROP DOMAIN rate; CREATE DOMAIN rate AS numeric(10, 2)");
 
     try (Connection connection = cluster.openConnection(0)) {
       new TableRestore(location, null, "public.loans", "public.old_loans").restoreTable(connection);
       assertThat(executeSql("SELECT * FROM old_loans")).containsExactly("[open, {open}, 0.034567]");
+      assertThat(executeSql("SELECT has_table_privilege('Teller', 'old_loans', 'SELECT')"))
+          .containsExactly("[f]");
       new TableRestore(location, null, "scans", "old_scans").restoreTable(connection);
       assertThat(
               executeSql("SELECT id, length(a) + length(b) + length(c) FROM old_scans ORDER BY id"))
