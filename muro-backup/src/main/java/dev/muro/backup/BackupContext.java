@@ -27,7 +27,8 @@ public record BackupContext(
     GroupDirectory directory,
     GroupAdmin admin,
     JobService jobs,
-    LocationThreads locationThreads) {
+    LocationThreads locationThreads,
+    SecretCipher secrets) {
   /** The keys that a backup contains. */
   static final List<Span> SPANS =
       SpanSets.union(SpanSets.normalize(SystemKeys.DATABASE_SPANS), List.of(Span.USER));
@@ -37,7 +38,7 @@ public record BackupContext(
   }
 
   BackupRepository openRepository(BackupLocation location) {
-    return new BackupRepository(location, locationThreads);
+    return new BackupRepository(secrets.decryptSecrets(location), locationThreads);
   }
 
   long getClusterId() {

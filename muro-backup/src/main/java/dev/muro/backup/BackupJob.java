@@ -8,6 +8,7 @@ import dev.muro.common.MuroException;
 import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobError;
 import dev.muro.jobs.JobType;
+import dev.muro.jobs.Timers;
 import dev.muro.schema.store.SystemKeys;
 import java.util.Optional;
 import org.slf4j.Logger;
@@ -25,11 +26,25 @@ record BackupJob(BackupContext node, TaskService tasks, VersionPin pin, boolean 
   public void runJob(JobContext job) {
     pin.noteExecution();
     BackupLocation location = PAYLOAD_CODEC.decode(job.getJob().payload());
+    if (isContinuous) {
+      checkSecrets(job, location);
+    }
     try (BackupRepository repository = node.openRepository(location)) {
       new BackupRun(node, job, repository, new ExportScheduler(node, tasks), location, isContinuous)
           .runToEnd();
     }
     releaseHold(job);
+  }
+
+  /** After a change of the password, a repeated command brings the secrets and a new epoch. */
+  private void checkSecrets(JobContext job, BackupLocation location) {
+    try {
+      var _ = node.secrets().decryptSecrets(location);
+    } catch (MuroException e) {
+      job.saveError(e);
+      Timers.sleepFor(node.environment(), BackupRun.MAX_STALL);
+      throw e;
+    }
   }
 
   @Override

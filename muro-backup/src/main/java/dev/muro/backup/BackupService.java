@@ -33,6 +33,7 @@ public final class BackupService {
   static final String ARCHIVE_KIND = "archive";
   private static final String RESTORE_KIND = "restore";
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+  private static final int ENCRYPTION_PROTOCOL_VERSION = 9;
 
   /** Among the options of a restore job's location, marks a restore that named no time. */
   private static final String NEWEST_TIME_OPTION = "restores_newest_time";
@@ -73,7 +74,7 @@ public final class BackupService {
   public void takeSnapshot(BackupLocation location, Set<Bytes> fenceKeys) {
     checkNoRestore();
     findUnfinishedJob(SNAPSHOT_KIND, location.path()).ifPresent(earlier -> awaitEnd(earlier.id()));
-    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(location);
+    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(encryptSecrets(location));
     while (true) {
       JobRecord job = getJob(jobs.startJob(SNAPSHOT_KIND, location.path(), payload, fenceKeys));
       // A concurrent call may have started the job with another key.
@@ -96,12 +97,12 @@ public final class BackupService {
         .filter(earlier -> earlier.state() == JobState.REVERTING)
         .ifPresent(earlier -> awaitEnd(earlier.id()));
     Optional<JobRecord> running = findUnfinishedJob(ARCHIVE_KIND, ARCHIVE_KIND);
+    Bytes payload = BackupJob.PAYLOAD_CODEC.encode(encryptSecrets(location));
     if (running.isEmpty()) {
-      awaitArchive(
-          startOwnJob(ARCHIVE_KIND, BackupJob.PAYLOAD_CODEC.encode(location), fenceKeys), 0);
+      awaitArchive(startOwnJob(ARCHIVE_KIND, payload, fenceKeys), 0);
       return;
     }
-    if (!BackupJob.PAYLOAD_CODEC.decode(running.get().payload()).equals(location)) {
+    if (!canContinueArchive(BackupJob.PAYLOAD_CODEC.decode(running.get().payload()), location)) {
       throw new MuroException(
           SqlState.OBJECT_IN_USE,
           "job "
@@ -111,7 +112,23 @@ public final class BackupService {
     checkNotPaused(running.get());
     long timestamp = node.findFreshTimestamp();
     takeSnapshot(location, fenceKeys);
+    jobs.replacePayload(running.get().id(), payload);
     awaitArchive(running.get().id(), timestamp);
+  }
+
+  private boolean canContinueArchive(BackupLocation running, BackupLocation requested) {
+    try {
+      return node.secrets().decryptSecrets(running).equals(requested);
+    } catch (MuroException _) {
+      // The password has changed. The snapshot of the repeated command checks its key.
+      return running.path().equals(requested.path());
+    }
+  }
+
+  private BackupLocation encryptSecrets(BackupLocation location) {
+    return node.catalogs().getTopology().isVersionActive(ENCRYPTION_PROTOCOL_VERSION)
+        ? node.secrets().encryptSecrets(location)
+        : location;
   }
 
   /** Returns once the job runs, and its archive has reached {@code timestamp}. */
@@ -157,7 +174,8 @@ public final class BackupService {
    */
   public Instant restoreBackup(
       BackupLocation location, @Nullable Instant time, Set<Bytes> fenceKeys) {
-    BackupLocation source = time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location;
+    BackupLocation source =
+        encryptSecrets(time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location);
     RestoreJob.Request request =
         findUnfinishedJob(RESTORE_KIND, RESTORE_KIND)
             .filter(job -> time == null && job.state() != JobState.REVERTING)

@@ -49,6 +49,11 @@ public record JobRecord(
             state == JobState.REVERTING ? progress.error() : null));
   }
 
+  JobRecord withPayload(Bytes newPayload) {
+    return new JobRecord(
+        id, kind, name, newPayload, state, owner, epoch, progress, startedAtNanos, finishedAtNanos);
+  }
+
   JobRecord withError(JobError error) {
     return withProgress(new Progress(progress.checkpoint(), progress.fractionCompleted(), error));
   }

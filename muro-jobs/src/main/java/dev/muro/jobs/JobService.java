@@ -250,6 +250,16 @@ public final class JobService {
     changeJob(jobId, job -> enterState(job, JobState.RUNNING, "resume"));
   }
 
+  /** Restarts a running job at this node from its checkpoint, if {@code payload} is another. */
+  public void replacePayload(long jobId, Bytes payload) {
+    changeJob(
+        jobId,
+        job ->
+            job.state() != JobState.RUNNING || job.payload().equals(payload)
+                ? job
+                : job.withPayload(payload).startEpoch(job.state(), environment.nodeId()));
+  }
+
   /** Starts to revert a job at this node. Fails with 55000 if it has succeeded or failed. */
   public void cancelJob(long jobId) {
     JobRecord current = getJob(jobId);

@@ -9,6 +9,7 @@ import dev.muro.backup.BackupContext;
 import dev.muro.backup.BackupService;
 import dev.muro.backup.ChangeTracker;
 import dev.muro.backup.LocationThreads;
+import dev.muro.backup.SecretCipher;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.jobs.JobService;
@@ -59,6 +60,7 @@ public record DataServices(
       Supplier<NodeResources> resources,
       Executor executor,
       Executor backupExecutor,
+      String password,
       int backfillBatchRows,
       StagingLimits stagingLimits) {
     ChangeTracker changes = new ChangeTracker();
@@ -132,7 +134,8 @@ public record DataServices(
                 replicas.getDirectory(),
                 replicas.getAdmin(),
                 jobs,
-                new LocationThreads(environment, backupExecutor)),
+                new LocationThreads(environment, backupExecutor),
+                new SecretCipher(password)),
             changes,
             backupExecutor));
   }

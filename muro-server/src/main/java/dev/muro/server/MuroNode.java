@@ -356,6 +356,7 @@ public final class MuroNode implements AutoCloseable {
                         new ResourceMeter(directory.getStoreDirectory())::measureResources,
                         this::executeUnlessClosed,
                         BackupService.TASK_THREADS,
+                        config.password(),
                         RewriteService.DEFAULT_BATCH_ROWS,
                         StagingLimits.DEFAULT),
                 loop));

@@ -31,6 +31,7 @@ final class TestCluster implements AutoCloseable {
   private final List<String> siteNames;
   private final int[] ports;
   private final MuroNode[] nodes;
+  private String password = "secret";
 
   TestCluster(Path directory, int nodeCount) throws Exception {
     this(directory, findFreePorts(3 * nodeCount));
@@ -102,7 +103,7 @@ final class TestCluster implements AutoCloseable {
   }
 
   OperatorSession openSession() {
-    return new OperatorSession(createConfig(0).mapAddresses(), "secret");
+    return new OperatorSession(createConfig(0).mapAddresses(), password);
   }
 
   /** Stops all nodes, then starts them from their disks. */
@@ -110,6 +111,11 @@ final class TestCluster implements AutoCloseable {
     close();
     openNodes();
     startOpenNodes();
+  }
+
+  void restartWithPassword(String newPassword) throws Exception {
+    password = newPassword;
+    restart();
   }
 
   /** Restarts one node, without waiting for any group. */
@@ -136,11 +142,11 @@ final class TestCluster implements AutoCloseable {
 
   Connection connect(int nodeIndex) throws SQLException {
     return DriverManager.getConnection(
-        "jdbc:postgresql://" + HOST + ":" + ports[3 * nodeIndex] + "/muro", "muro", "secret");
+        "jdbc:postgresql://" + HOST + ":" + ports[3 * nodeIndex] + "/muro", "muro", password);
   }
 
   SqlClient connectClient(int nodeIndex) throws SQLException {
-    return new SqlClient(ports[3 * nodeIndex], "secret");
+    return new SqlClient(ports[3 * nodeIndex], password);
   }
 
   int getSqlPort(int nodeIndex) {
@@ -215,7 +221,7 @@ final class TestCluster implements AutoCloseable {
             tls.privateKey().toString()),
         "muro",
         "muro",
-        "secret");
+        password);
   }
 
   /**

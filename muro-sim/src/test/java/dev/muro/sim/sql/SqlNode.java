@@ -75,6 +75,7 @@ final class SqlNode {
             () -> NodeResources.DEFAULT,
             executor,
             executor,
+            "password",
             BACKFILL_BATCH_ROWS,
             stagingLimits);
     SqlServices sql =
