@@ -19,15 +19,17 @@ import java.util.stream.Stream;
  * update, by a write program or in a bulk load.
  *
  * @param triggers the enabled ones, in firing order
+ * @param incomingKeys the foreign keys whose referenced values the change may remove, in firing
+ *     order
  */
 public record TriggeredActions(
     TableDescriptor table,
     Event event,
     List<TriggerDescriptor> triggers,
-    List<Reference> references) {
+    List<Reference> incomingKeys) {
   /**
-   * A foreign key of {@code source} whose {@code action} deletes rows or assigns {@code
-   * assignedColumns}.
+   * A foreign key of {@code source}. If its {@code action} changes rows, it deletes them or assigns
+   * {@code assignedColumns}.
    */
   public record Reference(
       TableDescriptor source,
@@ -72,7 +74,6 @@ public record TriggeredActions(
                     affectsAllKeys
                         || !Collections.disjoint(assignedColumns, key.referencedColumns()))
             .map(key -> describeReference(source, key, event))
-            .filter(reference -> reference.action().changesRows())
             .forEach(references::add);
       }
     }
@@ -87,8 +88,13 @@ public record TriggeredActions(
         .toList();
   }
 
+  /** Returns those of {@link #incomingKeys} whose action changes rows. */
+  public List<Reference> references() {
+    return incomingKeys.stream().filter(reference -> reference.action().changesRows()).toList();
+  }
+
   public boolean isEmpty() {
-    return triggers.isEmpty() && references.isEmpty();
+    return triggers.isEmpty() && references().isEmpty();
   }
 
   /** Returns whether a trigger can skip a row, or change any of its columns. */
@@ -107,7 +113,7 @@ public record TriggeredActions(
     while (!pending.isEmpty()) {
       TriggeredActions next = pending.remove();
       if (closure.add(next)) {
-        next.references.forEach(reference -> pending.add(reference.findActions(catalog)));
+        next.references().forEach(reference -> pending.add(reference.findActions(catalog)));
       }
     }
     return closure;

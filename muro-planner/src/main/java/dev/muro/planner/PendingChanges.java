@@ -17,7 +17,9 @@ import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.types.PendingRowAccess;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -56,7 +58,11 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
   /** Otherwise a missing parent fails the statement anyway, with 23503. */
   private final boolean canRestoreParents;
 
-  private final boolean allowsOrphans;
+  private boolean allowsOrphans;
+
+  /** By table identifier, the modifications that the statement's routines have begun. */
+  private final Map<Integer, Long> nestedWriteCounts = new HashMap<>(0);
+
   private boolean hasPredictedUpdates;
 
   /** {@code outer} belongs to the statement whose routine runs {@code caller}. */
@@ -72,10 +78,22 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
     this.isVisible = caller.getEffects().mayReadOwnWrites();
     this.allowsOrphans =
         (outer != null && outer.allowsOrphans)
-            || (isVisible
-                && canRestoreParents
-                && !caller.listModifiers().isEmpty()
+            || (((isVisible && canRestoreParents && !caller.listModifiers().isEmpty())
+                    || mayNeedOrphansForTriggers())
                 && findPathRewrite().isEmpty());
+  }
+
+  /** An AFTER trigger can run before the check of a row that has lost its parent. */
+  private boolean mayNeedOrphansForTriggers() {
+    return !caller.getEffects().readSpans().isEmpty()
+        && caller.listModifiers().stream().anyMatch(RowModifier::hasAfterRowTriggers)
+        && caller.listModifiers().stream().anyMatch(RowModifier::mayOrphanStoredRows);
+  }
+
+  @Override
+  public boolean tryAllowOrphans() {
+    allowsOrphans |= findPathRewrite().isEmpty();
+    return allowsOrphans;
   }
 
   /** Returns whether rows are stored without their parent, so that a routine can read them. */
@@ -103,6 +121,25 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
   public void addWriter(RowChanges changes, TableWriter checker, Runnable writer) {
     if (caller.getEffects().needsGateway()) {
       entries.add(new Entry(changes, checker, writer));
+    }
+    if (outer != null) {
+      outer.recordNestedWrite(changes.getTable());
+    }
+  }
+
+  @Override
+  public void removeWriter(RowChanges changes) {
+    entries.removeIf(entry -> entry.changes().equals(changes));
+  }
+
+  @Override
+  public long getNestedWriteCount(TableDescriptor table) {
+    return nestedWriteCounts.getOrDefault(table.id(), 0L);
+  }
+
+  private void recordNestedWrite(TableDescriptor table) {
+    for (PendingChanges owner = this; owner != null; owner = owner.outer) {
+      owner.nestedWriteCounts.merge(table.id(), 1L, Long::sum);
     }
   }
 
@@ -148,6 +185,9 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
    * rounds.
    */
   void writeIfVisibleTo(StatementPlan plan) {
+    // A point update or a write program has no writer.
+    plan.listModifiers()
+        .forEach(modifier -> nestedWriteCounts.merge(modifier.getTable().id(), 1L, Long::sum));
     if (isVisible
         && !entries.isEmpty()
         && entries.stream().anyMatch(entry -> plan.dependsOnTable(entry.changes().getTable()))) {
@@ -177,7 +217,8 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
     }
   }
 
-  void writeAll() {
+  @Override
+  public void writeAll() {
     if (isVisible) {
       entries.forEach(entry -> entry.writer().run());
     }

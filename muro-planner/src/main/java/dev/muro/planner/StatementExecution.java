@@ -193,6 +193,10 @@ final class StatementExecution {
 
   private boolean needsOwnSnapshot(boolean isInRoutine) {
     FunctionEffects effects = plan.getEffects();
+    if (!effects.stableReadSpans().isEmpty()
+        && plan.listModifiers().stream().anyMatch(RowModifier::hasTriggeredActions)) {
+      return true;
+    }
     return effects.hasSideEffects()
         && !plan.getSnapshotSpans().isEmpty()
         && (effects.writesRows()
@@ -246,6 +250,8 @@ final class StatementExecution {
     Invariants.check(!plan.isDistributed(), "the plan was not made for a read-write transaction");
     TaskContext context = createContext(reader);
     List<RowModifier> modifiers = plan.listModifiers();
+    StepPlans steps = plan.getSteps();
+    pipeline.prepareEvents(modifiers, steps != null && steps.mayViolateRestriction());
     boolean hasWritingTriggers =
         plan.getEffects().writesRows()
             && modifiers.stream().anyMatch(RowModifier::hasBeforeTriggers);
@@ -260,7 +266,6 @@ final class StatementExecution {
                 || modifiers.stream().noneMatch(RowModifier::hasTriggeredActions)
             ? this::closeSnapshot
             : () -> {};
-    StepPlans steps = plan.getSteps();
     if (steps != null) {
       ResultCursor result =
           new StepExecution(

@@ -85,7 +85,7 @@ final class StepExecution {
   ResultCursor runSteps(Runnable afterReads) {
     List<StepResult> results = new ArrayList<>();
     StepResult mainResult = null;
-    postponedChecks.setRestrictedTables(plans.restrictedTableIds());
+
     for (StepPlans.Step step : plans.steps()) {
       StepResult result = evaluateStep(step);
       results.add(result);

@@ -16,13 +16,14 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writeOrder indexes into {@code steps}
  * @param conflictTableIds the tables with an ON CONFLICT clause
- * @param restrictedTableIds the tables that a step's new rows can reference under RESTRICT
+ * @param mayViolateRestriction whether a step's new rows can reference, under RESTRICT, a table
+ *     that a step updates or deletes from
  */
 record StepPlans(
     List<Step> steps,
     List<Integer> writeOrder,
     Set<Integer> conflictTableIds,
-    Set<Integer> restrictedTableIds) {
+    boolean mayViolateRestriction) {
   /** The plans of a {@link BoundStatement.Step}. */
   record Step(BoundStatement.Step bound, StatementPlan plan, @Nullable Points points) {}
 
@@ -46,7 +47,7 @@ record StepPlans(
                       new BoundStatement.Step(update, 0), planner.planStep(update, false), points)),
               List.of(0),
               Set.of(),
-              Set.of());
+              false);
     }
     if (!(action instanceof BoundStatement.ModifyingWith with)) {
       return null;
@@ -80,10 +81,10 @@ record StepPlans(
                   ? null
                   : planPoints(update, planner)));
     }
-    return new StepPlans(steps, with.writeOrder(), conflictTableIds, findRestrictedTables(with));
+    return new StepPlans(steps, with.writeOrder(), conflictTableIds, mayViolateRestriction(with));
   }
 
-  private static Set<Integer> findRestrictedTables(BoundStatement.ModifyingWith with) {
+  private static boolean mayViolateRestriction(BoundStatement.ModifyingWith with) {
     Set<Integer> tableIds = new HashSet<>();
     for (BoundStatement.Step step : with.steps()) {
       if (step.action() instanceof BoundStatement.Modification change
@@ -94,7 +95,13 @@ record StepPlans(
             .forEach(tableIds::add);
       }
     }
-    return tableIds;
+    return with.steps().stream()
+        .anyMatch(
+            step ->
+                step.action() instanceof BoundStatement.Modification change
+                    && tableIds.contains(change.table().id())
+                    && (change instanceof BoundStatement.Delete
+                        || !change.assignments().isEmpty()));
   }
 
   private static @Nullable Points planPoints(

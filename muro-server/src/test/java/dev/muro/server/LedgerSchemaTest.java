@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.server.differential.CascadeScriptGenerator;
 import dev.muro.server.differential.LedgerScriptGenerator;
 import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlScript;
@@ -55,7 +56,7 @@ class LedgerSchemaTest extends ClusterTestBase {
     return Stream.of(
         System.getProperty(
                 "muro.scripts",
-                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners")
+                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners,event-order")
             .split(","));
   }
 
@@ -85,6 +86,19 @@ class LedgerSchemaTest extends ClusterTestBase {
               .as("seed %d, after:%n%s%n", seed, String.join("\n", script.subList(0, index + 1)))
               .isEqualTo(runWithoutDetail(postgres, request));
         }
+      }
+    }
+  }
+
+  @Test
+  void agreesOnRandomCascadesWithTriggersAndRoles() {
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + 10L * SEED_COUNT; seed++) {
+      List<String> script = new CascadeScriptGenerator(seed).generateScript();
+      for (int index = 0; index < script.size(); index++) {
+
+        assertThat(runWithoutDetail(muro, script.get(index)))
+            .as("seed %d, after:%n%s%n", seed, String.join("\n", script.subList(0, index + 1)))
+            .isEqualTo(runWithoutDetail(postgres, script.get(index)));
       }
     }
   }

@@ -15,11 +15,17 @@ import org.jspecify.annotations.Nullable;
  * The executable form of {@link TriggeredActions}, with the conversions of its rows. Thread-safe.
  */
 final class CompiledActions {
+  /** PostgreSQL's triggers of foreign keys sort among a table's triggers like this name. */
+  private static final String KEY_TRIGGER_NAME = "RI_ConstraintTrigger_a";
+
   final TriggeredActions definition;
   final List<CompiledTrigger> beforeStatement;
   final List<CompiledTrigger> beforeRow;
-  final List<CompiledTrigger> afterRow;
-  final List<CompiledTrigger> afterStatement;
+  final List<QueuedEvent.RowTrigger> afterRowBeforeKeys;
+  final List<QueuedEvent.KeyRemoval> keyRemovals;
+  final List<QueuedEvent.KeyCheck> keyChecks;
+  final List<QueuedEvent.RowTrigger> afterRowAfterKeys;
+  final List<QueuedEvent.StatementTrigger> afterStatement;
 
   /** The table's column for each field of NEW and OLD. */
   final int[] visibleColumns;
@@ -30,12 +36,45 @@ final class CompiledActions {
     this.definition = definition;
     this.beforeStatement = compileTriggers(catalog, definition, true, false);
     this.beforeRow = compileTriggers(catalog, definition, true, true);
-    this.afterRow = compileTriggers(catalog, definition, false, true);
-    this.afterStatement = compileTriggers(catalog, definition, false, false);
+    List<QueuedEvent.RowTrigger> afterRow =
+        compileTriggers(catalog, definition, false, true).stream()
+            .map(QueuedEvent.RowTrigger::new)
+            .toList();
+    this.afterRowBeforeKeys =
+        afterRow.stream()
+            .takeWhile(
+                event -> event.trigger().getDescriptor().name().compareTo(KEY_TRIGGER_NAME) < 0)
+            .toList();
+    this.afterRowAfterKeys = afterRow.subList(afterRowBeforeKeys.size(), afterRow.size());
+    this.keyRemovals =
+        definition.incomingKeys().stream()
+            .map(
+                reference ->
+                    new QueuedEvent.KeyRemoval(
+                        definition.table(),
+                        reference,
+                        definition.event() == TriggerDescriptor.Event.DELETE))
+            .toList();
+    this.keyChecks =
+        definition.table().foreignKeys().stream()
+            .map(key -> new QueuedEvent.KeyCheck(definition.table(), key))
+            .toList();
+    this.afterStatement =
+        compileTriggers(catalog, definition, false, false).stream()
+            .map(trigger -> new QueuedEvent.StatementTrigger(trigger, definition))
+            .toList();
     List<ColumnDescriptor> columns = definition.table().columns();
     this.visibleColumns =
         IntStream.range(0, columns.size()).filter(index -> !columns.get(index).hidden()).toArray();
     this.fieldNames = RowTypes.describeRow(definition.table()).listFieldNames();
+  }
+
+  boolean hasBeforeTriggers() {
+    return !beforeStatement.isEmpty() || !beforeRow.isEmpty();
+  }
+
+  boolean hasAfterRowTriggers() {
+    return !afterRowBeforeKeys.isEmpty() || !afterRowAfterKeys.isEmpty();
   }
 
   /** Returns the value of NEW or OLD for the table row at the start of {@code row}. */

@@ -6,6 +6,7 @@ import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.operator.RowProjector;
+import dev.muro.exec.operator.TaskContext;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.write.UniqueKeys;
@@ -13,6 +14,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.ExpressionCompiler;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -71,7 +73,7 @@ final class ConflictResolver {
   void resolveRow(
       @Nullable Object[] row,
       Map<Bytes, @Nullable Object[]> storedRows,
-      EvaluationContext evaluation,
+      TaskContext context,
       ModifiedRows modified,
       RowChanges changes,
       WritePipeline pipeline) {
@@ -80,7 +82,19 @@ final class ConflictResolver {
       if (key == null) {
         continue;
       }
-      if (modified.hasNewKey(key)) {
+      @Nullable Object[] stored = storedRows.get(key);
+      boolean isOwnKey = modified.hasNewKey(key);
+      boolean isVacated = stored != null && modified.isReplaced(table, stored);
+      if ((isOwnKey || isVacated) && pipeline.getNestedWriteCount(table) > 0) {
+        // A trigger may have changed the rows that the statement remembers.
+        pipeline.writePendingRows();
+        isOwnKey =
+            !UniqueKeys.lockRows(
+                    context.tableReader(), table, index, Collections.singletonList(row))
+                .isEmpty();
+        stored = null;
+      }
+      if (isOwnKey || (stored != null && !isVacated && pipeline.isWritten(table, stored))) {
         if (isUpdate()) {
           throw new MuroException(
               SqlState.CARDINALITY_VIOLATION,
@@ -88,22 +102,31 @@ final class ConflictResolver {
         }
         return;
       }
-      @Nullable Object[] stored = storedRows.get(key);
-      if (stored != null && !modified.isReplaced(table, stored)) {
-        @Nullable Object[] pair = Arrays.copyOf(stored, 2 * stored.length);
-        System.arraycopy(row, 0, pair, stored.length, row.length);
-        if (isUpdate() && condition.isTrue(pair, evaluation)) {
-          modified.claimRow(table, stored);
-          pipeline.checkUnchanged(table, stored);
-          @Nullable Object[] newRow =
-              changes.addReplacement(stored, assignedValues.project(pair, evaluation));
-          modified.addNewRow(table, newRow == null ? stored : newRow);
-        }
+      if (stored != null && !isVacated) {
+        updateRow(stored, row, context.evaluation(), modified, changes);
         return;
       }
     }
     modified.addNewRow(table, row);
     changes.addInsertion(row);
+  }
+
+  private void updateRow(
+      @Nullable Object[] stored,
+      @Nullable Object[] proposal,
+      EvaluationContext evaluation,
+      ModifiedRows modified,
+      RowChanges changes) {
+    @Nullable Object[] pair = Arrays.copyOf(stored, 2 * stored.length);
+    System.arraycopy(proposal, 0, pair, stored.length, proposal.length);
+    @Nullable Object[] newRow =
+        (isUpdate() && condition.isTrue(pair, evaluation))
+            ? changes.addReplacement(stored, assignedValues.project(pair, evaluation))
+            : null;
+    if (newRow != null) {
+      modified.claimRow(table, stored);
+      modified.addNewRow(table, newRow);
+    }
   }
 
   private boolean isUpdate() {

@@ -6,49 +6,80 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggeredActions;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Requirements;
-import dev.muro.common.Bytes;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.spill.RowSpool;
-import dev.muro.table.write.ConstraintChecker;
+import dev.muro.table.IndexKeys;
 import dev.muro.table.write.TableWriter;
+import dev.muro.txn.api.StatementSnapshot;
+import dev.muro.types.SqlArray;
 import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Applies one foreign key's action to all rows that reference the keys which one modification has
- * removed. It reads them all before it changes any, so keys may take each other's values.
+ * Applies the action of one foreign key, as the owner of its table. The changes of several runs are
+ * written together.
  */
-record ReferentialActionRunner(
-    WritePipeline pipeline,
-    TaskContext context,
-    TableDescriptor target,
-    TriggeredActions.Reference reference) {
-  /** {@code keyChanges} is a result of {@link RowEvents#getKeyChanges}. */
-  void runAction(RowSpool keyChanges) {
+final class ReferentialActionRunner implements AutoCloseable {
+  private final WritePipeline pipeline;
+  private final TriggerQueue triggers;
+  private final TableDescriptor target;
+  private final TriggeredActions.Reference reference;
+  private final TableDescriptor source;
+  private final @Nullable StatementSnapshot snapshot;
+  private final TaskContext context;
+
+  private final boolean callsRoutines;
+  private final TableWriter writer;
+  private final RowEvents events;
+  private final RowChanges changes;
+  private final RowProjector values;
+
+  /** Each referencing row of the next run, followed by the new key that it references, if any. */
+  private final RowSpool matches;
+
+  /**
+   * {@code actions} are what it sets off. {@code pendingRowWriter} writes the changes of all
+   * runners, before a routine needs them.
+   */
+  ReferentialActionRunner(
+      WritePipeline pipeline,
+      TaskContext statementContext,
+      QueuedEvent.KeyRemoval removal,
+      CompiledActions actions,
+      Runnable pendingRowWriter) {
     Catalog catalog = pipeline.getCatalog();
-    TableDescriptor source = reference.source();
-    CompiledActions actions = new CompiledActions(catalog, reference.findActions(catalog));
-    Requirements.ofAction(catalog, reference).checkRole(context.evaluation());
-    TableWriter writer =
-        pipeline.openWriter(WriteStrategy.Shape.GENERAL, actions, context.evaluation());
-    RowSpool matches = readMatches(writer, keyChanges);
-    TriggerQueue triggers = pipeline.getTriggerQueue(context);
-    boolean mayBeDisturbed = !actions.beforeStatement.isEmpty() || !actions.beforeRow.isEmpty();
-    if (mayBeDisturbed) {
-      triggers.watchRows(Set.of(source.id()));
+    this.pipeline = pipeline;
+    this.triggers = pipeline.getTriggerQueue(statementContext);
+    this.target = removal.target();
+    this.reference = removal.reference();
+    this.source = reference.source();
+
+    ReferentialActionHost host =
+        statementContext.evaluation().getAttachment(ReferentialActionHost.class);
+    this.callsRoutines =
+        actions.hasBeforeTriggers() || !reference.listDefaultRoutines(catalog).isEmpty();
+    boolean needsSnapshot = callsRoutines && !host.getStableReadSpans().isEmpty();
+    if (needsSnapshot) {
+      pendingRowWriter.run();
     }
-    RowEvents events = triggers.beginModification(actions, context);
-    RowChanges changes =
+    this.snapshot = needsSnapshot ? pipeline.openSnapshot(host.getStableReadSpans()) : null;
+    this.context =
+        statementContext.withEvaluation(
+            host.createActionEvaluation(
+                AccessControl.getOwnerId(catalog, SecuredObject.ofTable(source.name())), snapshot));
+    this.writer = pipeline.openWriter(WriteStrategy.Shape.GENERAL, actions, context.evaluation());
+    this.events = new RowEvents(actions, triggers, context.evaluation(), true, true);
+    this.changes =
         new RowChanges(
             source,
             Rows.toIntArray(reference.assignedColumns()),
@@ -57,70 +88,116 @@ record ReferentialActionRunner(
             context,
             null,
             events);
-    pipeline.publishChanges(
-        changes, writer, () -> changes.writePendingRows(writer, mayBeDisturbed));
-    RowProjector values =
+    this.values =
         new RowProjector(reference.assignedColumns().stream().map(this::buildNewValue).toList());
+    this.matches = new RowSpool(context, RowChanges.GROUP_HEAP_BYTES);
+    pipeline.publishChanges(changes, writer, pendingRowWriter);
+  }
+
+  /** Fails with 42501 unless the table's owner may run the action. */
+  void checkPrivileges() {
+    Requirements.ofAction(pipeline.getCatalog(), reference).checkRole(context.evaluation());
+  }
+
+  /** Returns whether its stable routines read a snapshot, which is valid for one run only. */
+  boolean hasSnapshot() {
+    return snapshot != null;
+  }
+
+  /**
+   * Returns whether the order of its writes and those of {@code other} decides a unique violation.
+   */
+  boolean conflictsWith(ReferentialActionRunner other) {
+    return !equals(other)
+        && source.id() == other.source.id()
+        && (changes.mayChangeUniqueKey() || other.changes.mayChangeUniqueKey());
+  }
+
+  /** Adds a referencing row to the next run. After an update, {@code newKey} replaces its key. */
+  void addMatch(@Nullable Object[] row, @Nullable SqlArray newKey) {
+    KeyHistory history = triggers.getHistory();
+    if (history.exchangesKeys() && history.isRedirectedRow(source, reference.key(), row)) {
+      return;
+    }
+    @Nullable Object[] match =
+        Arrays.copyOf(row, row.length + (newKey == null ? 0 : newKey.size()));
+    for (int index = 0; newKey != null && index < newKey.size(); index++) {
+      match[row.length + index] = newKey.get(index);
+    }
+    matches.addRow(match);
+  }
+
+  /**
+   * Changes the rows of {@link #addMatch} like one statement, and reports each to {@code listener}.
+   */
+  void runAction(BiConsumer<@Nullable Object[], @Nullable Object @Nullable []> listener) {
+    if (callsRoutines) {
+      triggers.watchRows(Set.of(source.id()));
+    }
+    triggers.beginModification(events);
+    int rowWidth = source.columns().size() + 1;
     for (var rows = matches.takeGroup(); rows != null; rows = matches.takeGroup()) {
-      for (@Nullable Object[] row : rows) {
-        var _ = changes.addReplacement(row, values.project(row, context.evaluation()));
+      context.host().checkCancellation();
+      for (@Nullable Object[] match : rows) {
+        triggers.checkUnchanged(source, match);
+        @Nullable Object[] result =
+            changes.addReplacement(match, values.project(match, context.evaluation()));
+        if (result != null) {
+          @Nullable Object[] newRow =
+              values.getWidth() == 0 ? null : Arrays.copyOf(result, rowWidth);
+          recordRedirections(match, newRow);
+          listener.accept(match, newRow);
+        }
       }
     }
     matches.reset();
     triggers.close();
-    changes.writePendingRows(writer, mayBeDisturbed);
-    pipeline.finishModification(events);
+    triggers.finishModification(events);
   }
 
-  /**
-   * Returns each referencing row, followed by the new form of the row that it references, if any.
-   */
-  private RowSpool readMatches(TableWriter writer, RowSpool keyChanges) {
-    ForeignKey key = reference.key();
-    int targetWidth = target.columns().size() + 1;
-    RowSpool matches = keyChanges.createEmptyCopy();
-    for (var group = keyChanges.takeGroup(); group != null; group = keyChanges.takeGroup()) {
-      Map<Bytes, @Nullable Object[]> changesByKey = new HashMap<>();
-      List<@Nullable Object[]> oldRows = new ArrayList<>();
-      for (@Nullable Object[] change : group) {
-        changesByKey.put(ConstraintChecker.encodeKey(change, key.referencedColumns()), change);
-        oldRows.add(Arrays.copyOf(change, targetWidth));
-      }
-      writer
-          .lockReferencingRows(reference.source(), key, oldRows)
-          .forEachPage(
-              rows -> {
-                context.host().checkCancellation();
-                for (@Nullable Object[] row : rows) {
-                  @Nullable Object[] change =
-                      changesByKey.get(ConstraintChecker.encodeKey(row, key.columns()));
-                  if (change != null) {
-                    @Nullable Object[] match =
-                        Arrays.copyOf(row, row.length + change.length - targetWidth);
-                    System.arraycopy(
-                        change, targetWidth, match, row.length, change.length - targetWidth);
-                    matches.addRow(match);
-                  }
-                }
-              });
+  boolean hasPendingRows() {
+    return changes.hasPendingRows();
+  }
+
+  void writePendingRows() {
+    // Another action or a routine may have moved the rows since they were read.
+    changes.writePendingRows(writer, true);
+  }
+
+  /** Releases the runner, whose rows must be written unless the statement has failed. */
+  @Override
+  public void close() {
+    pipeline.withdrawChanges(changes);
+    if (snapshot != null) {
+      snapshot.close();
     }
-    keyChanges.reset();
-    return matches;
   }
 
-  /**
-   * Returns the new value of the referencing {@code column}, over a row of {@link #readMatches}.
-   */
+  /** A row that follows one foreign key must not follow another one with the same columns again. */
+  private void recordRedirections(@Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow) {
+    KeyHistory history = triggers.getHistory();
+    if (newRow == null || !history.exchangesKeys()) {
+      return;
+    }
+    for (ForeignKey key : source.foreignKeys()) {
+      if (!key.equals(reference.key())
+          && !IndexKeys.selectValues(oldRow, key.columns())
+              .equals(IndexKeys.selectValues(newRow, key.columns()))) {
+        history.recordRedirectedRow(source, key, newRow);
+      }
+    }
+  }
+
+  /** Returns the new value of the referencing {@code column}, over a row of {@link #matches}. */
   private Expression buildNewValue(int column) {
-    ColumnDescriptor descriptor = reference.source().columns().get(column);
+    ColumnDescriptor descriptor = source.columns().get(column);
     if (reference.action() == ReferentialAction.CASCADE) {
-      int referenced =
-          reference.key().referencedColumns().get(reference.key().columns().indexOf(column));
+      int position = reference.key().columns().indexOf(column);
       return DomainChecker.addChecks(
           new Expression.Cast(
               new Expression.ColumnReference(
-                  reference.source().columns().size() + 1 + referenced,
-                  target.columns().get(referenced).type()),
+                  source.columns().size() + 1 + position,
+                  target.columns().get(reference.key().referencedColumns().get(position)).type()),
               descriptor.type().toBaseType(),
               false),
           descriptor.type());

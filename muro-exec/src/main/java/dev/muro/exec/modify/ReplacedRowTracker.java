@@ -44,6 +44,27 @@ public final class ReplacedRowTracker {
     return subscriptions.getLast();
   }
 
+  /** As {@link #subscribeTo}, but the result also has the keys of inserted and updated rows. */
+  Subscription subscribeToAllWrites(Set<Integer> tableIds, MemoryAccount memory) {
+    Subscription subscription = subscribeTo(tableIds, memory, () -> {});
+    subscription.includesNewRows = true;
+    return subscription;
+  }
+
+  static void recordNewRows(
+      EvaluationContext evaluation, TableDescriptor table, List<@Nullable Object[]> rows) {
+    ReplacedRowTracker tracker = findActive(evaluation);
+    if (tracker == null) {
+      return;
+    }
+    for (Subscription subscription : tracker.subscriptions) {
+      if (subscription.includesNewRows) {
+        rows.forEach(
+            row -> subscription.addRow(table.id(), ModifiedRows.selectPrimaryKey(table, row)));
+      }
+    }
+  }
+
   public void recordReplacement(TableDescriptor table, @Nullable Object[] primaryKey) {
 
     subscriptions.forEach(subscription -> subscription.addRow(table.id(), primaryKey));
@@ -67,6 +88,7 @@ public final class ReplacedRowTracker {
 
     private PackedKeySet rows = new PackedKeySet();
     private long allocatedBytes;
+    private boolean includesNewRows;
 
     /** A lack of memory fails the query's next row, and not the writing statement. */
     private @Nullable MuroException shortage;

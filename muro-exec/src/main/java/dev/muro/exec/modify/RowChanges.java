@@ -142,6 +142,9 @@ public final class RowChanges {
     replacedRows.moveGroups(
         checked.replacements,
         rows -> {
+          if (assignedColumns.length == 0) {
+            return;
+          }
           List<@Nullable Object[]> newRows = new ArrayList<>(rows.size());
           rows.forEach(row -> newRows.add(assignValues(Arrays.copyOf(row, getRowWidth()), row)));
           writer.checkUpdatedRows(table, newRows, loadedColumns);
@@ -212,6 +215,7 @@ public final class RowChanges {
       replaceRemainingGroups(writer, rows, mayHaveMoved);
     } else {
       writer.updateRows(table, oldRows, newRows, loadedColumns);
+      ReplacedRowTracker.recordNewRows(context.evaluation(), table, newRows);
     }
   }
 
@@ -246,7 +250,9 @@ public final class RowChanges {
       context.host().checkCancellation();
       List<@Nullable Object[]> oldRows = listOldRows(rows);
       recordReplacements(oldRows);
-      writer.updateRows(table, oldRows, listNewRows(oldRows, rows), loadedColumns, indexes);
+      List<@Nullable Object[]> newRows = listNewRows(oldRows, rows);
+      writer.updateRows(table, oldRows, newRows, loadedColumns, indexes);
+      ReplacedRowTracker.recordNewRows(context.evaluation(), table, newRows);
     }
     vacatedRows.reset();
   }
@@ -272,6 +278,14 @@ public final class RowChanges {
       oldRows.forEach(
           row -> tracker.recordReplacement(table, ModifiedRows.selectPrimaryKey(table, row)));
     }
+  }
+
+  boolean hasPendingRows() {
+    return checkedRows != null || !replacedRows.isEmpty() || !insertedRows.isEmpty();
+  }
+
+  boolean mayChangeUniqueKey() {
+    return assignedColumns.length > 0 && mayChangeUniqueKey(table, assignedColumns);
   }
 
   static boolean mayChangeUniqueKey(TableDescriptor table, int[] assignedColumns) {
@@ -301,6 +315,7 @@ public final class RowChanges {
       returnLaterValues(writer, 0);
       throw violation;
     }
+    ReplacedRowTracker.recordNewRows(context.evaluation(), table, rows);
     actionCounts.subList(0, Math.min(rows.size(), actionCounts.size())).clear();
   }
 

@@ -1,12 +1,12 @@
 package dev.muro.exec.modify;
 
-import dev.muro.exec.operator.TaskContext;
-import dev.muro.exec.operator.spill.RowSpool;
+import static java.util.Objects.requireNonNull;
+
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.table.IndexKeys;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineAccess;
 import dev.muro.types.SqlArray;
-import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -19,18 +19,27 @@ final class RowEvents {
   private final TriggerQueue queue;
   private final EvaluationContext evaluation;
 
-  /** Each old row that loses a key with a referential action, followed by its new row, if any. */
-  private final List<RowSpool> keyChanges;
+  /** False if the rows lack the column groups that an update leaves unchanged. */
+  private final boolean hasWholeRows;
 
-  RowEvents(CompiledActions actions, TriggerQueue queue, TaskContext context) {
+  /** Whether an action may update the rows again. */
+  private final boolean recordsWrittenRows;
+
+  RowEvents(
+      CompiledActions actions,
+      TriggerQueue queue,
+      EvaluationContext evaluation,
+      boolean hasWholeRows,
+      boolean mayRunActions) {
     this.actions = actions;
     this.queue = queue;
-    this.evaluation = context.evaluation();
+    this.evaluation = evaluation;
+    this.hasWholeRows = hasWholeRows;
 
-    this.keyChanges =
-        actions.definition.references().stream()
-            .map(_ -> new RowSpool(context, RowChanges.GROUP_HEAP_BYTES))
-            .toList();
+    this.recordsWrittenRows =
+        mayRunActions
+            && actions.definition.table().foreignKeys().stream()
+                .anyMatch(key -> key.getRules().changesRows());
   }
 
   EvaluationContext getEvaluation() {
@@ -39,11 +48,6 @@ final class RowEvents {
 
   CompiledActions getActions() {
     return actions;
-  }
-
-  /** Returns the rows for the reference {@code referenceIndex} of its actions. */
-  RowSpool getKeyChanges(int referenceIndex) {
-    return keyChanges.get(referenceIndex);
   }
 
   /**
@@ -75,25 +79,65 @@ final class RowEvents {
     return true;
   }
 
-  /** Queues the AFTER ROW triggers and referential actions of a change that will be written. */
+  /** Queues the AFTER ROW triggers and foreign key events of a change that will be written. */
   void recordChange(@Nullable Object @Nullable [] oldRow, @Nullable Object @Nullable [] newRow) {
-    for (CompiledTrigger trigger : actions.afterRow) {
-      if (trigger.isConditionTrue(() -> actions.createConditionRow(oldRow, newRow), evaluation)) {
-        queue.addCall(trigger, actions.toRecord(oldRow), actions.toRecord(newRow));
+    queueTriggers(actions.afterRowBeforeKeys, oldRow, newRow);
+    if (oldRow != null) {
+      actions.keyRemovals.forEach(removal -> queueRemoval(removal, oldRow, newRow));
+    }
+    if (newRow != null) {
+      queueChecks(oldRow, newRow);
+    }
+    queueTriggers(actions.afterRowAfterKeys, oldRow, newRow);
+  }
+
+  private void queueTriggers(
+      List<QueuedEvent.RowTrigger> events,
+      @Nullable Object @Nullable [] oldRow,
+      @Nullable Object @Nullable [] newRow) {
+    for (QueuedEvent.RowTrigger event : events) {
+      if (event
+          .trigger()
+          .isConditionTrue(() -> actions.createConditionRow(oldRow, newRow), evaluation)) {
+        queue.addEntry(event, actions.toRecord(oldRow), actions.toRecord(newRow));
       }
     }
-    int rowWidth = actions.definition.table().columns().size() + 1;
-    for (int index = 0; oldRow != null && index < keyChanges.size(); index++) {
-      List<Integer> columns = actions.definition.references().get(index).key().referencedColumns();
-      List<Object> oldKey = IndexKeys.selectValues(oldRow, columns);
-      if (!oldKey.contains(null)
-          && (newRow == null || !oldKey.equals(IndexKeys.selectValues(newRow, columns)))) {
-        @Nullable Object[] entry = Arrays.copyOf(oldRow, newRow == null ? rowWidth : 2 * rowWidth);
-        if (newRow != null) {
-          System.arraycopy(newRow, 0, entry, rowWidth, rowWidth);
-        }
-        keyChanges.get(index).addRow(entry);
+  }
+
+  private void queueRemoval(
+      QueuedEvent.KeyRemoval removal,
+      @Nullable Object[] oldRow,
+      @Nullable Object @Nullable [] newRow) {
+    List<Integer> columns = removal.getKey().referencedColumns();
+    List<@Nullable Object> oldKey = IndexKeys.selectValues(oldRow, columns);
+    List<@Nullable Object> newKey = newRow == null ? null : IndexKeys.selectValues(newRow, columns);
+    if (!oldKey.contains(null) && !oldKey.equals(newKey)) {
+      queue.getHistory().recordRemoval(removal, oldKey, newKey);
+      queue.addEntry(removal, SqlArray.of(oldKey), newKey == null ? null : SqlArray.of(newKey));
+    }
+  }
+
+  private void queueChecks(@Nullable Object @Nullable [] oldRow, @Nullable Object[] newRow) {
+    TableDescriptor table = actions.definition.table();
+    KeyHistory history = queue.getHistory();
+    // This change cancels the checks of the row's previous change, and so must repeat them.
+    boolean isChangedAgain =
+        oldRow != null && recordsWrittenRows && history.isWrittenRow(table, oldRow);
+    if (isChangedAgain) {
+      history.recordSupersededVersion(table, requireNonNull(actions.toRecord(oldRow)));
+    }
+    for (QueuedEvent.KeyCheck check : actions.keyChecks) {
+      List<@Nullable Object> key = IndexKeys.selectValues(newRow, check.key().columns());
+      if (!key.contains(null)
+          && (oldRow == null
+              || isChangedAgain
+              || !key.equals(IndexKeys.selectValues(oldRow, check.key().columns())))) {
+        history.recordReference(table);
+        queue.addEntry(check, SqlArray.of(key), hasWholeRows ? actions.toRecord(newRow) : null);
       }
+    }
+    if (recordsWrittenRows) {
+      history.recordWrittenRow(table, newRow);
     }
   }
 }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
@@ -69,13 +70,14 @@ public final class RowModifier {
   private final @Nullable CompiledActions deletionActions;
 
   private final boolean hasBeforeTriggers;
+  private final boolean hasTriggeredActions;
 
   /**
    * Compiles {@code modification}, whose source has only {@code loadedColumns} unless that is null.
    */
   public RowModifier(
       Catalog catalog, BoundStatement.Modification modification, @Nullable BitSet loadedColumns) {
-    List<TriggeredActions> actions = modification.listTriggeredActions(catalog);
+    List<TriggeredActions> actions = modification.listActionsOfEvents(catalog);
     this.insertionActions = compileActions(catalog, actions, TriggerDescriptor.Event.INSERT);
     this.replacementActions =
         compileActions(
@@ -92,6 +94,7 @@ public final class RowModifier {
         actions.stream()
             .flatMap(each -> each.triggers().stream())
             .anyMatch(TriggerDescriptor::isBefore);
+    this.hasTriggeredActions = actions.stream().anyMatch(each -> !each.isEmpty());
     this.table = modification.table();
     this.loadedColumns = loadedColumns;
     this.kind =
@@ -153,7 +156,29 @@ public final class RowModifier {
   }
 
   public boolean hasTriggeredActions() {
-    return insertionActions != null || replacementActions != null || deletionActions != null;
+    return hasTriggeredActions;
+  }
+
+  boolean hasReferentialActions() {
+    return streamActions().anyMatch(actions -> !actions.definition.references().isEmpty());
+  }
+
+  public boolean hasAfterRowTriggers() {
+    return streamActions().anyMatch(CompiledActions::hasAfterRowTriggers);
+  }
+
+  /** Returns whether it can separate a stored row from the parent under which that is clustered. */
+  public boolean mayOrphanStoredRows() {
+    ForeignKey parentKey = table.parentKey();
+    return streamActions().anyMatch(actions -> !actions.definition.incomingKeys().isEmpty())
+        || (parentKey != null
+            && (mayChangeAnyColumn()
+                || Arrays.stream(assignedColumns).anyMatch(parentKey.columns()::contains)));
+  }
+
+  private Stream<CompiledActions> streamActions() {
+    return Stream.of(insertionActions, replacementActions, deletionActions)
+        .flatMap(Stream::ofNullable);
   }
 
   private boolean mayChangeAnyColumn() {
@@ -258,12 +283,13 @@ public final class RowModifier {
       TableWriter writer,
       @Nullable ModifiedRows otherChanges,
       Consumer<RowChanges> onStart) {
-    RowEvents insertions = beginEvents(insertionActions, pipeline, context);
-    RowEvents replacements = beginEvents(replacementActions, pipeline, context);
+    RowEvents insertions = pipeline.beginModification(insertionActions, context, true);
+    RowEvents replacements =
+        pipeline.beginModification(replacementActions, context, loadedColumns == null);
     RowChanges changes =
         new RowChanges(
             table, assignedColumns, loadedColumns, returning, context, insertions, replacements);
-    RowEvents deletions = beginEvents(deletionActions, pipeline, context);
+    RowEvents deletions = pipeline.beginModification(deletionActions, context, true);
     if (merge != null) {
       changes.addDeletions(
           deletions, pipeline.openWriter(WriteStrategy.Shape.GENERAL, deletionActions));
@@ -322,13 +348,6 @@ public final class RowModifier {
     return changes;
   }
 
-  private static @Nullable RowEvents beginEvents(
-      @Nullable CompiledActions actions, WritePipeline pipeline, TaskContext context) {
-    return actions == null
-        ? null
-        : pipeline.getTriggerQueue(context).beginModification(actions, context);
-  }
-
   private static void addProposals(
       Operator source,
       boolean mergesLookups,
@@ -385,7 +404,7 @@ public final class RowModifier {
         requireNonNull(conflicts)
             .findStoredRows(rows, context.tableReader(), writer.defersChecks());
     for (@Nullable Object[] row : rows) {
-      conflicts.resolveRow(row, storedRows, context.evaluation(), modified, changes, pipeline);
+      conflicts.resolveRow(row, storedRows, context, modified, changes, pipeline);
     }
   }
 
@@ -403,9 +422,13 @@ public final class RowModifier {
       if (newRow != null) {
         changes.addInsertion(newRow);
       }
-    } else if (modified == null || modified.claimRow(table, row)) {
+    } else if (modified == null || !modified.isReplaced(table, row)) {
       pipeline.checkUnchanged(table, row);
       newRow = changes.addReplacement(row, assignedValues.project(row, evaluation));
+      // A change that a trigger skips leaves the row to the next one.
+      if (newRow != null && modified != null) {
+        modified.claimRow(table, row);
+      }
     }
     if (newRow != null && modified != null && kind != Kind.DELETE) {
       modified.addNewRow(table, newRow);

@@ -3,46 +3,43 @@ package dev.muro.exec.modify;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TriggeredActions;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
-import dev.muro.exec.operator.spill.RowSpool;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.RoutineAccess;
-import dev.muro.types.SqlArray;
-import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/** Fires the statement triggers of one statement, and holds its AFTER triggers until it ends. */
+/**
+ * Fires the BEFORE STATEMENT triggers of one statement, and holds its AFTER triggers, referential
+ * actions and foreign key checks in the order in which PostgreSQL queues them.
+ */
 final class TriggerQueue implements AutoCloseable {
   private final TaskContext context;
 
-  /** Each call's index in {@link #triggers}, OLD and NEW. */
-  private final RowSpool calls;
+  private final KeyHistory history;
+  private EventGeneration generation;
 
-  private final List<CompiledTrigger> triggers = new ArrayList<>();
-
-  /**
-   * By table identifier and event, the latest modification. Its AFTER STATEMENT triggers fire for
-   * all.
-   */
-  private final Map<List<Object>, CompiledActions> lastModifications = new HashMap<>();
+  /** By table identifier and event, the number of modifications that have finished. */
+  private final Map<List<Object>, Long> modificationCounts = new HashMap<>();
 
   /** Present while a BEFORE trigger may change rows that the statement has already read. */
   private ReplacedRowTracker.@Nullable Subscription replacedRows;
 
   TriggerQueue(TaskContext context) {
     this.context = context;
-    this.calls = new RowSpool(context, RowChanges.GROUP_HEAP_BYTES);
+    this.history = new KeyHistory(context);
+    this.generation = new EventGeneration(context);
   }
 
   /**
-   * Records from now on, for {@link #checkUnchanged}, which rows of {@code tableIds} are replaced.
+   * Records from now on, for {@link #checkUnchanged}, which rows of {@code tableIds} are written.
    */
   void watchRows(Set<Integer> tableIds) {
     close();
@@ -51,13 +48,18 @@ final class TriggerQueue implements AutoCloseable {
             .evaluation()
             .getAttachment(ReplacedRowTracker.Owner.class)
             .getReplacedRowTracker()
-            .subscribeTo(tableIds, context.memory().createSibling(), () -> {});
+            .subscribeToAllWrites(tableIds, context.memory().createSibling());
+  }
+
+  /** Returns whether {@code row} of {@code table} was written after {@link #watchRows}. */
+  boolean isWritten(TableDescriptor table, @Nullable Object[] row) {
+    return replacedRows != null
+        && replacedRows.isReplaced(table.id(), ModifiedRows.selectPrimaryKey(table, row));
   }
 
   /** Fails with 27000 if {@code row} of {@code table} was replaced after {@link #watchRows}. */
   void checkUnchanged(TableDescriptor table, @Nullable Object[] row) {
-    if (replacedRows != null
-        && replacedRows.isReplaced(table.id(), ModifiedRows.selectPrimaryKey(table, row))) {
+    if (isWritten(table, row)) {
       throw new MuroException(
           SqlState.TRIGGERED_DATA_CHANGE_VIOLATION,
           "a row of table "
@@ -66,53 +68,77 @@ final class TriggerQueue implements AutoCloseable {
     }
   }
 
-  /** Fires the BEFORE STATEMENT triggers of {@code actions}, unless the statement already has. */
-  RowEvents beginModification(CompiledActions actions, TaskContext modificationContext) {
-    if (lastModifications.put(
-            List.of(actions.definition.table().id(), actions.definition.event()), actions)
+  /** Fires the BEFORE STATEMENT triggers of {@code events}, unless the statement already has. */
+  void beginModification(RowEvents events) {
+    if (modificationCounts.putIfAbsent(identifyModification(events.getActions().definition), 0L)
         == null) {
-      for (CompiledTrigger trigger :
-          selectFiring(actions.beforeStatement, modificationContext.evaluation())) {
-        var _ =
-            trigger.callFunction(
-                null, null, modificationContext.evaluation().getAttachment(RoutineAccess.class));
+      for (CompiledTrigger trigger : events.getActions().beforeStatement) {
+        if (trigger.isConditionTrue(() -> Rows.EMPTY, events.getEvaluation())) {
+          var _ =
+              trigger.callFunction(
+                  null, null, events.getEvaluation().getAttachment(RoutineAccess.class));
+        }
       }
     }
-    return new RowEvents(actions, this, modificationContext);
   }
 
   /** Queues the AFTER STATEMENT triggers of a modification whose rows are complete. */
   void finishModification(RowEvents events) {
-    selectFiring(events.getActions().afterStatement, events.getEvaluation())
-        .forEach(trigger -> addCall(trigger, null, null));
-  }
-
-  void addCall(
-      CompiledTrigger trigger, @Nullable SqlArray oldRecord, @Nullable SqlArray newRecord) {
-    if (triggers.lastIndexOf(trigger) < 0) {
-      triggers.add(trigger);
-    }
-    calls.addRow(
-        new @Nullable Object[] {(long) triggers.lastIndexOf(trigger), oldRecord, newRecord});
-  }
-
-  /** Makes the queued calls in order, and passes those of deferred triggers to the transaction. */
-  void fireAfterTriggers() {
-    EvaluationContext evaluation = context.evaluation();
-    for (var group = calls.takeGroup(); group != null; group = calls.takeGroup()) {
-      for (@Nullable Object[] call : group) {
-        CompiledTrigger trigger = triggers.get(((Long) requireNonNull(call[0])).intValue());
-        boolean isDeferred =
-            trigger.getDescriptor().deferral() != null
-                && evaluation
-                    .getAttachment(DeferredConstraints.Owner.class)
-                    .getDeferredConstraints()
-                    .tryDeferCall(trigger, call[1], call[2]);
-        if (!isDeferred && !isSuperseded(trigger)) {
-          var _ =
-              trigger.callFunction(call[1], call[2], evaluation.getAttachment(RoutineAccess.class));
-        }
+    long number =
+        modificationCounts.merge(
+            identifyModification(events.getActions().definition), 1L, Long::sum);
+    for (QueuedEvent.StatementTrigger event : events.getActions().afterStatement) {
+      if (event.trigger().isConditionTrue(() -> Rows.EMPTY, events.getEvaluation())) {
+        addEntry(event, number, null);
       }
+    }
+  }
+
+  void addEntry(QueuedEvent event, @Nullable Object first, @Nullable Object second) {
+    generation.addEntry(event, first, second);
+  }
+
+  KeyHistory getHistory() {
+    return history;
+  }
+
+  /** Returns the events that {@link #takeGeneration} would return. */
+  List<QueuedEvent> getEvents() {
+    return generation.getEvents();
+  }
+
+  /** Removes and returns all entries so far. */
+  EventGeneration takeGeneration() {
+    EventGeneration taken = generation;
+    generation = new EventGeneration(context);
+    history.beginGeneration();
+    return taken;
+  }
+
+  /** Calls {@code trigger} for a row, or passes the call to the transaction if it is deferred. */
+  void fireRowTrigger(
+      CompiledTrigger trigger, @Nullable Object oldRecord, @Nullable Object newRecord) {
+    EvaluationContext evaluation = context.evaluation();
+    boolean isDeferred =
+        trigger.getDescriptor().deferral() != null
+            && evaluation
+                .getAttachment(DeferredConstraints.Owner.class)
+                .getDeferredConstraints()
+                .tryDeferCall(trigger, oldRecord, newRecord);
+    if (!isDeferred) {
+      var _ =
+          trigger.callFunction(oldRecord, newRecord, evaluation.getAttachment(RoutineAccess.class));
+    }
+  }
+
+  /** Calls the trigger of {@code event} if {@code number} is still the latest modification's. */
+  void fireStatementTrigger(QueuedEvent.StatementTrigger event, @Nullable Object number) {
+    if (requireNonNull(number)
+        .equals(modificationCounts.get(identifyModification(event.actions())))) {
+      var _ =
+          event
+              .trigger()
+              .callFunction(null, null, context.evaluation().getAttachment(RoutineAccess.class));
     }
   }
 
@@ -124,16 +150,7 @@ final class TriggerQueue implements AutoCloseable {
     }
   }
 
-  private boolean isSuperseded(CompiledTrigger trigger) {
-    return !trigger.getDescriptor().isRowLevel()
-        && lastModifications.values().stream()
-            .noneMatch(actions -> actions.afterStatement.contains(trigger));
-  }
-
-  private static List<CompiledTrigger> selectFiring(
-      List<CompiledTrigger> statementTriggers, EvaluationContext evaluation) {
-    return statementTriggers.stream()
-        .filter(trigger -> trigger.isConditionTrue(() -> Rows.EMPTY, evaluation))
-        .toList();
+  private static List<Object> identifyModification(TriggeredActions actions) {
+    return List.of(actions.table().id(), actions.event());
   }
 }

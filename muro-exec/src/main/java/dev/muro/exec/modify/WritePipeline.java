@@ -9,12 +9,10 @@ import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
-import dev.muro.catalog.access.AccessControl;
-import dev.muro.catalog.access.SecuredObject;
+import dev.muro.common.Span;
 import dev.muro.exec.modify.WriteStrategy.LateFailure;
 import dev.muro.exec.modify.WriteStrategy.Shape;
 import dev.muro.exec.operator.TaskContext;
-import dev.muro.exec.operator.spill.RowSpool;
 import dev.muro.sql.SqlErrors;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.hint.KeyHints;
@@ -23,25 +21,33 @@ import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.EvaluationContext;
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Applies the {@link WriteStrategy} of each write of one statement, and owns its end-of-statement
- * queue: first the referential actions, then the foreign key checks, then the AFTER triggers.
+ * queue of AFTER triggers, referential actions and foreign key checks.
  */
 public final class WritePipeline implements AutoCloseable {
-  /** Keys that exchange their values can cascade around a cycle of foreign keys without end. */
-  private static final int MAX_UPDATE_CASCADE_COUNT = 100_000;
-
   /** Learns of the changes that a statement has not yet written, which its routines must see. */
-  @FunctionalInterface
   public interface ChangeListener {
     /** {@code writer} writes the {@code changes} so far. */
     void addWriter(RowChanges changes, TableWriter checker, Runnable writer);
+
+    /** Forgets {@code changes}, which have no further rows. */
+    void removeWriter(RowChanges changes);
+
+    /** Runs all writers. */
+    void writeAll();
+
+    /** Returns a number that grows whenever a routine of the statement writes {@code table}. */
+    long getNestedWriteCount(TableDescriptor table);
+
+    /** Lets the statement's routines read rows without their parent, or returns false. */
+    boolean tryAllowOrphans();
   }
 
   private final Catalog catalog;
@@ -50,15 +56,22 @@ public final class WritePipeline implements AutoCloseable {
   private final EvaluationContext evaluation;
   private final LateFailure lateFailure;
   private final PostponedChecks queue;
-  private final boolean allowsOrphans;
+  private boolean allowsOrphans;
+
+  /** Whether every modification queues its events, even one that sets nothing off. */
+  private boolean recordsEvents;
+
+  private boolean mayRunActions;
+
+  /** The writers that were opened without {@link #allowsOrphans} while it records events. */
+  private final List<TableWriter> writers = new ArrayList<>(0);
+
   private @Nullable ChangeListener listener;
 
   /** Null until a modification has triggers or referential actions. */
   private @Nullable EventState events;
 
-  /** {@code modifications} are those whose referential actions have yet to run. */
-  private record EventState(
-      TaskContext context, TriggerQueue triggers, Deque<RowEvents> modifications) {}
+  private record EventState(TaskContext context, TriggerQueue triggers) {}
 
   /** With {@code allowsOrphans}, rows are stored without their parent until the statement ends. */
   public WritePipeline(
@@ -129,6 +142,8 @@ public final class WritePipeline implements AutoCloseable {
     writer.setPostponedChecks(queue);
     if (allowsOrphans) {
       writer.allowOrphans();
+    } else if (recordsEvents) {
+      writers.add(writer);
     }
     if (actions != null && allowsOrphans) {
       for (TriggeredActions.Reference reference : actions.definition.references()) {
@@ -141,6 +156,17 @@ public final class WritePipeline implements AutoCloseable {
       }
     }
     return writer;
+  }
+
+  /**
+   * Queues the events of all modifications if one of {@code modifiers} sets something off, or if
+   * one may reference a key that another removes under RESTRICT.
+   */
+  public void prepareEvents(List<RowModifier> modifiers, boolean mayViolateRestriction) {
+    recordsEvents =
+        mayViolateRestriction || modifiers.stream().anyMatch(RowModifier::hasTriggeredActions);
+    mayRunActions =
+        recordsEvents && modifiers.stream().anyMatch(RowModifier::hasReferentialActions);
   }
 
   public void setChangeListener(ChangeListener newListener) {
@@ -160,11 +186,43 @@ public final class WritePipeline implements AutoCloseable {
     EventState state = events;
     if (state != null) {
       state.triggers().close();
-      runReferentialActions(state);
+      prepareRowsForEvents(state.triggers().getEvents());
+      new EventRunner(this, state.context(), state.triggers()).runEvents();
+      if (allowsOrphans) {
+        queue.omitRestrictions();
+      }
     }
+    // A trigger can skip a row of an action, which no event then checks.
     queue.finishChecks();
-    if (state != null) {
-      state.triggers().fireAfterTriggers();
+  }
+
+  /** Events need all rows to be stored, although an insertion may still wait for its parent. */
+  private void prepareRowsForEvents(List<QueuedEvent> firstEvents) {
+    if (allowsOrphans || !queue.hasPendingChecks()) {
+      return;
+    }
+    checkCanRunActions(firstEvents);
+    if (firstEvents.stream().anyMatch(QueuedEvent.RowTrigger.class::isInstance)
+        && firstEvents.stream().noneMatch(QueuedEvent.KeyRemoval.class::isInstance)
+        && requireNonNull(listener, "listener").tryAllowOrphans()) {
+      allowsOrphans = true;
+      writers.forEach(TableWriter::allowOrphans);
+      queue.retryChecks();
+    } else {
+      queue.finishChecks();
+    }
+  }
+
+  /** Fails if an action among {@code dueEvents} must wait for the rewrite of a clustering path. */
+  void checkCanRunActions(List<QueuedEvent> dueEvents) {
+    if (!allowsOrphans
+        && dueEvents.stream()
+            .anyMatch(
+                queue.hasPendingChecks() ? EventRunner::isAction : EventRunner::isUpdateAction)) {
+      throw new PendingRewriteException(
+          Rewrites.streamPathRewrites(catalog).findFirst().orElseThrow(),
+          SqlErrors.createUnsupported(
+              "a referential action during the rewrite of a clustering path"));
     }
   }
 
@@ -181,7 +239,7 @@ public final class WritePipeline implements AutoCloseable {
 
   TriggerQueue getTriggerQueue(TaskContext context) {
     if (events == null) {
-      events = new EventState(context, new TriggerQueue(context), new ArrayDeque<>());
+      events = new EventState(context, new TriggerQueue(context));
     }
     return events.triggers();
   }
@@ -197,56 +255,49 @@ public final class WritePipeline implements AutoCloseable {
     requireNonNull(listener, "listener").addWriter(changes, checker, writer);
   }
 
+  void withdrawChanges(RowChanges changes) {
+    requireNonNull(listener, "listener").removeWriter(changes);
+  }
+
+  /** Writes all changes of the statement so far. */
+  void writePendingRows() {
+    requireNonNull(listener, "listener").writeAll();
+  }
+
+  /** As {@link ChangeListener#getNestedWriteCount}. */
+  long getNestedWriteCount(TableDescriptor table) {
+    return requireNonNull(listener, "listener").getNestedWriteCount(table);
+  }
+
+  /** As {@link TriggerQueue#isWritten}. */
+  boolean isWritten(TableDescriptor table, @Nullable Object[] row) {
+    return events != null && events.triggers().isWritten(table, row);
+  }
+
+  /** Returns whether a writer has ever found a foreign key violated. */
+  boolean hasPostponedChecks() {
+    return queue.mayHaveMovedRows();
+  }
+
+  StatementSnapshot openSnapshot(List<Span> spans) {
+    return transaction.openStatementSnapshot(spans);
+  }
+
+  /** Begins one of the statement's own modifications. Returns null if it records no events. */
+  @Nullable RowEvents beginModification(
+      @Nullable CompiledActions actions, TaskContext context, boolean hasWholeRows) {
+    if (actions == null || !recordsEvents) {
+      return null;
+    }
+    RowEvents modification =
+        new RowEvents(
+            actions, getTriggerQueue(context), context.evaluation(), hasWholeRows, mayRunActions);
+    getTriggerQueue(context).beginModification(modification);
+    return modification;
+  }
+
   /** Queues what follows a modification whose rows are complete. */
   void finishModification(RowEvents modification) {
     requireNonNull(events).triggers().finishModification(modification);
-    events.modifications().add(modification);
-  }
-
-  private void runReferentialActions(EventState state) {
-    int updateCount = 0;
-    while (!state.modifications().isEmpty()) {
-      RowEvents modification = state.modifications().remove();
-      TriggeredActions actions = modification.getActions().definition;
-      boolean isUpdate = actions.event() == TriggerDescriptor.Event.UPDATE;
-      for (int index = 0; index < actions.references().size(); index++) {
-        RowSpool keyChanges = modification.getKeyChanges(index);
-        if (keyChanges.isEmpty()) {
-          continue;
-        }
-        if (isUpdate && ++updateCount > MAX_UPDATE_CASCADE_COUNT) {
-          throw SqlErrors.createTooComplex(
-              "ON UPDATE actions ran more than " + MAX_UPDATE_CASCADE_COUNT + " times");
-        }
-        if (!allowsOrphans && (isUpdate || queue.hasPendingChecks())) {
-          throw new PendingRewriteException(
-              Rewrites.streamPathRewrites(catalog).findFirst().orElseThrow(),
-              SqlErrors.createUnsupported(
-                  "a referential action during the rewrite of a clustering path"));
-        }
-        runAction(state.context(), actions.table(), actions.references().get(index), keyChanges);
-      }
-    }
-  }
-
-  private void runAction(
-      TaskContext context,
-      TableDescriptor target,
-      TriggeredActions.Reference reference,
-      RowSpool keyChanges) {
-    ReferentialActionHost host = evaluation.getAttachment(ReferentialActionHost.class);
-    int ownerId =
-        AccessControl.getOwnerId(catalog, SecuredObject.ofTable(reference.source().name()));
-    try (StatementSnapshot snapshot =
-        host.getStableReadSpans().isEmpty()
-            ? null
-            : transaction.openStatementSnapshot(host.getStableReadSpans())) {
-      new ReferentialActionRunner(
-              this,
-              context.withEvaluation(host.createActionEvaluation(ownerId, snapshot)),
-              target,
-              reference)
-          .runAction(keyChanges);
-    }
   }
 }

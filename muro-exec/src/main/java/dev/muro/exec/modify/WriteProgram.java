@@ -86,6 +86,7 @@ public sealed interface WriteProgram {
       pipeline
           .openWriter(WriteStrategy.Shape.INSERTION)
           .insertRows(table, Collections.singletonList(storedRow));
+      ReplacedRowTracker.recordNewRows(evaluation, table, Collections.singletonList(storedRow));
       pipeline.finishStatement();
       return OptionalInt.of(1);
     }

@@ -9,7 +9,8 @@
  *   <li>Collection: {@code RowChanges} holds each row until the statement's last read, and
  *       evaluates RETURNING. COPY reads no table, and skips this.
  *   <li>Constraints and write: the {@code TableWriter} that {@code WritePipeline} opens.
- *   <li>End of the statement: {@code WritePipeline.finishStatement} runs the queued checks.
+ *   <li>End of the statement: {@code EventRunner} runs the queued AFTER triggers, referential
+ *       actions and foreign key checks.
  * </ol>
  *
  * <p>An update whose {@code WriteStrategy} sends it to the row's leader skips all stages.

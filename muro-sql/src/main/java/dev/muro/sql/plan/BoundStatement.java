@@ -144,6 +144,11 @@ public record BoundStatement(
      * Returns what it sets off, for each event that sets off anything. An insertion comes first.
      */
     default List<TriggeredActions> listTriggeredActions(Catalog catalog) {
+      return listActionsOfEvents(catalog).stream().filter(actions -> !actions.isEmpty()).toList();
+    }
+
+    /** As above, with those that have neither triggers nor referential actions. */
+    default List<TriggeredActions> listActionsOfEvents(Catalog catalog) {
       List<Event> events =
           switch (this) {
             case Insert _ ->
@@ -157,7 +162,6 @@ public record BoundStatement(
       List<Integer> columns = assignments().stream().map(Assignment::columnIndex).toList();
       return events.stream()
           .map(event -> TriggeredActions.find(catalog, table(), event, columns))
-          .filter(actions -> !actions.isEmpty())
           .toList();
     }
   }

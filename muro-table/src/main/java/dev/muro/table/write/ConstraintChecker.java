@@ -32,7 +32,6 @@ import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -192,13 +191,15 @@ public final class ConstraintChecker {
 
   /**
    * Checks that no row references a key that {@code oldRows} lose by becoming {@code newRows}, or
-   * by a deletion. Without RESTRICT, any of {@code presentRows} can take over such a key.
+   * by a deletion. Without RESTRICT or {@code enforcesRestrictions}, any of {@code presentRows} can
+   * take over such a key.
    */
   void checkUnreferenced(
       TableDescriptor table,
       List<@Nullable Object[]> oldRows,
       List<@Nullable Object[]> newRows,
-      List<@Nullable Object[]> presentRows) {
+      List<@Nullable Object[]> presentRows,
+      boolean enforcesRestrictions) {
     for (TableDescriptor source : catalog.tables().values()) {
       List<ForeignKey> keys =
           source.shadow() == null
@@ -209,7 +210,7 @@ public final class ConstraintChecker {
         if (key.referencedTableId() == table.id() && !hasAction.test(source, key)) {
           Map<Bytes, @Nullable Object[]> removedRows =
               indexByKey(selectRemovedRows(key, oldRows, newRows), key);
-          if (!isRestricted(key, newRows)) {
+          if (!enforcesRestrictions || !isRestricted(key, newRows)) {
             presentRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
           }
           if (!removedRows.isEmpty()) {
@@ -231,30 +232,6 @@ public final class ConstraintChecker {
               && key.getRules().changesRows()
           ? new PendingRewriteException(source.shadow().rewriteId(), violation)
           : violation;
-    }
-  }
-
-  /** Checks RESTRICT for the rows that now have a key which {@code oldRows} have lost. */
-  void checkRestrictedSuccessors(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
-    for (TableDescriptor source : catalog.tables().values()) {
-      for (ForeignKey key : source.foreignKeys()) {
-        if (key.referencedTableId() == table.id() && isRestricted(key, newRows)) {
-          List<@Nullable Object[]> successors = new ArrayList<>();
-          reader
-              .findRows(
-                  table,
-                  key.referencedColumns(),
-                  selectKeys(selectRemovedRows(key, oldRows, newRows), key.referencedColumns()),
-                  TableScan.ofWholeRows(table, false).projection())
-              .stream()
-              .filter(Objects::nonNull)
-              .forEach(successors::add);
-          if (!successors.isEmpty()) {
-            checkUnreferenced(source, key, indexByKey(successors, key));
-          }
-        }
-      }
     }
   }
 
@@ -315,10 +292,7 @@ public final class ConstraintChecker {
     List<@Nullable Object[]> missingRows = new ArrayList<>();
     for (int position = 0; position < keys.size(); position++) {
       if (suffixes.get(position) == null) {
-        missingRows.add(new Object[target.columns().size()]);
-        for (int index = 0; index < key.columns().size(); index++) {
-          missingRows.getLast()[key.referencedColumns().get(index)] = keys.get(position).get(index);
-        }
+        missingRows.add(createKeyRow(target, key.referencedColumns(), keys.get(position)));
       }
     }
     Map<Bytes, @Nullable Object[]> missingByKey = indexByKey(missingRows, key);
@@ -328,17 +302,21 @@ public final class ConstraintChecker {
   }
 
   /** Opens a superset of the rows of {@code scan} that reference one of {@code targetRows}. */
-  TableCursor openReferencingRows(
+  private TableCursor openReferencingRows(
       TableScan scan, ForeignKey key, List<@Nullable Object[]> targetRows) {
+    return (key.hasSameReference(scan.table().parentKey()) && !reader.allowsOrphans())
+        ? reader.scanSuffixes(
+            scan, targetRows.stream().map(IndexKeys::getDescendantSuffixes).toList())
+        : seekReferencingRows(scan, key, selectKeys(targetRows, key.referencedColumns()));
+  }
+
+  /**
+   * Opens a superset of the rows of {@code scan} that have one of {@code values} in {@code key}.
+   */
+  TableCursor seekReferencingRows(TableScan scan, ForeignKey key, List<List<Object>> values) {
     TableDescriptor source = scan.table();
-    if (key.hasSameReference(source.parentKey()) && reader.allowsOrphans()) {
-      return reader.seek(
-          scan,
-          selectKeys(targetRows, key.referencedColumns()).stream().map(IndexRange::of).toList());
-    }
     if (key.hasSameReference(source.parentKey())) {
-      return reader.scanSuffixes(
-          scan, targetRows.stream().map(IndexKeys::getDescendantSuffixes).toList());
+      return reader.seek(scan, values.stream().map(IndexRange::of).toList());
     }
     List<Expression> nonNullConditions =
         key.columns().stream()
@@ -348,18 +326,20 @@ public final class ConstraintChecker {
             .<Expression>map(column -> new Expression.Not(new Expression.IsNull(column)))
             .toList();
     for (IndexDescriptor index : source.indexes()) {
-      List<Integer> targetColumns =
+      List<Integer> positions =
           index.columns().stream()
               .takeWhile(key.columns()::contains)
-              .map(column -> key.referencedColumns().get(key.columns().indexOf(column)))
+              .map(key.columns()::indexOf)
               .toList();
       // Other indexes are reached through the parent row, which this statement may have moved.
       if (index.requiredEqualityColumns() == 0
-          && targetColumns.size() == key.columns().size()
+          && positions.size() == key.columns().size()
           && index.hasAllRowsOf(nonNullConditions)) {
         return reader.seek(
             new TableScan(source, index, scan.projection(), false, scan.forUpdate()),
-            selectKeys(targetRows, targetColumns).stream().map(IndexRange::of).toList());
+            values.stream()
+                .map(value -> IndexRange.of(positions.stream().map(value::get).toList()))
+                .toList());
       }
     }
     return reader.scanSuffixes(scan, StorageKeys.ALL_SUFFIXES);
@@ -370,6 +350,16 @@ public final class ConstraintChecker {
     return rows.stream()
         .filter(row -> !IndexKeys.selectValues(row, columns).contains(null))
         .toList();
+  }
+
+  /** Returns a row of {@code table} that has only {@code values}, in {@code columns}. */
+  public static @Nullable Object[] createKeyRow(
+      TableDescriptor table, List<Integer> columns, List<Object> values) {
+    @Nullable Object[] row = new Object[table.columns().size()];
+    for (int index = 0; index < columns.size(); index++) {
+      row[columns.get(index)] = values.get(index);
+    }
+    return row;
   }
 
   public static Bytes encodeKey(@Nullable Object[] row, List<Integer> columns) {

@@ -4,12 +4,8 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Rewrites;
-import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -20,9 +16,8 @@ import org.jspecify.annotations.Nullable;
 public final class PostponedChecks {
   private final Predicate<List<@Nullable Object[]>> rowReserver;
   private final List<Runnable> checks = new ArrayList<>(0);
-  private final List<Runnable> restrictionChecks = new ArrayList<>(0);
-  private Set<Integer> restrictedTableIds = Set.of();
   private boolean isFinishing;
+  private boolean enforcesRestrictions = true;
   private boolean mayHaveMovedRows;
 
   /** {@code rowReserver} accounts for rows that stay in memory, or returns false or fails. */
@@ -39,6 +34,15 @@ public final class PostponedChecks {
     return !checks.isEmpty();
   }
 
+  /** Lets the later retries treat RESTRICT as NO ACTION, since the caller has checked it. */
+  public void omitRestrictions() {
+    enforcesRestrictions = false;
+  }
+
+  boolean enforcesRestrictions() {
+    return enforcesRestrictions;
+  }
+
   /** Repeats the checks, and keeps those that still fail. */
   public void retryChecks() {
     List<Runnable> pending = List.copyOf(checks);
@@ -50,30 +54,6 @@ public final class PostponedChecks {
   public void finishChecks() {
     isFinishing = true;
     retryChecks();
-    restrictionChecks.forEach(Runnable::run);
-  }
-
-  /**
-   * Names the tables whose removed keys another part of the statement may reference under RESTRICT.
-   */
-  public void setRestrictedTables(Set<Integer> tableIds) {
-    restrictedTableIds = tableIds;
-  }
-
-  /**
-   * Keeps {@code check}, which holds {@code rows}, for the end if {@code table} is restricted. It
-   * is dropped if memory is short, since it only refuses references that are valid.
-   */
-  void addRestrictionCheck(TableDescriptor table, List<@Nullable Object[]> rows, Runnable check) {
-    try {
-      if (restrictedTableIds.contains(table.id()) && rowReserver.test(rows)) {
-        restrictionChecks.add(check);
-      }
-    } catch (MuroException error) {
-      if (error.getSqlState() != SqlState.OUT_OF_MEMORY) {
-        throw error;
-      }
-    }
   }
 
   /**

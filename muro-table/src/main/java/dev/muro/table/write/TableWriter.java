@@ -99,10 +99,24 @@ public final class TableWriter {
     checker.skipRemovedKeyCheck(source, key);
   }
 
-  /** Locks and reads a superset of the rows of {@code source} that reference {@code targetRows}. */
-  public TableCursor lockReferencingRows(
-      TableDescriptor source, ForeignKey key, List<@Nullable Object[]> targetRows) {
-    return checker.openReferencingRows(TableScan.ofWholeRows(source, true), key, targetRows);
+  /**
+   * Reads a superset of the whole rows of {@code source} that have one of {@code values} in {@code
+   * key}. Unless orphans are allowed, it finds clustered rows only if their parent exists.
+   */
+  public TableCursor seekReferencingRows(
+      TableDescriptor source, ForeignKey key, List<List<Object>> values, boolean forUpdate) {
+    return checker.seekReferencingRows(TableScan.ofWholeRows(source, forUpdate), key, values);
+  }
+
+  /** Returns the keys of the rows that {@code key} references with one of {@code values}. */
+  public List<@Nullable Object[]> findReferencedRows(ForeignKey key, List<List<Object>> values) {
+    TableDescriptor target = catalog.getTable(key.referencedTableId());
+    BitSet projection = new BitSet();
+    key.referencedColumns().forEach(projection::set);
+    target.primaryKey().forEach(projection::set);
+    return reader.findRows(target, key.referencedColumns(), values, projection).stream()
+        .filter(Objects::nonNull)
+        .toList();
   }
 
   public boolean defersChecks() {
@@ -258,8 +272,6 @@ public final class TableWriter {
    */
   private void replaceReferencedRows(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
-    postponed.addRestrictionCheck(
-        table, oldRows, () -> checker.checkRestrictedSuccessors(table, oldRows, newRows));
     if (reader.allowsOrphans()) {
       replaceDependentRows(table, oldRows, newRows);
       checkUnreferenced(table, oldRows, newRows);
@@ -319,7 +331,7 @@ public final class TableWriter {
   private void checkUnreferenced(
       TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
     try {
-      checker.checkUnreferenced(table, oldRows, newRows, newRows);
+      checker.checkUnreferenced(table, oldRows, newRows, newRows, true);
     } catch (ConstraintViolationException violation) {
       postponed.postponeCheck(
           violation, oldRows, () -> recheckUnreferenced(table, oldRows, newRows));
@@ -348,7 +360,8 @@ public final class TableWriter {
             table,
             predecessor,
             newRows.isEmpty() ? newRows : newRows.subList(position - 1, position),
-            predecessor);
+            predecessor,
+            postponed.enforcesRestrictions());
         moveChildren(table, predecessor, Collections.singletonList(successor), new HashMap<>());
       }
     }
@@ -367,7 +380,8 @@ public final class TableWriter {
       }
     }
     try {
-      checker.checkUnreferenced(table, oldRows, newRows, presentRows);
+      checker.checkUnreferenced(
+          table, oldRows, newRows, presentRows, postponed.enforcesRestrictions());
     } catch (ConstraintViolationException violation) {
       postponed.postponeCheck(
           violation, List.of(), () -> recheckUnreferenced(table, oldRows, newRows));

@@ -92,7 +92,7 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
   }
 
   /** Reports that {@code source} references the key of {@code removedRow}. */
-  MuroException createReferencedKeyViolation(
+  public MuroException createReferencedKeyViolation(
       TableDescriptor source, ForeignKey key, @Nullable Object[] removedRow) {
     TableDescriptor target = catalog.getTable(key.referencedTableId());
     return new ConstraintViolationException(

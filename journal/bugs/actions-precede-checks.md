@@ -1,0 +1,17 @@
+# Cascades deleted protected rows, and moved a row twice
+
+- **Found by:** the testers of triggers and of public reports.
+- **Symptom:** A cascade deleted rows that `RESTRICT` or `NO ACTION` protects, and a row that its own statement had inserted. Two foreign keys with a common
+  column moved a loan to another branch. A `WITH` passed `RESTRICT` if its removed rows did not fit in memory. A `STABLE` `AFTER` trigger saw its statement's rows.
+- **Cause:** All actions ran first, one foreign key's whole mapping at a time, then all checks, and then the triggers. PostgreSQL has one queue for all three, by row.
+- **Fix:** `TriggerQueue` is that queue, and spills. `EventRunner` runs it entry by entry. The writers still check foreign keys as before, which shows when
+  no entry can fail, so an insertion with an `AFTER` trigger reads nothing more. Their last retry keeps a skipped row of an action from dangling.
+- **Sharing rounds:** A round per parent row would take hours across sites. `KeyedRowCache` reads the rows of later entries ahead, follows the actions' changes,
+  and is dropped when a routine writes its table. An action's writes wait until something reads them.
+- **Keys that are exchanged:** `SET id = id + 1` has no order of rows that is valid, since Muro checks unique keys at the end. `KeyHistory` notices it, and then
+  each action reads all its rows first, and skips those that another foreign key has just moved.
+- **Test:** `ledger-event-order.sql`, `KeyExchangeCascadeTest`, and `LedgerSchemaTest.agreesOnRandomCascadesWithTriggersAndRoles`. Of 2,400 random statements,
+  7 differed: 3 because PostgreSQL's OIDs passed 99,999 and it sorts its triggers by their text, and 4 because it checks a row again that a trigger has updated.
+  Where triggers insert rows, the physical order can differ too.
+- **Cost:** Without an index on the foreign key, the referencing table is scanned once per 32 MiB of cached rows, where it was once per 2 MiB of parents.
+  A trigger that uses the referencing table costs a read per parent row, as in PostgreSQL.

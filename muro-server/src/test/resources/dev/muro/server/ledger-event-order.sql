@@ -1,0 +1,74 @@
+# The order of referential actions, foreign key checks and AFTER triggers.
+CREATE TABLE customers (id int PRIMARY KEY); CREATE TABLE accounts (id int PRIMARY KEY, customer int NOT NULL REFERENCES customers ON DELETE CASCADE);
+  CREATE TABLE transfers (id int PRIMARY KEY, payer int NOT NULL REFERENCES accounts ON DELETE RESTRICT, payee int REFERENCES accounts ON DELETE CASCADE);
+  CREATE TABLE postings (id int PRIMARY KEY, account int REFERENCES accounts ON DELETE CASCADE, customer int REFERENCES customers);
+  INSERT INTO customers SELECT generate_series(1, 6); INSERT INTO accounts SELECT id, id FROM customers;
+  INSERT INTO transfers VALUES (1, 1, 2), (2, 5, 4); INSERT INTO postings VALUES (1, 3, 3)
+DELETE FROM accounts WHERE id IN (1, 2)
+DELETE FROM accounts WHERE id IN (4, 5)
+DELETE FROM customers WHERE id = 3
+WITH closed AS (DELETE FROM accounts WHERE id = 6) INSERT INTO postings VALUES (2, 6, 6)
+WITH added AS (INSERT INTO postings VALUES (2, 6, 6)) DELETE FROM accounts WHERE id = 6
+SELECT (SELECT count(*) FROM accounts), (SELECT count(*) FROM transfers), (SELECT count(*) FROM postings)
+# A trigger fires before the foreign keys of its row if its name sorts before theirs, and always before those of later rows.
+CREATE FUNCTION open_account() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN INSERT INTO accounts VALUES (NEW.payer + TG_ARGV[0]::int, 1) ON CONFLICT DO NOTHING; RETURN NULL; END $$;
+  CREATE TRIGGER open_next AFTER INSERT ON transfers FOR EACH ROW EXECUTE FUNCTION open_account(10)
+INSERT INTO transfers VALUES (11, 1), (12, 11), (13, 21)
+INSERT INTO transfers VALUES (14, 12), (15, 2)
+CREATE TRIGGER "Open own" AFTER INSERT OR UPDATE ON transfers FOR EACH ROW EXECUTE FUNCTION open_account(0)
+INSERT INTO transfers VALUES (16, 50)
+COPY transfers (id, payer) FROM STDIN <<< 17<TAB>70<LF>
+UPDATE transfers SET payer = 90 WHERE id = 16
+CREATE FUNCTION drop_transfers() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN DELETE FROM transfers WHERE payer = OLD.id; RETURN NULL; END $$;
+  CREATE TRIGGER drop_transfers AFTER DELETE ON accounts FOR EACH ROW EXECUTE FUNCTION drop_transfers()
+DELETE FROM accounts WHERE id = 90
+ALTER TRIGGER drop_transfers ON accounts RENAME TO "1 drop"
+DELETE FROM accounts WHERE id = 90
+SELECT * FROM accounts FULL JOIN transfers ON payer = accounts.id
+DROP TABLE customers, accounts, transfers, postings; DROP FUNCTION open_account, drop_transfers
+# Two foreign keys that share a column move a row once.
+CREATE TABLE branches (id int PRIMARY KEY, name text);
+  CREATE TABLE borrowers (branch int REFERENCES branches ON UPDATE CASCADE, id int, PRIMARY KEY (branch, id));
+  CREATE TABLE products (branch int REFERENCES branches ON UPDATE CASCADE, id int, PRIMARY KEY (branch, id));
+  CREATE TABLE loans (id int PRIMARY KEY, branch int, borrower int, product int, name text,
+  FOREIGN KEY (branch, borrower) REFERENCES borrowers ON UPDATE CASCADE, FOREIGN KEY (branch, product) REFERENCES products ON UPDATE CASCADE);
+  INSERT INTO branches VALUES (11, 'north'), (12, 'south'); INSERT INTO borrowers VALUES (11, 1), (12, 1); INSERT INTO products TABLE borrowers;
+  INSERT INTO loans VALUES (100, 11, 1, 1), (200, 12, 1, 1)
+UPDATE branches SET id = id - 1
+TABLE loans
+# A stable trigger function sees the rows as of the start of its own statement or action.
+CREATE FUNCTION copy_name() RETURNS trigger STABLE LANGUAGE plpgsql AS $$
+  BEGIN NEW.name := (SELECT name FROM branches WHERE id = NEW.branch); RAISE NOTICE '% % %', TG_WHEN, NEW, (SELECT sum(branch) FROM loans); RETURN NEW; END $$;
+  CREATE TRIGGER a BEFORE UPDATE ON loans FOR EACH ROW EXECUTE FUNCTION copy_name();
+  CREATE TRIGGER b AFTER INSERT OR UPDATE ON loans FOR EACH ROW EXECUTE FUNCTION copy_name()
+UPDATE branches SET id = id + 10
+INSERT INTO loans VALUES (300, 20, 1, 1)
+DROP TABLE branches, borrowers, products, loans; DROP FUNCTION copy_name
+# ON CONFLICT sees what the triggers have done to the statement's earlier rows.
+CREATE TABLE addresses (id int PRIMARY KEY, customer int, is_current bool); CREATE UNIQUE INDEX ON addresses (customer) WHERE is_current;
+  CREATE FUNCTION retire() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN
+  IF NEW.customer < 10 THEN UPDATE addresses SET is_current = false WHERE customer = NEW.customer AND is_current;
+  ELSIF NEW.customer < 20 THEN DELETE FROM addresses WHERE id = NEW.id;
+  ELSIF pg_trigger_depth() = 1 THEN INSERT INTO addresses VALUES (NEW.customer, 0, NULL) ON CONFLICT DO NOTHING; END IF;
+  RETURN NEW; END $$;
+  CREATE TRIGGER retire BEFORE INSERT ON addresses FOR EACH ROW EXECUTE FUNCTION retire()
+INSERT INTO addresses VALUES (1, 7, true), (2, 7, true), (3, 7, true) ON CONFLICT DO NOTHING
+INSERT INTO addresses VALUES (4, 8, true), (5, 8, true) ON CONFLICT (customer) WHERE is_current DO UPDATE SET id = excluded.id
+INSERT INTO addresses VALUES (6, 11, true), (6, 12, true) ON CONFLICT (id) DO UPDATE SET customer = 0
+INSERT INTO addresses VALUES (7, 9, false), (7, 9, false) ON CONFLICT (id) DO UPDATE SET customer = 0
+INSERT INTO addresses VALUES (20, 20, true) ON CONFLICT (id) DO UPDATE SET customer = 1
+INSERT INTO addresses VALUES (21, 21, true) ON CONFLICT DO NOTHING
+INSERT INTO addresses VALUES (21, 22, true), (30, 21, true), (21, 23, true) ON CONFLICT (id) DO UPDATE SET id = 40
+INSERT INTO addresses VALUES (3, 7, true) ON CONFLICT (id) DO UPDATE SET customer = 1 WHERE false
+MERGE INTO addresses USING (VALUES (50), (51), (52)) s (n) ON id = n WHEN NOT MATCHED THEN INSERT VALUES (n, 7, true)
+TABLE addresses
+# A change that a trigger skips leaves the row to the next one.
+CREATE FUNCTION skip_negative() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN RETURN CASE WHEN NEW.customer >= 0 THEN NEW END; END $$;
+  DROP TRIGGER retire ON addresses; CREATE TRIGGER skip_negative BEFORE UPDATE ON addresses FOR EACH ROW EXECUTE FUNCTION skip_negative()
+UPDATE addresses SET customer = n FROM (VALUES (1, -1), (1, 5), (1, -2)) s (key, n) WHERE id = key RETURNING customer
+INSERT INTO addresses VALUES (1, -1), (1, 6) ON CONFLICT (id) DO UPDATE SET customer = excluded.customer RETURNING customer
+MERGE INTO addresses USING (VALUES (1, -1), (1, 4)) s (key, n) ON id = key WHEN MATCHED THEN UPDATE SET customer = n
+WITH second AS (UPDATE addresses SET customer = 3 WHERE id = 2) UPDATE addresses SET customer = -1 WHERE id = 2
+TABLE addresses
+DROP TABLE addresses; DROP FUNCTION retire, skip_negative
