@@ -7,6 +7,7 @@ import dev.muro.backup.repository.Manifest;
 import dev.muro.backup.repository.ManifestName;
 import dev.muro.backup.repository.RestoreChain;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
@@ -193,7 +194,9 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   /** An open session of a dropped role would become the restored role with its identifier. */
   private void checkEmpty(Catalog catalog) {
-    if (!catalog.tables().isEmpty() || !catalog.views().isEmpty() || !catalog.objects().isEmpty()) {
+    if (!catalog.tables().isEmpty()
+        || !catalog.views().isEmpty()
+        || !catalog.objects().stream().allMatch(DataRemoval.class::isInstance)) {
       throw new MuroException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
           "a restore needs a cluster without tables and other objects, which has never had roles");

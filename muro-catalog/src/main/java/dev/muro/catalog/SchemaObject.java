@@ -18,7 +18,8 @@ public sealed interface SchemaObject
         SchemaObject.Schema,
         SchemaObject.DroppedAtCommit,
         CompositeDescriptor,
-        DomainDescriptor {
+        DomainDescriptor,
+        DataRemoval {
   /** A user's schema other than {@code public}. A temporary one needs no such object. */
   record Schema(String name) implements SchemaObject {}
 

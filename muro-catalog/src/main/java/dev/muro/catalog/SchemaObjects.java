@@ -198,6 +198,7 @@ public final class SchemaObjects {
                   ObjectComment _,
                   RelationOid _,
                   RowRewrite _,
+                  DataRemoval _,
                   SuspendedCounter _,
                   TriggerDescriptor _,
                   TablePlacement _ ->

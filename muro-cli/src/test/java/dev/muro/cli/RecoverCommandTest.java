@@ -15,6 +15,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -85,15 +86,75 @@ class RecoverCommandTest {
         .isEqualTo("3");
   }
 
+  /** The catalog's last copy is on r02, and that of the rows on r03, which misses a migration. */
+  @Test
+  void reportsTheConstraintsThatTheRecoveredRowsViolate() throws Exception {
+    assertThat(
+            runCommand("cluster start --sites=4 --base-port=" + ClusterCommandTest.findBasePort()))
+        .isZero();
+    executeSql("CALL muro.pause_allocator()");
+    executeSql(
+        """
+        CREATE ROLE teller; CREATE DOMAIN amount AS int; CREATE DOMAIN code AS text;
+        CREATE TYPE fee AS (amount amount);
+        CREATE TABLE "old.accounts" (id serial PRIMARY KEY, branch int, kind int NOT NULL CHECK (kind > 0),
+          balance int, credit amount, fees fee[], code code, note jsonb CHECK (note ? 'a'));
+        ALTER TABLE "old.accounts" OWNER TO teller;
+        INSERT INTO "old.accounts" VALUES (1, NULL, 1, -1, -1, '{"(-1)"}', NULL), (2, NULL, 1, 1, 1, '{}', 'a')
+        """);
+    executeSql("CALL muro.move_group(2, 'hq', 'hq,r01,r03')");
+    assertThat(runCommand("cluster fault kill r03")).isZero();
+    for (String statement :
+        List.of(
+            "UPDATE \"old.accounts\" SET branch = 0, balance = 0, credit = 0, fees = NULL, code = 'a'",
+            "ALTER TABLE \"old.accounts\" ALTER COLUMN branch SET NOT NULL, ADD CONSTRAINT covered CHECK (balance >= 0)",
+            "ALTER DOMAIN amount ADD CHECK (VALUE >= 0)",
+            "ALTER DOMAIN code SET NOT NULL")) {
+      executeSql(statement);
+    }
+    try (Connection session = openConnection()) {
+      session.createStatement().execute("CREATE TEMPORARY TABLE scratch (id serial)");
+      assertThat(runCommand("cluster fault kill hq r01")).isZero();
+      CompletableFuture<Integer> restart =
+          CompletableFuture.supplyAsync(
+              () ->
+                  Main.createCommandLine()
+                      .execute("cluster", "fault", "--dir=" + directory, "restart", "r03"));
+      LostDataCommandTest.waitUntil(() -> runCommand("recover --lost hq r01") == 0);
+      restart.join();
+
+      assertThat(runCommand("recover --lost hq r01 --accept-data-loss"))
+          .as(output::toString)
+          .isEqualTo(3);
+    }
+
+    assertThat(output.toString())
+        .contains(
+            "NOT NULL of column branch of table \"old.accounts\" is violated by 2 rows",
+            "check covered of table \"old.accounts\" is violated by 1 rows",
+            "column credit of table \"old.accounts\" violates a domain",
+            "column fees of table \"old.accounts\" violates a domain",
+            "column code of table \"old.accounts\" violates a domain",
+            "5 of the findings above need a repair")
+        .doesNotContain("scratch");
+    assertThat(
+            executeSql(
+                "SELECT count(*) FROM \"old.accounts\" WHERE (id, branch) NOT IN (SELECT id, branch FROM \"old.accounts\")"))
+        .isEqualTo("0");
+  }
+
+  private Connection openConnection() throws IOException, SQLException {
+    ClusterDescription cluster = readDescription();
+    return SqlProbe.openConnection(cluster, cluster.resolveTarget("r02").getFirst(), Duration.ZERO);
+  }
+
   private ClusterDescription readDescription() throws IOException {
     return ClusterDirectory.of(directory).readDescription();
   }
 
-  /** Returns the first value of the result at the last node, or null without a result. */
+  /** Returns the first value of the result at r02, or null without a result. */
   private String executeSql(String sql) throws IOException, SQLException {
-    ClusterDescription cluster = readDescription();
-    try (Connection connection =
-            SqlProbe.openConnection(cluster, cluster.listNodes().getLast(), Duration.ZERO);
+    try (Connection connection = openConnection();
         Statement statement = connection.createStatement()) {
       return statement.execute(sql) && statement.getResultSet().next()
           ? statement.getResultSet().getString(1)

@@ -1,6 +1,8 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DataRemoval;
+import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.CancellationScope;
@@ -127,8 +129,10 @@ public final class SchemaChanger {
               notices.clear();
               BoundStatement.SchemaChange change = binder.apply(stored);
               statement.set(change);
-              return new CatalogEditor(stored.catalog(), tableSizes, notices::add)
-                  .applyChange(change);
+              return recordDroppedColumns(
+                  stored.catalog(),
+                  new CatalogEditor(stored.catalog(), tableSizes, notices::add)
+                      .applyChange(change));
             },
             statement::get,
             context.getEvaluationContext(),
@@ -142,5 +146,12 @@ public final class SchemaChanger {
     rewriteId.ifPresent(
         id -> undoScope.runCancellable(() -> rewrites.awaitOwnJob(id, context.getCancellation())));
     rewrites.awaitPropagation();
+  }
+
+  private RewriteTarget recordDroppedColumns(Catalog before, RewriteTarget target) {
+    return new RewriteTarget(
+        store.recordRemovals(
+            target.catalog(), DataRemoval.describeDroppedColumns(before, target.catalog())),
+        target.fillValues());
   }
 }

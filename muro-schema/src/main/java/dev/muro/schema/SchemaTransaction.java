@@ -1,6 +1,7 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RewriteTarget;
@@ -47,12 +48,12 @@ import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -67,11 +68,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SchemaTransaction {
   private static final int FILL_BATCH_ROWS = 8192;
-
-  /**
-   * The catalog is written before its commit has a timestamp. The fence and the commit take less.
-   */
-  private static final long COMMIT_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final CatalogStore store;
   private final RewriteService rewrites;
@@ -325,10 +321,7 @@ public final class SchemaTransaction {
       return;
     }
     long version = before.version() + 1;
-    StoredCatalog result =
-        original.withCatalog(
-            RowRewrite.recordCommit(
-                after.withVersion(version), () -> store.refreshCache() + COMMIT_MARGIN_NANOS));
+    StoredCatalog result = original.withCatalog(recordDataChanges(after).withVersion(version));
     List<Span> fencedSpans = listFencedSpans(before, after);
     usedSpans.removeAll(after.selectUsedSpans(usedSpans));
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
@@ -349,6 +342,26 @@ public final class SchemaTransaction {
       rewrites.startClearing(dropped);
     }
     rewrites.awaitPropagation();
+  }
+
+  /** Adds to {@code after} what a recovery needs to find the data that this commit can lose. */
+  private Catalog recordDataChanges(Catalog after) {
+    Catalog before = original.catalog();
+    List<TableDescriptor> removedTables = DataRemoval.listRemovedTables(before, after);
+    Catalog result = after;
+    for (TableDescriptor table : after.tables().values()) {
+      // Its rows may be copies of a removed table's, as after a rewrite.
+      if (!removedTables.isEmpty()
+          && !before.tables().containsKey(table.id())
+          && !Schemas.isTemporary(after, table.name())
+          && hasRows(table)) {
+        result = new RowRewrite(table.id(), RowRewrite.UNCOMMITTED, false).addTo(result);
+      }
+    }
+    List<String> descriptions = new ArrayList<>(DataRemoval.describeTables(removedTables));
+    descriptions.addAll(DataRemoval.describeDroppedColumns(before, after));
+    return RowRewrite.recordCommit(
+        store.recordRemovals(result, descriptions), store::estimateCommitTimestamp);
   }
 
   /**

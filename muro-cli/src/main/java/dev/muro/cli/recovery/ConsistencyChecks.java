@@ -3,24 +3,17 @@ package dev.muro.cli.recovery;
 import static dev.muro.types.Identifiers.quoteIfNeeded;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.InvalidIndexes;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.cli.cluster.ClusterDescription;
-import dev.muro.cli.cluster.SqlProbe;
 import dev.muro.schema.store.RecoveredSchema;
-import dev.muro.types.StoredNames;
 import java.io.PrintWriter;
-import java.sql.Connection;
-import java.sql.PreparedStatement;
-import java.sql.ResultSet;
 import java.sql.SQLException;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.StringJoiner;
 
@@ -29,21 +22,16 @@ import java.util.StringJoiner;
  * idempotent.
  */
 public final class ConsistencyChecks {
-  private static final Duration RETRY_INTERVAL = Duration.ofSeconds(1);
-  private static final int MAX_ATTEMPT_COUNT = 120;
-
   /** The nodes look for invalid indexes every 5 s, so no rebuild follows so many idle polls. */
   private static final int MAX_IDLE_POLL_COUNT = 15;
 
-  private final ClusterDescription cluster;
-  private final ClusterDescription.Node node;
+  private final RecoveryClient client;
   private final PrintWriter out;
   private int findingCount;
 
   public ConsistencyChecks(
       ClusterDescription cluster, ClusterDescription.Node node, PrintWriter out) {
-    this.cluster = cluster;
-    this.node = node;
+    client = new RecoveryClient(cluster, node);
     this.out = out;
   }
 
@@ -57,7 +45,8 @@ public final class ConsistencyChecks {
         runCheck(
             "sequence " + sequence.name(),
             () ->
-                raiseSequence(sequence, catalog.getTable(owner.tableName()), owner.columnIndex()));
+                raiseSequence(
+                    catalog, sequence, catalog.getTable(owner.tableName()), owner.columnIndex()));
       } else if (affectedNames.contains(sequence.name())) {
         reportFinding(
             "sequence %s belongs to no column and may repeat values; call muro.raise_sequence"
@@ -69,14 +58,40 @@ public final class ConsistencyChecks {
       waitForIndexes();
     }
     for (TableDescriptor table : catalog.tables().values()) {
+      if (affectedNames.contains(table.name())) {
+        checkConstraints(
+            new ConstraintChecks(client, table, formatTable(catalog, table), this::reportFinding));
+      }
       for (ForeignKey key : table.foreignKeys()) {
         TableDescriptor target = catalog.getTable(key.referencedTableId());
         if (affectedNames.contains(table.name()) || affectedNames.contains(target.name())) {
-          runCheck("foreign key " + key.name(), () -> validateForeignKey(table, key, target));
+          runCheck(
+              "foreign key " + key.name(), () -> validateForeignKey(catalog, table, key, target));
         }
       }
     }
+    schema
+        .listRemovalsInLossWindow()
+        .forEach(removal -> reportFinding(PlanReport.describeRemoval(removal)));
     return findingCount;
+  }
+
+  private void checkConstraints(ConstraintChecks checks) throws SQLException, InterruptedException {
+    String suffix = " of table " + quoteIfNeeded(checks.table().name());
+    runCheck("NOT NULL" + suffix, checks::checkNotNullColumns);
+    runCheck(
+        "a check" + suffix,
+        () -> {
+          for (String name : checks.listValidCheckNames()) {
+            runCheck("check " + quoteIfNeeded(name) + suffix, () -> checks.checkCondition(name));
+          }
+        });
+    for (ColumnDescriptor column : checks.table().columns()) {
+      if (!column.hidden() && column.type().containsDomain()) {
+        runCheck(
+            "column " + quoteIfNeeded(column.name()) + suffix, () -> checks.checkDomains(column));
+      }
+    }
   }
 
   private void reportFinding(String message) {
@@ -89,32 +104,36 @@ public final class ConsistencyChecks {
   }
 
   /**
-   * Goes on if a table is lost, or has been changed since the recovery, or a sequence belongs to a
-   * column that is no number.
+   * Goes on if a table is lost, or has been changed since the recovery, a sequence belongs to a
+   * column that is no number, or a condition raises an error.
    */
   private void runCheck(String subject, Check check) throws SQLException, InterruptedException {
     try {
       check.runStatements();
     } catch (SQLException e) {
-      if (!String.valueOf(e.getSQLState()).matches("XX001|42...")) {
+      if (RecoveryClient.isUnavailable(e)) {
         throw e;
       }
       reportFinding(subject + " is not checked: " + e.getMessage());
     }
   }
 
-  private void raiseSequence(SequenceDescriptor sequence, TableDescriptor table, int columnIndex)
+  private void raiseSequence(
+      Catalog catalog, SequenceDescriptor sequence, TableDescriptor table, int columnIndex)
       throws SQLException, InterruptedException {
     String column = formatColumn("t", table, columnIndex);
     for (String value :
-        runQuery(
+        client.runQuery(
             "SELECT coalesce(pg_catalog.%s(%s)::int8, ?::int8) FROM %s t WHERE %s BETWEEN ?::int8 AND ?::int8"
                 .formatted(
-                    sequence.increment() > 0 ? "max" : "min", column, formatTable(table), column),
+                    sequence.increment() > 0 ? "max" : "min",
+                    column,
+                    formatTable(catalog, table),
+                    column),
             String.valueOf(sequence.increment() > 0 ? sequence.minValue() : sequence.maxValue()),
             String.valueOf(sequence.minValue()),
             String.valueOf(sequence.maxValue()))) {
-      runQuery("CALL muro.raise_sequence(?, ?::int8)", sequence.name(), value);
+      client.runQuery("CALL muro.raise_sequence(?, ?::int8)", sequence.name(), value);
       out.printf("sequence %s continues beyond %s%n", quoteIfNeeded(sequence.name()), value);
     }
   }
@@ -124,10 +143,11 @@ public final class ConsistencyChecks {
     String query =
         "SELECT c.relname FROM pg_catalog.pg_index i JOIN pg_catalog.pg_class c ON c.oid = i.indexrelid WHERE NOT i.indisvalid";
     for (int idleCount = 0; idleCount < MAX_IDLE_POLL_COUNT; ) {
-      Thread.sleep(RETRY_INTERVAL);
-      boolean allValid = runQuery(query).isEmpty();
+      Thread.sleep(RecoveryClient.RETRY_INTERVAL);
+      boolean allValid = client.runQuery(query).isEmpty();
       boolean isIdle =
-          runQuery(
+          client
+              .runQuery(
                   "SELECT 1 FROM muro.rewrites WHERE phase <> 'finished' AND reason LIKE 'rebuild of index %'")
               .isEmpty();
       if (allValid && isIdle) {
@@ -135,14 +155,16 @@ public final class ConsistencyChecks {
       }
       idleCount = isIdle ? idleCount + 1 : 0;
     }
-    runQuery(query)
+    client
+        .runQuery(query)
         .forEach(
             name ->
                 reportFinding(
                     "index " + quoteIfNeeded(name) + " stays invalid; see muro.rewrites"));
   }
 
-  private void validateForeignKey(TableDescriptor table, ForeignKey key, TableDescriptor target)
+  private void validateForeignKey(
+      Catalog catalog, TableDescriptor table, ForeignKey key, TableDescriptor target)
       throws SQLException, InterruptedException {
     StringJoiner notNull = new StringJoiner(" AND ");
     StringJoiner matches = new StringJoiner(" AND ");
@@ -152,9 +174,14 @@ public final class ConsistencyChecks {
       matches.add(column + " = " + formatColumn("p", target, key.referencedColumns().get(index)));
     }
     String count =
-        runQuery(
+        client
+            .runQuery(
                 "SELECT count(*) FROM %s c WHERE %s AND NOT EXISTS (SELECT 1 FROM %s p WHERE %s)"
-                    .formatted(formatTable(table), notNull, formatTable(target), matches))
+                    .formatted(
+                        formatTable(catalog, table),
+                        notNull,
+                        formatTable(catalog, target),
+                        matches))
             .getFirst();
     String subject =
         "foreign key %s of table %s"
@@ -166,40 +193,11 @@ public final class ConsistencyChecks {
     }
   }
 
-  private static String formatTable(TableDescriptor table) {
-    return StoredNames.split(table.name(), _ -> true).toSql();
+  private static String formatTable(Catalog catalog, TableDescriptor table) {
+    return Schemas.splitName(catalog, table.name()).toSql();
   }
 
   private static String formatColumn(String alias, TableDescriptor table, int columnIndex) {
     return alias + "." + quoteIfNeeded(table.columns().get(columnIndex).name());
-  }
-
-  /**
-   * Returns the first column without its nulls. It retries while the node or a group is
-   * unavailable.
-   */
-  private List<String> runQuery(String sql, String... parameters)
-      throws SQLException, InterruptedException {
-    for (int attempt = 1; ; attempt++) {
-      try (Connection connection = SqlProbe.openConnection(cluster, node, Duration.ZERO);
-          PreparedStatement statement = connection.prepareStatement(sql)) {
-        for (int index = 0; index < parameters.length; index++) {
-          statement.setString(index + 1, parameters[index]);
-        }
-        List<String> values = new ArrayList<>();
-        if (statement.execute()) {
-          for (ResultSet rows = statement.getResultSet(); rows.next(); ) {
-            Optional.ofNullable(rows.getString(1)).ifPresent(values::add);
-          }
-        }
-        return values;
-      } catch (SQLException e) {
-        if (attempt == MAX_ATTEMPT_COUNT
-            || !String.valueOf(e.getSQLState()).matches("57P03|40...|08...")) {
-          throw e;
-        }
-        Thread.sleep(RETRY_INTERVAL);
-      }
-    }
   }
 }

@@ -1,7 +1,9 @@
 package dev.muro.cli.recovery;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Member;
 import dev.muro.common.MemberState;
@@ -72,6 +74,9 @@ public final class PlanReport {
     Set<String> affectedNames = schema.listAffectedNames();
     for (TableDescriptor table : catalog.tables().values()) {
       String name = Identifiers.quoteIfNeeded(table.name());
+      if (Schemas.isTemporary(catalog, table.name())) {
+        continue;
+      }
       if (RowRewrite.isTableLost(catalog, table)) {
         out.printf(
             "table %s: a copy lacks its last rewrite, so rows of any age may be lost; it fails with XX001%n",
@@ -80,6 +85,12 @@ public final class PlanReport {
         out.printf("table %s: no commit is lost%n", name);
       }
     }
+    schema.listRemovalsInLossWindow().forEach(removal -> out.println(describeRemoval(removal)));
+  }
+
+  static String describeRemoval(DataRemoval removal) {
+    return removal.description()
+        + " was dropped or truncated in the loss window, and stays so; if its data was copied to a table with a loss, values of any age are missing there";
   }
 
   private static String getRelationKind(Catalog catalog, String name) {

@@ -1,7 +1,9 @@
 package dev.muro.schema.lease;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.RelationOid;
+import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.schema.store.StoredCatalog;
@@ -38,7 +40,12 @@ public record TableTimestamps(Map<Integer, Entry> entries, long viewTimestamp) {
 
   private static List<?> listRoutinesAndTypes(Catalog catalog) {
     return catalog.objects().stream()
-        .filter(object -> !(object instanceof SequenceDescriptor || object instanceof RelationOid))
+        .filter(
+            object ->
+                !(object instanceof SequenceDescriptor
+                    || object instanceof RelationOid
+                    || object instanceof DataRemoval
+                    || object instanceof RowRewrite))
         .toList();
   }
 

@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RowRewrite;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.SuspendedCounter;
@@ -243,6 +244,8 @@ public final class CatalogRecovery {
           sequence.name(),
           List.of(hasSystemCopy ? Span.ofKey(sequence.getCounterKey()) : Span.SYSTEM));
     }
+    // The restart ends all sessions, and their temporary relations.
+    spansByName.keySet().removeIf(name -> Schemas.isTemporary(catalog, name));
     List<RecoveredSchema.RelationLoss> relationLosses = new ArrayList<>();
     List<RecoveredSchema.Sharer> tableSharers = new ArrayList<>();
     spansByName.forEach(

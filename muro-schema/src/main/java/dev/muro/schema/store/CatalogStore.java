@@ -2,6 +2,8 @@ package dev.muro.schema.store;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CatalogValidator;
+import dev.muro.catalog.DataRemoval;
+import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
@@ -25,6 +27,7 @@ import dev.muro.txn.api.Transactions;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -44,6 +47,11 @@ public final class CatalogStore {
 
   private static final List<ReadRequest> CATALOG_READ =
       List.of(new ReadRequest.Get(SystemKeys.CATALOG));
+
+  /**
+   * The catalog is written before its commit has a timestamp. The fence and the commit take less.
+   */
+  private static final long COMMIT_MARGIN_NANOS = TimeUnit.SECONDS.toNanos(10);
 
   private final KvClient client;
   private final CatalogCache cache;
@@ -104,6 +112,18 @@ public final class CatalogStore {
     }
 
     return versionRead.timestamp();
+  }
+
+  /** Returns an upper bound for the timestamp of a schema change that is about to commit. */
+  public long estimateCommitTimestamp() {
+    return refreshCache() + COMMIT_MARGIN_NANOS;
+  }
+
+  /** Adds a {@link DataRemoval} for each of {@code descriptions}, once all nodes can read it. */
+  public Catalog recordRemovals(Catalog catalog, List<String> descriptions) {
+    return topology.isVersionActive(9)
+        ? DataRemoval.recordRemovals(catalog, descriptions, this::estimateCommitTimestamp)
+        : catalog;
   }
 
   /** Brings the cache up to {@code fencedVersion}, which a group's fence demands. */
@@ -195,6 +215,9 @@ public final class CatalogStore {
    */
   public void writeCatalog(KvTransaction transaction, StoredCatalog changed) {
     CatalogValidator.checkChange(() -> lockCatalog(transaction).catalog(), changed.catalog());
+    if (!changed.catalog().listObjects(DomainDescriptor.class).isEmpty()) {
+      topology.requireActiveVersion(9, "a domain");
+    }
     Bytes value = changed.encode();
     lastWritten = new EncodedCatalog(value, changed);
     transaction.put(SystemKeys.CATALOG, value);

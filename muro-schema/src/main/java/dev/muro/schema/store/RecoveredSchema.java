@@ -1,6 +1,7 @@
 package dev.muro.schema.store;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DataRemoval;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -48,6 +49,22 @@ public record RecoveredSchema(
             losses.stream().map(RelationLoss::name),
             sharers.stream().filter(sharer -> sharer.undecidedCount() > 0).map(Sharer::tableName))
         .collect(Collectors.toCollection(TreeSet::new));
+  }
+
+  /** Returns the removals of data whose earlier copying into a table can be lost, oldest first. */
+  public List<DataRemoval> listRemovalsInLossWindow() {
+    Catalog catalog = decodeCatalog();
+    long windowStart =
+        losses.stream()
+            .filter(loss -> catalog.findTable(loss.name()).isPresent())
+            .mapToLong(RelationLoss::closedTimestamp)
+            // The report of a table without a copy covers data of any age.
+            .filter(timestamp -> timestamp > 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    return catalog.listObjects(DataRemoval.class).stream()
+        .filter(removal -> removal.timestamp() > windowStart)
+        .toList();
   }
 
   /** Replaces the catalog cache on {@code cacheDisk}. */

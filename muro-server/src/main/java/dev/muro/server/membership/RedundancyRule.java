@@ -8,6 +8,7 @@ import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,12 +44,14 @@ final class RedundancyRule {
     Map<GroupId, Map<NodeId, Copy>> copiesByGroup = new HashMap<>();
     List<Span> uncoveredSpans = List.of(Span.ALL);
     Set<GroupDescriptor> groups = new LinkedHashSet<>();
+    Set<GroupId> mergedGroups = new HashSet<>();
     for (Report report : reports) {
       report.targetRoutes().forEach(route -> groups.add(route.descriptor()));
       for (Copy copy : report.unreliable() ? List.<Copy>of() : report.copies()) {
         copiesByGroup
             .computeIfAbsent(copy.descriptor().groupId(), _ -> new HashMap<>())
             .put(report.node(), copy);
+        mergedGroups.addAll(copy.descriptor().mergedGroups());
         uncoveredSpans = SpanSets.subtract(uncoveredSpans, copy.descriptor().spans());
       }
     }
@@ -57,21 +60,28 @@ final class RedundancyRule {
       return Optional.of("some keys have no copy at any other running, undamaged node");
     }
     return groups.stream()
+        // Only a voter that has missed the merge still knows such a group.
+        .filter(group -> !mergedGroups.contains(group.groupId()))
         .filter(
             group ->
                 !hasCurrentMajority(
-                    group, copiesByGroup.getOrDefault(group.groupId(), Map.of()), commitIndexes))
+                    group,
+                    copiesByGroup.getOrDefault(group.groupId(), Map.of()),
+                    reports,
+                    commitIndexes))
         .findFirst()
         .map(group -> "group " + group.groupId().value() + " has no current majority without it");
   }
 
   /**
    * Voters that have all restarted become intact only once this node answers them. So they also
-   * count if one of their logs reaches its commit index, which a rolled-back pair does not.
+   * count if one of their logs reaches its commit index, which a rolled-back pair does not. A voter
+   * that has missed the group's split then counts like one with an empty log.
    */
   private static boolean hasCurrentMajority(
       GroupDescriptor group,
       Map<NodeId, Copy> copiesByNode,
+      Collection<Report> reports,
       @Nullable Map<GroupId, Long> commitIndexes) {
     List<Copy> copies =
         group.voters().stream().map(copiesByNode::get).filter(Objects::nonNull).toList();
@@ -81,7 +91,18 @@ final class RedundancyRule {
     }
     long commitIndex =
         commitIndexes == null ? Long.MAX_VALUE : commitIndexes.getOrDefault(group.groupId(), 0L);
-    return copies.size() >= majority
+    long laggingCount =
+        reports.stream()
+            .filter(report -> !report.unreliable() && group.voters().contains(report.node()))
+            .filter(report -> !copiesByNode.containsKey(report.node()))
+            .filter(report -> report.copies().stream().anyMatch(copy -> precedesGroup(copy, group)))
+            .count();
+    return copies.size() + laggingCount >= majority
         && copies.stream().anyMatch(copy -> copy.lastIndex() >= commitIndex);
+  }
+
+  private static boolean precedesGroup(Copy copy, GroupDescriptor group) {
+    return copy.descriptor().generation() < group.generation()
+        && !SpanSets.intersect(copy.descriptor().spans(), group.spans()).isEmpty();
   }
 }

@@ -52,6 +52,44 @@ class RedundancyRuleTest {
     assertThat(isRedundant(null, reports)).isFalse();
   }
 
+  @Test
+  void voterThatMissedTheSplitCountsOnlyIfAnotherLogReachesTheCommitIndex() {
+    GroupDescriptor parent =
+        new GroupDescriptor(new GroupId(2), 4, GROUP.spans(), GROUP.voters(), List.of());
+    Report[] reports = {createReport(A, RESTARTED), createReport(B, new Copy(parent, 99, false))};
+
+    assertThat(isRedundant(60L, reports)).isTrue();
+    assertThat(isRedundant(61L, reports)).isFalse();
+    assertThat(isRedundant(null, reports)).isFalse();
+  }
+
+  @Test
+  void groupThatALaggingVoterHasNotSeenMergedNeedsNoMajority() {
+    GroupId mergedId = new GroupId(2);
+    GroupDescriptor merged =
+        new GroupDescriptor(mergedId, 4, GROUP.spans(), GROUP.voters(), List.of());
+    GroupDescriptor target =
+        new GroupDescriptor(
+            GROUP.groupId(),
+            6,
+            GROUP.spans(),
+            GROUP.voters(),
+            List.of(),
+            List.of(mergedId),
+            null,
+            List.of(),
+            false);
+    Report lagging =
+        new Report(
+            B,
+            false,
+            List.of(new GroupRoute(merged, C, 7)),
+            List.of(RESTARTED, new Copy(merged, 9, false)));
+
+    assertThat(isRedundant(70L, createReport(A, new Copy(target, 70, false)), lagging)).isTrue();
+    assertThat(isRedundant(71L, createReport(A, new Copy(target, 70, false)), lagging)).isFalse();
+  }
+
   private static boolean isRedundant(Long commitIndex, Report... reports) {
     return RedundancyRule.findRefusal(
             List.of(reports), commitIndex == null ? null : Map.of(GROUP.groupId(), commitIndex))

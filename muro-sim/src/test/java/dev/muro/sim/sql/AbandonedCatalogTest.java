@@ -3,18 +3,23 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.NodeId;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.replica.recovery.RecoveryPlan;
 import dev.muro.schema.store.CatalogCache;
+import dev.muro.schema.store.RecoveredSchema;
 import dev.muro.txn.api.StagingLimits;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,11 +91,7 @@ class AbandonedCatalogTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void tableWhoseCopyLacksAnAddedDefaultFailsUntilItsLossIsAccepted(boolean inTransaction) {
-    moveUserGroup(0, 1, 3);
-    cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, iban text)");
-    cluster.runStatement(0, "INSERT INTO accounts VALUES (1, 'NL01')");
-    runForSeconds(3);
-    cluster.crashNode(cluster.listSiteNodes(3).getFirst());
+    insertAccountAndStopItsLastCopy();
     String change = "ALTER TABLE accounts ADD COLUMN region int DEFAULT 7";
     cluster.await(
         cluster.submitTask(
@@ -105,6 +106,63 @@ class AbandonedCatalogTest {
     assertAccountsAreLost();
     cluster.runStatement(0, "CALL muro.accept_table_loss('accounts')");
     assertOneRowMatches("region IS NULL");
+  }
+
+  @Test
+  void tableThatReplacedItsSourceInOneTransactionIsLost() {
+    insertAccountAndStopItsLastCopy();
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node ->
+                SqlSession.runTransaction(
+                    node,
+                    false,
+                    "CREATE TABLE copied AS SELECT id, iban, 7 AS region FROM accounts WHERE id = 1",
+                    "DROP TABLE accounts")));
+    cluster.runStatement(0, "ALTER TABLE copied RENAME TO accounts");
+
+    recoverWithoutTwoDisks();
+
+    assertAccountsAreLost();
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          table accounts | DROP TABLE accounts
+          table accounts | TRUNCATE accounts
+          column iban of table accounts | ALTER TABLE accounts DROP COLUMN iban
+          column iban of table accounts | CREATE TABLE notes (id int); ALTER TABLE accounts DROP COLUMN iban
+          | ALTER TABLE accounts RENAME TO customers
+          | ALTER TABLE accounts ALTER COLUMN id TYPE text
+          """)
+  void removalOfDataThatALostCommitHasCopiedIsReported(String description, String statements) {
+    cluster.runStatement(0, "CREATE TABLE history (id int PRIMARY KEY, iban text)");
+    cluster.runStatement(0, "CREATE TABLE obsolete (id int PRIMARY KEY)");
+    cluster.runStatement(0, "DROP TABLE obsolete");
+    runForSeconds(10);
+    insertAccountAndStopItsLastCopy();
+    cluster.runStatement(0, "INSERT INTO history SELECT * FROM accounts WHERE id = 1");
+    cluster.await(
+        cluster.submitTask(
+            0, node -> SqlSession.runTransaction(node, false, statements.split("; ", -1))));
+
+    RecoveredSchema schema = RecoveredSchema.decodeFrom(recoverWithoutTwoDisks());
+
+    assertThat(schema.listRemovalsInLossWindow())
+        .extracting(DataRemoval::description)
+        .isEqualTo(Stream.ofNullable(description).toList());
+  }
+
+  private void insertAccountAndStopItsLastCopy() {
+    moveUserGroup(0, 1, 3);
+    cluster.runStatement(0, "CREATE TABLE accounts (id int PRIMARY KEY, iban text)");
+    cluster.runStatement(0, "INSERT INTO accounts VALUES (1, 'NL01')");
+    runForSeconds(3);
+    cluster.crashNode(cluster.listSiteNodes(3).getFirst());
   }
 
   /** The backfill has found no duplicate, because of a deletion that the remaining copy lacks. */
@@ -267,7 +325,7 @@ class AbandonedCatalogTest {
         .hasSize(1);
   }
 
-  private void recoverWithoutTwoDisks() {
+  private RecoveryPlan recoverWithoutTwoDisks() {
     runForSeconds(1);
     for (int site = 0; site < 2; site++) {
       NodeId node = cluster.listSiteNodes(site).getFirst();
@@ -276,7 +334,7 @@ class AbandonedCatalogTest {
     }
     cluster.startStoppedNodes();
     runForSeconds(20);
-    new SqlRecovery(cluster).recoverCluster();
+    return new SqlRecovery(cluster).recoverCluster();
   }
 
   private void runForSeconds(int seconds) {
