@@ -6,3 +6,4 @@
 - **Cause:** a missing row had the column's type, so needed no check. The parameter had the base type without its length. Index keys and the rows that triggers return were checked again.
 - **Fix:** a missing value is untyped. The parameter has the length. Only new rows meet an index's checks, and a row's conversion checks only the fields whose types differ.
 - **Test:** `CompositeValueTest`.
+- **Also:** a parameter of a composite type skipped the domains of its fields. Bind now checks them.

@@ -6,3 +6,4 @@
 - **Cause:** each case was decided by a column's name or count. Rows with a star were compared as records.
 - **Fix:** each FROM item declares what its alias stands for. A result is unpacked by its type. Stars are expanded before a comparison, `IN` or `IS DISTINCT FROM`.
 - **Test:** `CompositeValueTest`.
+- **Also:** a function with one composite output has that type's fields in `FROM`, and its dump restores. Older views keep the one column.

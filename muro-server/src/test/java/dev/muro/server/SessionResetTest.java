@@ -1,7 +1,12 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** What a pool's reset leaves to the connection's next client. */
@@ -12,6 +17,32 @@ class SessionResetTest extends WireTestBase {
 
     assertThat(executeSql("SELECT current_user, current_setting('is_superuser')"))
         .containsExactly("muro|on");
+  }
+
+  @Test
+  void onlyASuperuserLoginChangesTheSessionUser() throws Exception {
+    executeSql(
+        "CREATE ROLE clerk",
+        "CREATE ROLE app LOGIN PASSWORD 'secret' IN ROLE clerk",
+        "CREATE FUNCTION switch_user() RETURNS text SECURITY DEFINER RETURN set_config('session_authorization', 'muro', false)");
+    try (Connection app =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(3) + "/muro", "app", "secret")) {
+      for (String sql :
+          List.of(
+              "SET SESSION AUTHORIZATION clerk",
+              "SET session_authorization = muro",
+              "SELECT switch_user()")) {
+        assertThatThrownBy(() -> TestCluster.executeSql(app, sql))
+            .isInstanceOfSatisfying(
+                SQLException.class, error -> assertThat(error.getSQLState()).isEqualTo("42501"));
+      }
+    }
+    executeSql("SET SESSION AUTHORIZATION clerk");
+    assertSqlState("42501", "SELECT switch_user()");
+    assertSqlState("42501", "SET ROLE muro");
+    assertThat(executeSql("DISCARD ALL", "SELECT session_user, current_user"))
+        .containsExactly("muro|muro");
   }
 
   @Test

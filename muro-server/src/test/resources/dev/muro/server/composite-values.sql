@@ -99,3 +99,11 @@ UPDATE stock SET n = 0; DELETE FROM stock WHERE id = 1
 UPDATE stock SET q = -3
 INSERT INTO shelf VALUES (-1)
 DROP TABLE stock, shelf; DROP FUNCTION keep_row; DROP DOMAIN total, code, quantity
+CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TYPE item AS (count positive); CREATE TABLE orders (line item, lines item[])
+INSERT INTO orders (line) VALUES ({{(-1)}})
+INSERT INTO orders (lines) SELECT ARRAY[{{(0)}}::item]
+INSERT INTO orders (line) VALUES ({{(1)}})
+DROP TABLE orders; DROP TYPE item; DROP DOMAIN positive
+# Records keep the names of their fields.
+SELECT to_json(r) FROM (SELECT s FROM (SELECT 1 a) s UNION ALL SELECT s FROM (SELECT 2.5 b) s) q (r)
+SELECT to_json(ARRAY[s, t]), to_json(CASE WHEN a > 1 THEN s ELSE t END) FROM (SELECT 1 a) s, (SELECT 'x'::text b) t

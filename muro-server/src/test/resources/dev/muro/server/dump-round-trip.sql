@@ -49,7 +49,24 @@ SELECT missing.s.a FROM (SELECT 1 AS a) s
 # These names have equal hashes.
 CREATE DOMAIN code_an AS text; CREATE DOMAIN code_c0 AS int; CREATE TYPE pair_an AS (a code_c0); CREATE TYPE pair_c0 AS (b text, c code_an)
 CREATE TABLE items_an (a code_an, b code_c0, c pair_an, d pair_c0[]); CREATE TABLE items_c0 (id int); INSERT INTO items_an VALUES ('x', 1, '(2)', '{"(y,z)"}')
+# pg_dump restores a grant as its grantor.
+CREATE ROLE manager; CREATE ROLE teller; GRANT USAGE ON SCHEMA north TO manager, teller; GRANT SELECT ON cards TO manager WITH GRANT OPTION
+SET SESSION AUTHORIZATION manager; GRANT SELECT ON cards TO teller; RESET ALL; RESET ROLE; SELECT session_user, current_user
+SET ROLE teller
+SET SESSION AUTHORIZATION missing
+SET SESSION AUTHORIZATION 'teller'; SELECT session_user, current_user, current_setting('is_superuser')
+RESET SESSION AUTHORIZATION; SET search_path = north, south; SELECT session_user, current_user
+# One composite output gives the function its fields, and a view's constructors get later columns.
+CREATE FUNCTION get_bounds(OUT result south.bounds) LANGUAGE sql AS 'SELECT ROW(1, 9)::south.bounds'
+CREATE TABLE fees (id int, note text); INSERT INTO fees VALUES (1, 'a')
+CREATE FUNCTION list_fees() RETURNS TABLE (fee fees) LANGUAGE sql AS 'SELECT f FROM north.fees f'
+CREATE FUNCTION format_fee(fee fees) RETURNS text LANGUAGE sql AS 'SELECT fee::text'
+CREATE VIEW outputs AS SELECT *, to_json(f) FROM get_bounds(), list_fees() f
+CREATE VIEW constructors AS SELECT ROW(1, 'a')::fees AS a, '(2,"b)")'::fees AS b, format_fee((3, 'c')) AS c, format_fee('(4,d)') AS d
+ALTER TABLE fees ADD cents int
 # Probes
+SELECT * FROM outputs, constructors, list_fees() WITH ORDINALITY
+SELECT relacl::text FROM pg_class WHERE relname = 'cards'
 SELECT *, pg_typeof(b) = 'code_c0'::regtype, pg_typeof(a) = 'code_c0'::regtype FROM items_an
 TABLE card_ids
 SELECT *, count_accounts() FROM documents

@@ -33,6 +33,15 @@ public record CurrentRole(int id, String name) {
         : role;
   }
 
+  /** Returns the role that has logged in, which SET SESSION AUTHORIZATION does not change. */
+  public static CurrentRole getLogin(Map<String, String> settings) {
+    String name = settings.getOrDefault(SessionValues.LOGIN_USER, "");
+    return name.isEmpty()
+        ? new CurrentRole(
+            parseId(settings, SessionValues.USER_ID), settings.getOrDefault(SessionValues.USER, ""))
+        : new CurrentRole(parseId(settings, SessionValues.LOGIN_USER_ID), name);
+  }
+
   /** Returns the identifier of {@code current_user}. */
   public static int getId(EvaluationContext context) {
     CurrentRole definer = context.findAttachment(CurrentRole.class);

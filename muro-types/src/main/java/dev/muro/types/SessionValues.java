@@ -10,8 +10,14 @@ public final class SessionValues {
   public static final String NO_ROLE = "none";
   public static final String IS_SUPERUSER = "is_superuser";
 
-  /** The identifier of the role that has logged in. */
+  /** The identifier of {@link #USER}, which has logged in unless {@link #LOGIN_USER} is set. */
   public static final String USER_ID = "muro.user_id";
+
+  /** After SET SESSION AUTHORIZATION, the superuser that has logged in; otherwise empty. */
+  public static final String LOGIN_USER = "muro.login_user";
+
+  /** The identifier of {@link #LOGIN_USER}, or empty. */
+  public static final String LOGIN_USER_ID = "muro.login_user_id";
 
   /** The identifier of the role whose privileges apply. */
   public static final String ROLE_ID = "muro.role_id";

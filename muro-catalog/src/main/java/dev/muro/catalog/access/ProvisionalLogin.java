@@ -34,7 +34,7 @@ public final class ProvisionalLogin {
         && !digest.equals(
             computeDigest(
                 AccessControl.of(authorizer.awaitPrivilegeCatalog()),
-                CurrentRole.parseId(settings, SessionValues.USER_ID)))) {
+                CurrentRole.getLogin(settings).id()))) {
       throw new MuroException(
           SqlState.INVALID_AUTHORIZATION_SPECIFICATION,
           "the session logged in during an outage with credentials that have changed; connect again");

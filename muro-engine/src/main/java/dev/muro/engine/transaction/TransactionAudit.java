@@ -68,9 +68,11 @@ final class TransactionAudit {
   private Map<String, String> describeSession() {
     return Map.of(
         "user",
-        settings.getOrDefault(SessionValues.USER, ""),
+        CurrentRole.getLogin(settings).name(),
         "role",
-        settings.getOrDefault(SessionValues.ROLE, ""),
+        settings.getOrDefault(SessionValues.LOGIN_USER, "").isEmpty()
+            ? settings.getOrDefault(SessionValues.ROLE, "")
+            : CurrentRole.getSessionRoleName(settings),
         "pid",
         settings.getOrDefault(SessionValues.PROCESS_ID, ""),
         "sql",

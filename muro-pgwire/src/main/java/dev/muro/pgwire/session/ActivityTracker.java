@@ -54,8 +54,8 @@ final class ActivityTracker {
     return new ClientSession.Activity(
         Integer.parseInt(settings.getValue(SessionValues.PROCESS_ID)),
         settings.getValue(SessionValues.DATABASE),
-        settings.getValue(SessionValues.USER),
-        CurrentRole.parseId(settings.getValues(), SessionValues.USER_ID),
+        CurrentRole.getLogin(settings.getValues()).name(),
+        CurrentRole.getLogin(settings.getValues()).id(),
         truncateText(settings.getValue("application_name")),
         clientAddress,
         last.isActive()

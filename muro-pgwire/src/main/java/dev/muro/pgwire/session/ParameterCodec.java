@@ -7,6 +7,7 @@ import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeModifiers;
+import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.format.BinaryFormat;
 import dev.muro.types.format.TextFormat;
 import dev.muro.types.format.Utf8;
@@ -46,6 +47,10 @@ final class ParameterCodec {
         values[index] =
             TypeModifiers.apply(
                 BinaryFormat.decodeValue(bytes, types.get(index)), types.get(index), false);
+      }
+      if (types.get(index).containsDomain()) {
+        // A statement has no conversion for a parameter that has the composite type of its target.
+        new DomainChecker(types.get(index)).checkValue(values[index], context);
       }
     }
     return values;

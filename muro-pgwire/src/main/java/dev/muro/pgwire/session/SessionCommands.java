@@ -172,14 +172,20 @@ final class SessionCommands {
             .getState()
             .withSettings(
                 settings ->
-                    name.equals(SessionValues.ROLE)
-                        ? settings.withRole(newValue, this::awaitRoles)
-                        : settings.withValue(name, newValue),
+                    switch (name) {
+                      case SessionValues.ROLE -> settings.withRole(newValue, this::awaitRoles);
+                      case SessionValues.USER -> settings.withUser(newValue, this::awaitRoles);
+                      default -> settings.withValue(name, newValue);
+                    },
                 local);
     if (name.equals(Settings.TRANSACTION_READ_ONLY)) {
       setReadOnly(changed.settings().getValue(name).equals("on"));
     } else {
       transactions.setState(changed);
+    }
+    if (value == null && name.equals(SessionValues.USER)) {
+      // The role returns to that of the startup message.
+      setVariable(SessionValues.ROLE, null, local);
     }
   }
 
@@ -199,8 +205,7 @@ final class SessionCommands {
               .withSettings(
                   settings -> initialSettings.withNamesOf(settings).withRoleOf(settings), false));
     } else {
-      // The session's user never changes, but resetting it also resets the role.
-      setVariable(name.equals(SessionValues.USER) ? SessionValues.ROLE : name, null, false);
+      setVariable(name, null, false);
     }
   }
 

@@ -64,6 +64,8 @@ final class SettingDefinitions {
           define(SessionValues.PROVISIONAL_LOGIN, "", null),
           // Only Settings.withRole changes these.
           define(SessionValues.ROLE, SessionValues.NO_ROLE, null),
+          define(SessionValues.LOGIN_USER, "", null),
+          define(SessionValues.LOGIN_USER_ID, "", null),
           define(SessionValues.ROLE_ID, Integer.toString(CurrentRole.BOOTSTRAP_ID), null),
           define(SessionValues.USER_ID, Integer.toString(CurrentRole.BOOTSTRAP_ID), null),
           define(Settings.MAX_STALENESS, "0", SettingValues::normalizeDuration),

@@ -148,11 +148,50 @@ public final class Settings {
         name, Integer.toString(newRoleId), access.isSuperuser(newRoleId) ? "on" : "off");
   }
 
+  /**
+   * Returns a copy after SET SESSION AUTHORIZATION {@code name}, with which pg_dump restores the
+   * grants of other roles than the owner. Fails as {@link #withRole} does.
+   */
+  public Settings withUser(String name, Supplier<CachedRoles> accessSource) {
+    CurrentRole login = CurrentRole.getLogin(values);
+    Settings reset = replaceUser(login, login);
+    if (name.equals(login.name())) {
+      return reset.withRole(SessionValues.NO_ROLE, accessSource);
+    }
+    CachedRoles roles = accessSource.get();
+    Settings switched = reset.withRole(name, () -> roles);
+    if (!roles.access().isSuperuser(login.id())) {
+      throw new MuroException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied to set session authorization \"" + name + "\"");
+    }
+    CurrentRole user =
+        new CurrentRole(CurrentRole.parseId(switched.values, SessionValues.ROLE_ID), name);
+    return replaceUser(name.equals(SessionValues.NO_ROLE) ? login : user, login)
+        .withRole(SessionValues.NO_ROLE, () -> roles);
+  }
+
+  private Settings replaceUser(CurrentRole user, CurrentRole login) {
+    Map<String, String> newValues = new HashMap<>(values);
+    newValues.put(SessionValues.USER, user.name());
+    newValues.put(SessionValues.USER_ID, Integer.toString(user.id()));
+    newValues.put(SessionValues.LOGIN_USER, user.equals(login) ? "" : login.name());
+    newValues.put(
+        SessionValues.LOGIN_USER_ID, user.equals(login) ? "" : Integer.toString(login.id()));
+    return new Settings(newValues);
+  }
+
+  /** Returns a copy with the session's user and the role of {@code other}. */
   public Settings withRoleOf(Settings other) {
-    return replaceRole(
-        other.getValue(SessionValues.ROLE),
-        other.getValue(SessionValues.ROLE_ID),
-        other.getValue(SessionValues.IS_SUPERUSER));
+    CurrentRole user =
+        new CurrentRole(
+            CurrentRole.parseId(other.values, SessionValues.USER_ID),
+            other.getValue(SessionValues.USER));
+    return replaceUser(user, CurrentRole.getLogin(other.values))
+        .replaceRole(
+            other.getValue(SessionValues.ROLE),
+            other.getValue(SessionValues.ROLE_ID),
+            other.getValue(SessionValues.IS_SUPERUSER));
   }
 
   /** A savepoint or a cursor can keep each copy, which also parses the search path again. */

@@ -255,6 +255,14 @@ public final class NameResolver {
     }
   }
 
+  /**
+   * Records that the text depends on {@code type}. Returns false for a view that lacks the record.
+   */
+  public boolean requireType(SqlType type) {
+    namedTypes.add(type.getUserTypeName());
+    return view == null || view.dependencies().contains(type.getUserTypeName());
+  }
+
   public Set<String> getNamedTypes() {
     return namedTypes;
   }

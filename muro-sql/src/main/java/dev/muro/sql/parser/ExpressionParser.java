@@ -348,7 +348,11 @@ final class ExpressionParser {
       return parseFields(new Expr.ScalarSubquery(queries.parseParenthesizedQuery()), start);
     }
     List<Expr> fields = tokens.parseParenthesizedList(this::parseExpression);
-    return parseFields(fields.size() == 1 ? fields.getFirst() : new Expr.Row(fields), start);
+    return parseFields(
+        fields.size() == 1
+            ? fields.getFirst()
+            : tokens.recordSelection(new Expr.Row(fields), start),
+        start);
   }
 
   /** Parses the selections after {@code row}, whose text is at the offset {@code start}. */
@@ -391,11 +395,13 @@ final class ExpressionParser {
       return new Expr.Exists(queries.parseParenthesizedQuery());
     }
     if (tokens.isAt("row", "(")) {
-      tokens.next();
-      return new Expr.Row(
-          tokens.accept("(", ")")
-              ? List.of()
-              : tokens.parseParenthesizedList(this::parseExpression));
+      int start = tokens.next().start();
+      return tokens.recordSelection(
+          new Expr.Row(
+              tokens.accept("(", ")")
+                  ? List.of()
+                  : tokens.parseParenthesizedList(this::parseExpression)),
+          start);
     }
     if (TypeParser.isAtTypedLiteral(tokens)) {
       return parseTypedLiteral();

@@ -87,8 +87,12 @@ final class SessionParser {
     if (tokens.accept("session", "characteristics", "as", "transaction")) {
       return new Statement.SetTransaction(parseTransactionModes(), true);
     }
-    tokens.rejectUnsupported("session", "authorization");
-    boolean local = !tokens.accept("session") && tokens.accept("local");
+    boolean local =
+        (tokens.isAt("session", "authorization") || !tokens.accept("session"))
+            && tokens.accept("local");
+    if (tokens.accept("session", "authorization")) {
+      return new Statement.SetVariable(SessionValues.USER, parseValues(), local);
+    }
     tokens.rejectUnsupported("transaction", "snapshot");
     if (tokens.isAt("constraints")) {
       throw SqlErrors.createUnsupported("SET CONSTRAINTS");

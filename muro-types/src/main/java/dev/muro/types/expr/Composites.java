@@ -108,10 +108,13 @@ public final class Composites {
     RowType target = requireNonNull(type.rowType());
     boolean isRelated =
         source.isAnonymous() || target.isAnonymous() || source.name().equals(target.name());
-    // The cast of a whole value reads it once, and keeps the types of mixed fields.
+    // The cast of a whole value reads it once, and keeps the names and the mixed types of its
+    // fields.
     if (isRelated
         && (type.kind().isArray()
-            || (target.isAnonymous() && findConstructorArguments(value) == null))
+            || (target.isAnonymous()
+                && (findConstructorArguments(value) == null
+                    || !source.listFieldNames().equals(target.listFieldNames()))))
         && CommonRowTypes.isHeldBy(value.type(), type)) {
       return new Expression.Cast(value, type, context == CastContext.EXPLICIT);
     }

@@ -91,7 +91,8 @@ public final class Casts {
   public static @Nullable Object castValue(
       Object value, TypeKind source, SqlType target, boolean explicit, EvaluationContext context) {
     if (target.rowType() != null) {
-      return convertComposite(value, target, explicit, context);
+      return convertComposite(
+          value, target, source.hasRowType() && target.rowType().isAnonymous(), explicit, context);
     }
     if (source == TypeKind.BYTE_CHAR && target.kind() == TypeKind.INT4) {
       return (long) ((String) value).chars().findFirst().orElse(0);
@@ -108,15 +109,23 @@ public final class Casts {
     return converted == null ? null : TypeModifiers.apply(converted, target, explicit);
   }
 
-  /** Converts a string, the fields of a record, or an array of either. */
+  /**
+   * Converts a string, the fields of a record, or an array of either. With {@code keepsNames}, a
+   * record keeps the names of its fields.
+   */
   private static Object convertComposite(
-      Object value, SqlType target, boolean explicit, EvaluationContext context) {
+      Object value,
+      SqlType target,
+      boolean keepsNames,
+      boolean explicit,
+      EvaluationContext context) {
     if (!(value instanceof SqlArray source)) {
       return TextFormat.parse(value.toString(), target, context);
     }
     if (target.kind().isArray()) {
       return source.mapElements(
-          element -> convertComposite(element, target.getElementType(), explicit, context));
+          element ->
+              convertComposite(element, target.getElementType(), keepsNames, explicit, context));
     }
     List<@Nullable Object> values = new ArrayList<>(source.size());
     for (RowType.Field field : target.getFields()) {
@@ -129,7 +138,11 @@ public final class Casts {
               ? null
               : castValue(fieldValue, field.type().kind(), field.type(), explicit, context));
     }
-    return SqlArray.of(requireNonNull(target.rowType()).listFieldNames(), values);
+    return SqlArray.of(
+        keepsNames && source.isComposite()
+            ? source.getFieldNames()
+            : requireNonNull(target.rowType()).listFieldNames(),
+        values);
   }
 
   private static @Nullable Object convertOrNull(

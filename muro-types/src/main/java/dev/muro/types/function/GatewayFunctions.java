@@ -434,11 +434,11 @@ public final class GatewayFunctions {
     if (!(values[0] instanceof String name)) {
       throw new MuroException(SqlState.NULL_VALUE_NOT_ALLOWED, "SET requires parameter name");
     }
-    if (name.equalsIgnoreCase(SessionValues.ROLE)
+    if ((name.equalsIgnoreCase(SessionValues.ROLE) || name.equalsIgnoreCase(SessionValues.USER))
         && context.findAttachment(CurrentRole.class) != null) {
       throw new MuroException(
           SqlState.INSUFFICIENT_PRIVILEGE,
-          "cannot set parameter \"role\" within security-definer function");
+          "cannot set parameter \"" + name + "\" within security-definer function");
     }
     RoutineSearchPath routinePath = context.findAttachment(RoutineSearchPath.class);
     if (routinePath != null

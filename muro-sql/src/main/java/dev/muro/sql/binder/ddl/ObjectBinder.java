@@ -162,6 +162,7 @@ public record ObjectBinder(BindContext context) {
             specification.strict(),
             specification.body(),
             specification.resultType() instanceof VariableType.Named named
+                    && parameters.stream().noneMatch(RoutineDescriptor.Parameter::isOutput)
                     && createTypeResolver().findRowType(named) != null
                 ? requireNonNull(context.getNames().resolveType(named.name()).rowType()).name()
                 : null,
@@ -513,7 +514,11 @@ public record ObjectBinder(BindContext context) {
     if (!outputs.isEmpty()) {
       SqlType expected = outputs.size() == 1 ? outputs.getFirst().type() : SqlType.RECORD;
       if (type != null
-          && !createTypeResolver().resolveType(type).withoutWrittenModifiers().equals(expected)) {
+          && !(outputs.size() == 1
+                  ? createTypeResolver().resolveDeclaredType(type)
+                  : createTypeResolver().resolveType(type))
+              .withoutWrittenModifiers()
+              .equals(expected)) {
         throw createDefinitionError(
             "function result type must be " + expected + " because of OUT parameters");
       }

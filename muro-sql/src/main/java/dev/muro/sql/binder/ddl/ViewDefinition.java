@@ -537,10 +537,7 @@ public final class ViewDefinition {
   public void recordRelationLiteral(Expr.StringLiteral literal, String storedName) {
     NameString name = NameString.parse(literal.value());
     if (!denotesRelation(new QualifiedName(name.schema(), name.name()), storedName)) {
-      replacements.put(
-          literal.startOffset(),
-          new Replacement(
-              literal.endOffset(), ExpressionPrinter.printLiteral(formatName(storedName))));
+      replaceLiteral(literal, formatName(storedName));
     }
   }
 
@@ -550,10 +547,20 @@ public final class ViewDefinition {
         new Definitions(reader.getCatalog(), reader.getSearchPath())
             .qualifyObjectName(kind, literal.value(), reader.enterView(view).getRelationPath());
     if (!name.equals(literal.value())) {
-      replacements.put(
-          literal.startOffset(),
-          new Replacement(literal.endOffset(), ExpressionPrinter.printLiteral(name)));
+      replaceLiteral(literal, name);
     }
+  }
+
+  public void replaceLiteral(Expr.StringLiteral literal, String value) {
+    replacements.put(
+        literal.startOffset(),
+        new Replacement(literal.endOffset(), ExpressionPrinter.printLiteral(value)));
+  }
+
+  /** Inserts {@code text} before the last parenthesis of the constructor {@code row}. */
+  public void appendFields(Expr row, String text) {
+    SourceRanges.Selection range = requireNonNull(ranges.findSelection(row));
+    replacements.put(range.nameStart(), new Replacement(range.end(), text + ")"));
   }
 
   private void castArgument(Expr argument, SqlType type) {

@@ -267,7 +267,7 @@ public final class ExpressionBinder {
         .castValue(
             cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
                 ? builder.buildArray(bindAll(elements), type.getElementType())
-                : bind(cast.operand()),
+                : new AddedFields(context).addNulls(cast.operand(), bind(cast.operand()), type),
             type);
   }
 

@@ -1,5 +1,7 @@
 package dev.muro.sql.binder.query;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.FromItem;
@@ -22,6 +24,7 @@ import dev.muro.types.function.SetFunctions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** Binds the function calls among the items of {@code from}. */
 record FunctionItemBinder(BindContext context, FromBinder from) {
@@ -76,36 +79,40 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
                 outputs.stream().map(SetFunctions.Column::array).toList(),
                 List.copyOf(columns),
                 position);
-    RowType rowType =
-        columns.size() == 1 && columns.getFirst().type().kind() == TypeKind.COMPOSITE
-            ? columns.getFirst().type().rowType()
-            : null;
-    TableDescriptor table =
-        rowType == null ? null : CompositeBinder.findRowTable(context, columns.getFirst().type());
-    if (table != null) {
-      List<Expression> fields = new ArrayList<>(Composites.expandFields(columns.getFirst()));
-      fields.add(position == null ? Expression.Constant.of(null, SqlType.INT8) : position);
-      context.recordFromItem(item, alias, table);
-      return new TableRowBinder(context, table, alias)
-          .bindFunctionRows(
-              from, relation.project(fields, context.createColumnsFor(fields)), position != null);
-    }
-    List<Expression> values = new ArrayList<>(columns);
-    if (rowType != null) {
-      values = new ArrayList<>(Composites.expandFields(columns.getFirst()));
-      columns = new ArrayList<>(context.createColumnsFor(values));
-      names = new ArrayList<>(rowType.listFieldNames());
+    if (columns.size() == 1 && columns.getFirst().type().kind() == TypeKind.COMPOSITE) {
+      return bindFields(item, alias, relation, columns.getFirst(), position);
     }
     if (position != null) {
       names.add("ordinality");
       columns.add(position);
-      values.add(position);
     }
-    Source source = from.createSource(relation.project(values, columns), alias, names);
+    Source source = from.createSource(relation.project(columns, columns), alias, names);
     if (position == null && outputs.size() == 1) {
       recordResultType(source, outputs.getFirst().type());
     }
     return source;
+  }
+
+  /**
+   * Returns the fields of {@code row}, a composite column of {@code rows}, and then its position.
+   */
+  private Source bindFields(
+      FromItem.Function item,
+      FromItem.Alias alias,
+      Relation rows,
+      ColumnReference row,
+      @Nullable ColumnReference position) {
+    List<Expression> values = new ArrayList<>(Composites.expandFields(row));
+    values.add(position == null ? Expression.Constant.of(null, SqlType.INT8) : position);
+    Relation fields = rows.project(values, context.createColumnsFor(values));
+    TableDescriptor table = CompositeBinder.findRowTable(context, row.type());
+    if (table != null) {
+      context.recordFromItem(item, alias, table);
+      return new TableRowBinder(context, table, alias)
+          .bindFunctionRows(from, fields, item.withOrdinality());
+    }
+    return nameColumns(
+        item, alias, fields, requireNonNull(row.type().rowType()).listFieldNames(), row.type());
   }
 
   private Source bindRoutineRows(FromItem.Function item, RoutineCallBinder.BoundCall call) {
@@ -118,17 +125,37 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
       return new TableRowBinder(context, table, alias)
           .bindFunctionRows(from, rows, item.withOrdinality());
     }
-    List<String> names = new ArrayList<>();
-    call.routine()
-        .resultColumns()
-        .forEach(column -> names.add(column.name().isEmpty() ? alias.name() : column.name()));
+    SqlType type = call.routine().getResultType();
+    // The views of earlier releases, which recorded no types, have such an output as one column.
+    if (!call.routine().returnsFields()
+        && type.kind() == TypeKind.COMPOSITE
+        && context.getNames().requireType(type)) {
+      return bindFields(item, alias, rows, rows.columns().getFirst(), rows.columns().getLast());
+    }
+    return nameColumns(
+        item,
+        alias,
+        rows,
+        call.routine().resultColumns().stream()
+            .map(column -> column.name().isEmpty() ? alias.name() : column.name())
+            .toList(),
+        type);
+  }
+
+  /**
+   * {@code rows} has the columns {@code names} of a result of {@code type}, and then a position.
+   */
+  private Source nameColumns(
+      FromItem.Function item,
+      FromItem.Alias alias,
+      Relation rows,
+      List<String> names,
+      SqlType type) {
     if (item.withOrdinality()) {
-      names.add("ordinality");
+      return from.createSource(rows, alias, Relation.concatenate(names, List.of("ordinality")));
     }
     Source source = from.createSource(rows, alias, names);
-    if (!item.withOrdinality()) {
-      recordResultType(source, call.routine().getResultType());
-    }
+    recordResultType(source, type);
     return source;
   }
 
