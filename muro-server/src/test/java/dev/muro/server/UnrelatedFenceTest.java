@@ -6,6 +6,7 @@ import dev.muro.server.differential.SqlClient;
 import java.sql.SQLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -56,6 +57,17 @@ class UnrelatedFenceTest extends ClusterTestBase {
     executeSql("BEGIN", migration, "UPDATE accounts SET balance = balance - 5", "COMMIT");
 
     assertThat(client.runRequest("INSERT INTO history VALUES (2)")).isEqualTo("INSERT 0 1");
+    assertThat(client.runRequest("COMMIT")).isEqualTo("COMMIT");
+    assertThat(executeSql("TABLE history")).containsExactly("2");
+  }
+
+  @Test
+  void migrationIsRecordedByAnInsertThatPrecedesItsCommit() throws SQLException {
+    client.runRequest("BEGIN; SELECT pg_advisory_xact_lock(1); TABLE history");
+    executeSql("BEGIN", REPLACEMENT);
+    client.runRequest("INSERT INTO history VALUES (2)");
+    executeSql("COMMIT");
+
     assertThat(client.runRequest("COMMIT")).isEqualTo("COMMIT");
     assertThat(executeSql("TABLE history")).containsExactly("2");
   }

@@ -518,6 +518,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void commit() {
+    if (transaction != null && isLocking) {
+      catalog.skipUnrelatedFences(transaction, () -> {});
+    }
     new CommitExecutor(this, transaction).commitTransaction();
   }
 
