@@ -406,6 +406,8 @@ public final class MuroNode implements AutoCloseable {
                 data.client(),
                 catalog::getCatalog));
     sockets.start(listPeers(topology));
+    // Before any thread is interrupted, so that peers see a crash and not their calls' failures.
+    resources.push(sockets);
     resources.push(
         () -> {
           if (stopsCleanly) {

@@ -181,6 +181,22 @@ class ConsoleTest extends ClusterTestBase {
     }
   }
 
+  @Test
+  void signalSparesAnotherSessionWithTheSameNumber() throws Exception {
+    String token = logIn("muro", "secret");
+    String query =
+        "SELECT pid, (extract(epoch FROM backend_start) * 1000000)::bigint FROM pg_stat_activity WHERE pid = pg_backend_pid()";
+    String[] session = executeSql(query).getFirst().split("\\|");
+    long startMicros = Long.parseLong(session[1]);
+    String body = "{\"terminates\": true, \"processId\": %s, \"startMicros\": %d}";
+
+    assertThat(sendRequest(token, "signal", body.formatted(session[0], startMicros - 1)).body())
+        .contains("\"result\":false");
+    assertThat(executeSql("SELECT 1")).containsExactly("1");
+    assertThat(sendRequest(token, "signal", body.formatted(session[0], startMicros)).body())
+        .contains("\"result\":true");
+  }
+
   private static void runBrowserScenario(String... arguments) throws Exception {
     List<String> command = new ArrayList<>(List.of("node", "src/test/js/console-scenarios.js"));
     command.addAll(List.of(arguments));

@@ -4,12 +4,15 @@ import static dev.muro.server.TestCluster.executeSql;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatExceptionOfType;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import dev.muro.server.membership.ClusterCreation;
 import dev.muro.server.membership.MembershipProtocol;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -40,6 +43,15 @@ class UnfinalizedUpgradeTest {
       }
     }
     assertThat(hasIngestedFile).isEqualTo(isIngested);
+  }
+
+  @Test
+  void upgradeOfMemberRecordsDoesNotPassForARollingOne() throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 8)) {
+      assertThatIOException()
+          .isThrownBy(() -> new ClusterCreation(cluster.openSession()).upgradeCluster(List.of()))
+          .withMessageContaining("nothing was upgraded");
+    }
   }
 
   @Test

@@ -52,6 +52,7 @@ final class ConsoleApi {
       int offset,
       boolean includesIdle,
       int processId,
+      long startMicros,
       boolean terminates) {}
 
   record Identity(String user, boolean isSuperuser, String nodeName) {}
@@ -97,7 +98,7 @@ final class ConsoleApi {
     return switch (name) {
       case "identity" -> new Identity(viewer.user(), viewer.isSuperuser(), nodeName);
       case "sessions" -> listSessions(arguments, viewer);
-      case "signal" -> signalSession(arguments.processId(), arguments.terminates(), viewer);
+      case "signal" -> signalSession(arguments, viewer);
       default -> {
         if (!viewer.isSuperuser()) {
           throw new MuroException(SqlState.INSUFFICIENT_PRIVILEGE, "this page needs a superuser");
@@ -201,16 +202,23 @@ final class ConsoleApi {
         Objects.toString(session.nodeName(), ""));
   }
 
-  private boolean signalSession(int processId, boolean terminates, Viewer viewer) {
+  /** Returns false if the session has ended. A restarted node reuses its process identifiers. */
+  private boolean signalSession(Arguments arguments, Viewer viewer) {
+    int processId = arguments.processId();
+    boolean terminates = arguments.terminates();
     IntPredicate controlsUser = logins.findControlledUsers(viewer);
-    if (!viewer.isSuperuser()
-        && admin.listSessions(true, controlsUser).stream()
+    var target =
+        admin.listSessions(true, controlsUser).stream()
             .map(SessionInfo::activity)
-            .noneMatch(
-                activity ->
-                    activity.processId() == processId && controlsUser.test(activity.userId()))) {
+            .filter(activity -> activity.processId() == processId)
+            .findFirst();
+    if (!viewer.isSuperuser()
+        && target.filter(activity -> controlsUser.test(activity.userId())).isEmpty()) {
       throw new MuroException(
           SqlState.INSUFFICIENT_PRIVILEGE, "permission denied to signal PID " + processId);
+    }
+    if (target.filter(activity -> activity.startMicros() == arguments.startMicros()).isEmpty()) {
+      return false;
     }
     logins.recordEvent(
         terminates ? "console_terminate" : "console_cancel",

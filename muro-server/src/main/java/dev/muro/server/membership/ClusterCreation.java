@@ -98,6 +98,12 @@ public final class ClusterCreation {
     List<Membership> existing =
         descriptions.stream().map(NodeDescription::membership).filter(Objects::nonNull).toList();
     if (!existing.isEmpty()) {
+      if (existing.getFirst().activeVersion() < activeVersion
+          && descriptions.stream().noneMatch(node -> node.state() == DirectoryState.UNSTAMPED)) {
+        throw new IOException(
+            "nothing was upgraded: the cluster uses protocol version %d and needs a rolling upgrade, which takes --dir on each host, without --absent, and then --finalize"
+                .formatted(existing.getFirst().activeVersion()));
+      }
       Set<String> absentNames = resolveNames(existing.getFirst(), absentTargets);
       return completeUpgrade(
           descriptions.stream().filter(node -> !absentNames.contains(node.name())).toList(),

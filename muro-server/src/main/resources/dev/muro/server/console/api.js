@@ -25,8 +25,8 @@
  * @typedef {{fingerprint: string, query: string, callCount: number, rowCount: number, totalMillis: number,
  *   predictedMillis: number, meanWideAreaBytes: number | null, siteNames: string[]}} Statement
  * @typedef {{processId: number, user: string, applicationName: string, clientAddress: string | null,
- *   state: string, transactionStartMicros: number | null, queryStartMicros: number | null,
- *   query: string}} Activity
+ *   state: string, startMicros: number, transactionStartMicros: number | null,
+ *   queryStartMicros: number | null, query: string}} Activity
  * @typedef {{activity: Activity, nodeName: string | null, blockerIds: number[],
  *   awaitedRelation: string | null}} Session
  * @typedef {{id: number, kind: string, name: string, state: string, fractionCompleted: number,
@@ -38,7 +38,7 @@
  *   plan: string[], sessions: Page<Session>, signal: boolean, jobs: Jobs}} Results
  * @typedef {{user?: string, password?: string, table?: string, site?: string, fingerprint?: string,
  *   filter?: string, offset?: number, includesIdle?: boolean, processId?: number,
- *   terminates?: boolean}} Arguments
+ *   startMicros?: number, terminates?: boolean}} Arguments
  */
 
 /**

@@ -28,17 +28,22 @@ function formatProcessIds(processIds) {
 }
 
 /**
- * @param {number} processId
+ * @param {Session["activity"]} activity
  * @param {boolean} terminates
  */
-function createSignalButton(processId, terminates) {
+function createSignalButton({ processId, startMicros }, terminates) {
   const question = terminates
     ? `Close session ${processId} and roll back its transaction?`
     : `Cancel the running statement of session ${processId}?`;
   const onclick = () => {
     if (confirm(question)) {
-      callApi("signal", { processId, terminates }).then(
-        () => dispatchEvent(new HashChangeEvent("hashchange")),
+      callApi("signal", { processId, startMicros, terminates }).then(
+        (isSignalled) => {
+          if (!isSignalled) {
+            alert(`Session ${processId} has ended, or its node does not answer.`);
+          }
+          dispatchEvent(new HashChangeEvent("hashchange"));
+        },
         (error) => alert(error.message),
       );
     }
@@ -103,8 +108,8 @@ const COLUMNS = [
     // The address is hidden exactly if the viewer may not signal the session.
     renderCell: ({ activity }) =>
       activity.clientAddress !== null && [
-        activity.state === "active" && createSignalButton(activity.processId, false),
-        createSignalButton(activity.processId, true),
+        activity.state === "active" && createSignalButton(activity, false),
+        createSignalButton(activity, true),
       ],
   },
 ];
@@ -127,7 +132,7 @@ function renderBlockers(sessions) {
         "div",
         "alert warning",
         `Session ${activity.processId} of ${activity.user} at ${nodeName} is ${activity.state}, and blocks ${formatProcessIds(waiterIds)}.`,
-        activity.clientAddress !== null && createSignalButton(activity.processId, true),
+        activity.clientAddress !== null && createSignalButton(activity, true),
       );
     });
 }
