@@ -20,7 +20,6 @@ import dev.muro.exec.routine.EmbeddedStatement;
 import dev.muro.exec.routine.RoutineHost;
 import dev.muro.exec.routine.SchemaChangeHost;
 import dev.muro.sql.SqlErrors;
-import dev.muro.sql.binder.ddl.ViewDefinition;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSavepoint;
@@ -126,12 +125,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
                         new PostgresCatalog(
                             caller.getCatalog(),
                             callerEvaluation.getSettings(),
-                            view ->
-                                ViewDefinition.formatQuery(
-                                    caller.getCatalog(),
-                                    caller.getEffects().systemViews(),
-                                    view,
-                                    SearchPath.of(callerEvaluation))))
+                            new SessionViewFormatter(caller, callerEvaluation)))
                 : callerEvaluation)
             .attach(pendingChanges)
             .attach(this);

@@ -19,11 +19,14 @@ import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Grant;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.common.CancellationScope;
+import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.Identifiers;
 import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
+import dev.muro.types.Values;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -39,6 +42,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The rows of the {@link BaseTable}s that describe one catalog, and the identifiers of its objects.
+ * Sessions share an instance, so it must not change after its construction, nor use a setting that
+ * {@link PostgresCatalog} does not name to {@link SharedCatalogRows}.
  */
 final class CatalogRows {
   static final Map<String, Long> SYSTEM_RELATION_OIDS =
@@ -61,6 +66,7 @@ final class CatalogRows {
           Map.entry("pg_opfamily", 2753L),
           Map.entry("pg_extension", 3079L));
   static final long PUBLIC_SCHEMA_OID = 2200;
+  private static final long CHECK_INTERVAL_BYTES = 128 * 1024;
 
   private final Catalog catalog;
   private final Function<ViewDescriptor, String> viewFormatter;
@@ -84,6 +90,8 @@ final class CatalogRows {
   private final Map<List<String>, Long> constraintOids = new HashMap<>();
 
   private final Map<List<String>, Long> triggerOids = new HashMap<>();
+
+  private long uncheckedBytes;
 
   CatalogRows(
       Catalog catalog,
@@ -117,7 +125,6 @@ final class CatalogRows {
     catalog.listObjects(ObjectComment.class).forEach(this::addComment);
     new DumpRows(catalog, this, access, oids, viewFormatter).addRows();
 
-    new TreeMap<>(settings).forEach((name, value) -> addRow(BaseTable.SETTINGS, name, value));
     Identifiers.listKeywords().forEach(word -> addRow(BaseTable.KEYWORDS, word));
   }
 
@@ -566,6 +573,13 @@ final class CatalogRows {
       row.addAll(List.of(getSchemaOid(schema), schema));
     }
     row.replaceAll(value -> value instanceof Integer number ? (Object) number.longValue() : value);
-    rows.computeIfAbsent(table, _ -> new ArrayList<>()).add(SqlArray.of(row));
+    SqlArray array = SqlArray.of(row);
+    rows.computeIfAbsent(table, _ -> new ArrayList<>()).add(array);
+    uncheckedBytes += Values.estimateHeapBytes(array);
+    if (uncheckedBytes >= CHECK_INTERVAL_BYTES) {
+      CancellationScope.checkCancellation();
+      HeapGuard.PROCESS.checkRoomFor(uncheckedBytes);
+      uncheckedBytes = 0;
+    }
   }
 }

@@ -10,6 +10,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
 import dev.muro.types.SearchPath;
+import dev.muro.types.SessionValues;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
@@ -20,8 +21,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.Function;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -35,14 +36,20 @@ public final class PostgresCatalog implements CatalogAccess {
 
   private final Catalog catalog;
   private final Map<String, String> settings;
-  private final Function<ViewDescriptor, String> viewFormatter;
+  private final @Nullable ViewFormatter viewFormatter;
   private final Map<TypeKind, ObjectIndex> objects = new EnumMap<>(TypeKind.class);
-  private @Nullable CatalogRows rows;
+  private @Nullable SharedCatalogRows sharedRows;
 
+  /** Prints the query of a view. Its result depends only on the catalog and {@link #getPath}. */
+  public interface ViewFormatter {
+    SearchPath getPath();
+
+    String formatQuery(ViewDescriptor view);
+  }
+
+  /** Without a {@code viewFormatter}, views have their stored text. */
   public PostgresCatalog(
-      Catalog catalog,
-      Map<String, String> settings,
-      Function<ViewDescriptor, String> viewFormatter) {
+      Catalog catalog, Map<String, String> settings, @Nullable ViewFormatter viewFormatter) {
     this.viewFormatter = viewFormatter;
     this.catalog = catalog;
     this.settings = settings;
@@ -50,12 +57,12 @@ public final class PostgresCatalog implements CatalogAccess {
 
   /** Returns {@code evaluation} with {@code catalog}, for the lookups of checks and defaults. */
   public static EvaluationContext attachCatalog(EvaluationContext evaluation, Catalog catalog) {
-    return evaluation.attach(new PostgresCatalog(catalog, Map.of(), ViewDescriptor::sql));
+    return evaluation.attach(new PostgresCatalog(catalog, Map.of(), null));
   }
 
   /** Returns the OIDs of the tables, views, indexes and sequences of {@code catalog} by name. */
   public static Map<String, Long> mapRelationOids(Catalog catalog) {
-    return new PostgresCatalog(catalog, Map.of(), ViewDescriptor::sql).getRows().getRelationOids();
+    return new PostgresCatalog(catalog, Map.of(), null).getRows().getRelationOids();
   }
 
   /** Returns whether {@code first} and {@code second} have equal rows in {@code table}. */
@@ -69,7 +76,14 @@ public final class PostgresCatalog implements CatalogAccess {
 
   @Override
   public SqlArray readRows(String tableName) {
-    return SqlArray.of(getRows().getRows(BaseTable.valueOf(tableName)));
+    BaseTable table = BaseTable.valueOf(tableName);
+    return SqlArray.of(
+        table == BaseTable.SETTINGS
+            ? new TreeMap<>(settings)
+                .entrySet().stream()
+                    .map(entry -> SqlArray.of(List.of(entry.getKey(), entry.getValue())))
+                    .toList()
+            : getRows().getRows(table));
   }
 
   @Override
@@ -184,15 +198,26 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   private CatalogRows getRows() {
-    if (rows == null) {
-      rows =
-          new CatalogRows(
+    if (sharedRows == null) {
+      sharedRows =
+          SharedCatalogRows.getInstance(
               catalog,
-              settings,
-              SearchPath.parse(
-                  settings.getOrDefault(SearchPath.SETTING_NAME, SearchPath.USER_SCHEMA), settings),
-              viewFormatter);
+              Arrays.asList(
+                  settings.get(SessionValues.BOOTSTRAP_USER),
+                  parsePath(),
+                  viewFormatter == null ? null : viewFormatter.getPath()));
     }
-    return rows;
+    return sharedRows.getRows(
+        () ->
+            new CatalogRows(
+                catalog,
+                settings,
+                parsePath(),
+                viewFormatter == null ? ViewDescriptor::sql : viewFormatter::formatQuery));
+  }
+
+  private SearchPath parsePath() {
+    return SearchPath.parse(
+        settings.getOrDefault(SearchPath.SETTING_NAME, SearchPath.USER_SCHEMA), settings);
   }
 }
