@@ -114,6 +114,17 @@ class CutOffSiteTest {
         assertThat(readMarkedValue(connection, BY_IBAN)).isEqualTo(200);
         assertThat(readMarkedValue(connection, ENTRIES)).isEqualTo(7);
       }
+      executeSql(connection, "DECLARE report CURSOR WITH HOLD FOR " + BY_ID);
+      List<String> timestamp = executeSql(connection, "SHOW muro.read_timestamp");
+      for (String other : List.of("SELECT 1", "COMMIT; SELECT 1")) {
+        executeSql(connection, other);
+        try (Statement fetch = connection.createStatement()) {
+          fetch.execute("FETCH report");
+          assertThat(fetch.getWarnings().getMessage())
+              .isEqualTo("stale read as of " + timestamp.getFirst());
+        }
+        assertThat(executeSql(connection, "SHOW muro.read_timestamp")).isEqualTo(timestamp);
+      }
     }
   }
 

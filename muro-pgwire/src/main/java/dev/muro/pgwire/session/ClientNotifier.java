@@ -8,6 +8,8 @@ import java.time.temporal.ChronoUnit;
 /** Writes a session's notices, and remembers the timestamp of its last stale read. */
 final class ClientNotifier {
 
+  private static final String STALE_READ_PREFIX = "stale read as of ";
+
   private final MessageWriter writer;
   private final TransactionController transactions;
 
@@ -30,7 +32,19 @@ final class ClientNotifier {
   void writeStaleReadNotice(Instant timestamp, String ageDetail) {
     readTimestamp = timestamp.truncatedTo(ChronoUnit.MICROS).toString();
     writer.writeNotice(
-        "NOTICE", SqlState.STALE_READ.getCode(), "stale read as of " + readTimestamp, ageDetail);
+        "NOTICE", SqlState.STALE_READ.getCode(), STALE_READ_PREFIX + readTimestamp, ageDetail);
+  }
+
+  /** Marks further rows of a result with {@code timestamp}, which is empty if they are fresh. */
+  void repeatStaleReadNotice(String timestamp) {
+    readTimestamp = timestamp;
+    if (!timestamp.isEmpty()) {
+      writer.writeNotice(
+          "NOTICE",
+          SqlState.STALE_READ.getCode(),
+          STALE_READ_PREFIX + timestamp,
+          "Its age was proven when the cursor was opened.");
+    }
   }
 
   void clearReadTimestamp() {

@@ -43,6 +43,12 @@ final class Portal {
   /** The columns of the last start, whose fields a later Parse of the statement does not change. */
   private @Nullable List<ResultColumn> startedColumns;
 
+  /** The time of the result's stale snapshot; empty for a fresh one. */
+  private String readTimestamp = "";
+
+  /** Null unless this is a cursor that can start again for its first FETCH. */
+  private @Nullable CursorStart cursorStart;
+
   /** Null unless DECLARE has created this portal. */
   private Statement.@Nullable DeclareCursor declaration;
 
@@ -103,6 +109,25 @@ final class Portal {
             : new SqlCursor(Objects.requireNonNull(result), null, false);
     result = cursor;
     return cursor;
+  }
+
+  String getReadTimestamp() {
+    return readTimestamp;
+  }
+
+  void setReadTimestamp(String timestamp) {
+    readTimestamp = timestamp;
+  }
+
+  void setCursorStart(CursorStart start) {
+    cursorStart = start;
+  }
+
+  /** Returns the state at DECLARE to the first caller, and null to later ones. */
+  @Nullable CursorStart takeCursorStart() {
+    CursorStart start = cursorStart;
+    cursorStart = null;
+    return start;
   }
 
   long getNumber() {
@@ -167,6 +192,7 @@ final class Portal {
   Portal createHeldPortal(Statement.DeclareCursor cursor) {
     Portal held = createCursorPortal(number, cursor);
     held.parameters = new Object[0];
+    held.readTimestamp = readTimestamp;
     held.replaceResult(detachResult());
     return held;
   }

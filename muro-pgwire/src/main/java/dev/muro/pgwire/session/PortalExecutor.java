@@ -22,6 +22,7 @@ import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.FetchMode;
+import dev.muro.types.LiteralContext;
 import dev.muro.types.SqlType;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -51,6 +52,9 @@ final class PortalExecutor {
   private final Cancellation cancellation = new Cancellation();
   private final StatementTimer timer;
   private final ActivityTracker tracker;
+
+  /** The statements and fetches so far after which a query could see other rows. */
+  private long writeCount;
 
   PortalExecutor(
       SessionServices services,
@@ -196,10 +200,11 @@ final class PortalExecutor {
     if (result == null) {
       result = startStatement(portal, syntax, statementTime, maxRowCount > 0);
       portal.replaceResult(result);
+      portal.setReadTimestamp(usesEngine(syntax) ? notifier.getReadTimestamp() : "");
     } else if (portal.getResultColumns().isEmpty()) {
       throw FailedResult.createRerunError();
-    } else if (portal.mayWrite()) {
-      startBoundQueries(portal, statementTime);
+    } else {
+      resumePortal(portal, statementTime);
     }
     // Starting may have prepared the statement again, with other fields in its row values.
     List<ResultColumn> columns = portal.getResultColumns().orElse(null);
@@ -228,6 +233,13 @@ final class PortalExecutor {
     // The tag of a statement with RETURNING also counts only the rows of this fetch.
     int countIndex = columns == null ? 0 : commandTag.lastIndexOf(' ') + 1;
     return countIndex == 0 ? commandTag : commandTag.substring(0, countIndex) + rowCount;
+  }
+
+  private void resumePortal(Portal portal, Instant statementTime) {
+    if (portal.mayWrite()) {
+      startBoundQueries(portal, statementTime);
+    }
+    notifier.repeatStaleReadNotice(portal.getReadTimestamp());
   }
 
   private long writeRows(
@@ -300,9 +312,19 @@ final class PortalExecutor {
       requireBlock("DECLARE CURSOR");
     }
     Portal portal = declaring.createCursorPortal(objects.allocatePortalNumber(), declaration);
+    long earlierWriteCount = writeCount;
     StatementResult rows;
     try {
       rows = startInEngine(portal, declaration, statementTime, true);
+      portal.setReadTimestamp(notifier.getReadTimestamp());
+      if (writeCount == earlierWriteCount && !transactions.isSingleStatement()) {
+        portal.setCursorStart(
+            new CursorStart(
+                transactions.getState().settings(),
+                LiteralContext.of(
+                    createEvaluation(portal, new Object[0], statementTime).getContextOfLiterals()),
+                writeCount));
+      }
     } catch (MuroException error) {
       // The engine may compute the rows at once, but the error of a row belongs to its FETCH.
       if (!error.getSqlState().getCode().matches("2[12].*")) {
@@ -310,13 +332,7 @@ final class PortalExecutor {
       }
       rows = new FailedResult(() -> error);
     }
-    portal.replaceResult(
-        new SqlCursor(
-            rows,
-            declaration.isScrollable() || declaration.isHoldable()
-                ? services.engine().createRowStore()
-                : null,
-            declaration.isScrollable()));
+    portal.replaceResult(createCursor(rows, declaration));
     try {
       objects.addPortal(declaration.name(), portal);
     } catch (MuroException error) {
@@ -324,6 +340,29 @@ final class PortalExecutor {
       throw error;
     }
     return StatementResult.ofTag("DECLARE CURSOR");
+  }
+
+  private SqlCursor createCursor(StatementResult rows, Statement.DeclareCursor declaration) {
+    return new SqlCursor(
+        rows,
+        declaration.isScrollable() || declaration.isHoldable()
+            ? services.engine().createRowStore()
+            : null,
+        declaration.isScrollable());
+  }
+
+  /** Runs a cursor's query again, since PostgreSQL evaluates it with the settings of its FETCH. */
+  private void restartCursor(Portal portal, CursorStart start, Instant statementTime) {
+    portal.replaceResult(FailedResult.REPORTED);
+    PreparedStatement prepared = portal.getCurrentPrepared();
+    admitExecution(prepared);
+    EvaluationContext evaluation =
+        createStatementContext(portal, prepared, statementTime, true).getEvaluationContext();
+    StatementResult rows =
+        transactions
+            .getEngineTransaction()
+            .execute(prepared, new Context(evaluation.withLiteralContext(start.literals()), true));
+    portal.replaceResult(createCursor(rows, Objects.requireNonNull(portal.getDeclaration())));
   }
 
   private StatementResult startFetch(Statement.Fetch fetch, Instant statementTime) {
@@ -334,11 +373,17 @@ final class PortalExecutor {
         || portal.getResultColumns().isEmpty()) {
       throw FailedResult.createRerunError();
     }
+    CursorStart start = portal.takeCursorStart();
     if (portal.getResult() == null) {
       portal.replaceResult(FailedResult.REPORTED);
       portal.replaceResult(startStatement(portal, syntax, statementTime, true));
-    } else if (portal.mayWrite()) {
-      startBoundQueries(portal, statementTime);
+      portal.setReadTimestamp(usesEngine(syntax) ? notifier.getReadTimestamp() : "");
+    } else if (start != null
+        && portal.getResult() instanceof SqlCursor
+        && start.needsRestart(transactions.getState().settings(), writeCount)) {
+      restartCursor(portal, start, statementTime);
+    } else {
+      resumePortal(portal, statementTime);
     }
     return new FetchResult(portal, fetch);
   }
@@ -400,14 +445,18 @@ final class PortalExecutor {
     portal.retainResultColumns();
     @Nullable Object[] parameters =
         ParameterCodec.convertValues(portal, prepared.getParameterTypes());
-    EvaluationContext evaluation =
-        portal
-            .getStatement()
-            .applyLiteralContext(createContext(parameters, statementTime))
-            .attach(functions);
+    EvaluationContext evaluation = createEvaluation(portal, parameters, statementTime);
     return new Context(
         maySuspend ? evaluation.attach(FetchMode.ON_DEMAND) : evaluation,
         maySuspend && !transactions.isSingleStatement());
+  }
+
+  private EvaluationContext createEvaluation(
+      Portal portal, @Nullable Object[] parameters, Instant statementTime) {
+    return portal
+        .getStatement()
+        .applyLiteralContext(createContext(parameters, statementTime))
+        .attach(functions);
   }
 
   /**
@@ -415,6 +464,7 @@ final class PortalExecutor {
    * writingPortal}. A query's own error is kept for its execution.
    */
   private void startBoundQueries(Portal writingPortal, Instant statementTime) {
+    writeCount++;
     if (objects.getPortalCount() == 1 || transactions.isSingleStatement()) {
       return;
     }
