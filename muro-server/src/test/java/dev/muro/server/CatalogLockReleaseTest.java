@@ -24,6 +24,7 @@ class CatalogLockReleaseTest extends ClusterTestBase {
         "TRUNCATE accounts",
         "ALTER TABLE accounts ADD note text",
         "CREATE TABLE accounts_copy (id int)",
+        "CREATE TEMP TABLE accounts_copy AS TABLE accounts",
         "GRANT SELECT ON accounts TO guest",
         "CREATE ROLE accomplice",
         "DO $$ BEGIN DROP TABLE accounts; END $$"

@@ -103,14 +103,20 @@ record NestedAccess(
   }
 
   /** Other errors depend on definitions, and so count only under the lock. */
-  private static @Nullable MuroException findDenial(
+  private @Nullable MuroException findDenial(
       Function<StoredCatalog, BoundStatement.SchemaChange> binder, CatalogStore store) {
     try {
       StoredCatalog newest = store.getCache().getCurrent();
+      BoundStatement.SchemaChange change = binder.apply(newest);
+      if (change instanceof BoundStatement.CreateTableAs create
+          && create.query() != null
+          && !newest.catalog().containsName(create.creation().definition().name())) {
+        create.query().dependencies().getRequirements().checkRole(owner.createEvaluation(context));
+      }
       // The edits of roles and grants check their own privileges.
-      if (binder.apply(newest) instanceof BoundStatement.ObjectChange change) {
+      if (change instanceof BoundStatement.ObjectChange objectChange) {
         Catalog edited = newest.catalog();
-        for (CatalogEdit edit : change.edits()) {
+        for (CatalogEdit edit : objectChange.edits()) {
           edited = edit.applyTo(edited, _ -> {});
         }
       }
