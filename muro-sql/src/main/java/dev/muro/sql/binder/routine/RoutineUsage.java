@@ -10,6 +10,7 @@ import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.common.CancellationScope;
 import dev.muro.common.Span;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.query.SystemCatalogBinder;
@@ -159,12 +160,17 @@ public final class RoutineUsage {
   private Set<String> collectWords(RoutineDescriptor routine) {
     Catalog catalog = resolver.getCatalog();
     Set<String> words = new TreeSet<>();
+    Set<String> expandedWords = new HashSet<>();
     Set<String> writtenNames = new HashSet<>();
     Deque<RoutineDescriptor> pending = new ArrayDeque<>(List.of(routine));
     while (!pending.isEmpty()) {
       RoutineDescriptor next = pending.remove();
       for (String word : RoutineParser.collectWords(next, catalog)) {
-        addWord(word, words, pending);
+        // Each schema can have a routine with the same words.
+        if (expandedWords.add(word)) {
+          CancellationScope.checkCancellation();
+          addWord(word, words, pending);
+        }
       }
       ViewDescriptor boundBody = next.boundBody();
       if (boundBody != null) {
@@ -178,6 +184,7 @@ public final class RoutineUsage {
       if (!Collections.disjoint(words, WRITING_KEYWORDS)) {
         for (String word : List.copyOf(words)) {
           if (writtenNames.add(word)) {
+            CancellationScope.checkCancellation();
             catalog.findTable(word).ifPresent(table -> addTriggeredNames(table, words, pending));
           }
         }
