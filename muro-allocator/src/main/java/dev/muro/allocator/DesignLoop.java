@@ -5,6 +5,7 @@ import dev.muro.allocator.design.SampledRow;
 import dev.muro.allocator.design.SampledRowReader;
 import dev.muro.allocator.design.StatementRate;
 import dev.muro.allocator.design.StatementWindow;
+import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.ClusterState;
 import dev.muro.allocator.search.CopyGains;
 import dev.muro.allocator.search.Decision;
@@ -163,9 +164,18 @@ final class DesignLoop {
                   }
 
                   copyGains = result.copyGains();
-                  result.rewrite().ifPresent(starter);
+                  result
+                      .rewrite()
+                      .filter(rewrite -> isCurrent(rewrite, catalog))
+                      .ifPresent(starter);
                   readRows(catalog, result, rows.isEmpty());
                 }));
+  }
+
+  /** Returns whether no table of {@code rewrite} has changed since {@code planned}. */
+  private boolean isCurrent(Decision rewrite, Catalog planned) {
+    return rewrite.action() instanceof Action.Rewrite(var change)
+        && change.hasSameMeaning(planned, dependencies.catalog().get());
   }
 
   /** Reads rows for the next round, which is due at once if they are the {@code isFirstSample}. */

@@ -240,8 +240,11 @@ public record Catalog(
   /** Returns the catalog that a rewrite for {@code change} leads to, or fails with 22023. */
   public Catalog applyLayoutChange(LayoutChange change) {
     return switch (change) {
-      case LayoutChange.Fragment fragment ->
-          applyFragmentation(getIdleTable(change.tableName()), fragment);
+      case LayoutChange.Fragment fragment -> {
+        TableDescriptor table = getIdleTable(change.tableName());
+        LayoutFactory.checkSliceColumn(table, fragment.sliceColumn());
+        yield applyFragmentation(table, fragment);
+      }
       case LayoutChange.Recluster recluster ->
           new TableAlterer(this).reclusterTables(List.of(recluster));
       case LayoutChange.ReclusterTables(var changes) ->

@@ -3,11 +3,30 @@ package dev.muro.catalog;
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A change of how one table is stored. Columns are indexes into the table's columns. */
 public sealed interface LayoutChange {
   String tableName();
+
+  /**
+   * Returns whether its names and column indexes denote the same tables and columns in {@code
+   * planned}, for which it was chosen, and in {@code current}.
+   */
+  default boolean hasSameMeaning(Catalog planned, Catalog current) {
+    if (this instanceof ReclusterTables(var changes)) {
+      return changes.stream().allMatch(change -> change.hasSameMeaning(planned, current));
+    }
+    String parentName = this instanceof Recluster path ? path.parentTableName() : null;
+    return Stream.concat(Stream.of(tableName()), Stream.ofNullable(parentName))
+        .allMatch(name -> describeTable(planned, name).equals(describeTable(current, name)));
+  }
+
+  private static Optional<List<?>> describeTable(Catalog catalog, String name) {
+    return catalog.findTable(name).map(table -> List.of(table.id(), table.columns()));
+  }
 
   /**
    * Sets the column groups and the slices. Suffixes and secondary indexes stay.

@@ -128,6 +128,13 @@ final class LayoutFactory {
     return groups.values().stream().map(List::copyOf).toList();
   }
 
+  /** A dropped column is erased in place, which would leave its rows in the wrong slices. */
+  static void checkSliceColumn(TableDescriptor table, int column) {
+    if (column >= 0 && column < table.columns().size() && table.columns().get(column).hidden()) {
+      throw createInvalidLayoutError(table, "there is no column " + column);
+    }
+  }
+
   private void checkColumn(int column) {
     checkArgument(column >= 0 && column < table.columns().size(), "there is no column " + column);
   }

@@ -62,7 +62,8 @@ public record SliceRange(int start, int end) {
         operator.acceptsOrder(1) ? end : Math.min(end, excludesSlice ? slice : slice + 1));
   }
 
-  private static @Nullable Object evaluateBound(
+  /** Returns the value of {@code bound} for all rows, or null if it is NULL or not known here. */
+  public static @Nullable Object evaluateBound(
       Expression bound, @Nullable EvaluationContext context) {
     if (context == null) {
       return bound instanceof Expression.Constant constant ? constant.getValue() : null;

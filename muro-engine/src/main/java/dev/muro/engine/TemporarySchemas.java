@@ -7,7 +7,9 @@ import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.SqlState;
 import dev.muro.engine.batch.BackgroundSession;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
@@ -24,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Names the temporary schemas of this node's sessions, and drops those of ended ones. Thread-safe.
@@ -110,14 +113,34 @@ public final class TemporarySchemas {
     return !children.isEmpty();
   }
 
+  /** A type stays for as long as a permanent object uses it, but the schema's rows do not. */
   private static void dropSchema(String schema, EngineServices services) {
+    try {
+      executeSql("DROP SCHEMA " + Identifiers.quoteIfNeeded(schema) + " CASCADE", schema, services);
+    } catch (MuroException e) {
+      Catalog catalog = services.catalogStore().getCache().getCatalog();
+      String tableNames =
+          catalog.tables().values().stream()
+              .filter(table -> Schemas.getSchema(catalog, table.name()).equals(schema))
+              .map(
+                  table ->
+                      Identifiers.quoteIfNeeded(Schemas.splitName(catalog, table.name()).name()))
+              .map(name -> SearchPath.TEMPORARY_SCHEMA + "." + name)
+              .collect(Collectors.joining(", "));
+      if (e.getSqlState() == SqlState.DEPENDENT_OBJECTS_STILL_EXIST && !tableNames.isEmpty()) {
+        executeSql("DROP TABLE " + tableNames + " CASCADE", schema, services);
+      }
+      throw e;
+    }
+  }
+
+  private static void executeSql(String sql, String temporarySchema, EngineServices services) {
     SqlEngine engine = new SqlEngine(services);
     PreparedStatement drop =
         engine.prepare(
-            SqlParser.parseWithText("DROP SCHEMA " + Identifiers.quoteIfNeeded(schema) + " CASCADE")
-                .getFirst(),
+            SqlParser.parseWithText(sql).getFirst(),
             List.of(),
-            SearchPath.DEFAULT);
+            new SearchPath(SearchPath.DEFAULT.schemas(), temporarySchema));
     EngineTransaction transaction =
         engine.begin(new TransactionOptions(false, false, true, false, Duration.ZERO, null));
     try {

@@ -2,7 +2,11 @@ package dev.muro.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.access.Acl;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
@@ -19,13 +23,19 @@ import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.planner.statistics.TableStatistics;
 import dev.muro.planner.workload.RecordedStatement;
+import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.planner.workload.WhatIfPlanner;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;
+import dev.muro.sql.binder.Binder;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.parser.StatementText;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.QuerySettings;
+import dev.muro.types.SearchPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -91,6 +101,27 @@ class PlanChoiceTest {
     assertThat(fastest.responseSeconds()).isLessThan(cheapest.responseSeconds());
     assertThat(Objective.computeTotalCoreSeconds(cheapest))
         .isLessThan(Objective.computeTotalCoreSeconds(fastest));
+  }
+
+  @Test
+  void aRecordedStatementIsBoundWithTheSearchPathOfItsExecution() {
+    Catalog catalog =
+        Schemas.createSchema(
+            Catalog.EMPTY,
+            "teller",
+            Acl.createDefault(SecuredObject.Kind.SCHEMA, CurrentRole.BOOTSTRAP_ID));
+    String creation = "CREATE TABLE teller.tills (id int)";
+    BoundStatement.Action action =
+        Binder.bind(SqlParser.parse(creation).getFirst(), catalog, List.of(), List.of()).action();
+    catalog = catalog.createTable(((BoundStatement.CreateTable) action).definition(), _ -> 0);
+    cluster.setSettings(Map.of(SearchPath.SETTING_NAME, "teller, public"));
+    StatementRegistry registry = new StatementRegistry();
+    StatementText text = new StatementText("TABLE tills", "TABLE tills");
+
+    registry.register(text, null).recordFirstExecution(text, List.of(), cluster.evaluation);
+
+    assertThat(WhatIfPlanner.bind(registry.listCounts(1).getFirst().statement(), catalog))
+        .isPresent();
   }
 
   @Test

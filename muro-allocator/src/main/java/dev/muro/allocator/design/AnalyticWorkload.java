@@ -3,7 +3,6 @@ package dev.muro.allocator.design;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.cost.Objective;
 import dev.muro.planner.physical.PhysicalPlan;
@@ -83,12 +82,9 @@ final class AnalyticWorkload {
             gateway,
             present.costModel(),
             present.memoryBytes());
-    try {
-      return WhatIfPlanner.bind(rate.statement(), catalog).map(planner -> planner.plan(assumed));
-    } catch (MuroException _) {
-      // The recorded parameters can make a constant expression fail.
-      return Optional.empty();
-    }
+    return FailureIsolation.tryCompute(
+        "a statement",
+        () -> WhatIfPlanner.bind(rate.statement(), catalog).map(planner -> planner.plan(assumed)));
   }
 
   List<Query> listQueries(Predicate<Query> filter) {

@@ -263,7 +263,7 @@ final class ClusteringSearch {
   /** Returns {@code start}, which has no column, and all paths that continue it. */
   private Stream<ClusteringPath> listPaths(ClusteringPath start) {
     Stream<ClusteringPath> byColumn =
-        SampledRow.listVisibleColumns(start.tables().getLast()).stream().map(start::withColumn);
+        SampledRow.listKeyableColumns(start.tables().getLast()).stream().map(start::withColumn);
     Stream<ClusteringPath> byParent =
         originsByRow.keySet().stream()
             .flatMap(row -> Stream.ofNullable(start.findAncestor(row)))

@@ -156,26 +156,30 @@ public final class DesignSearch {
       }
       List<TableUse> uses = allUses.stream().filter(use -> use.tableId() == table.id()).toList();
       rowsToRead.addAll(clustering.listRowsToRead());
-      clustering
-          .findBest(
-              input.readRows(),
-              uses.stream()
-                  .filter(use -> use.kind() == TableUse.Kind.INSERT)
-                  .mapToDouble(TableUse::rowsPerSecond)
-                  .sum())
+      double insertsPerSecond =
+          uses.stream()
+              .filter(use -> use.kind() == TableUse.Kind.INSERT)
+              .mapToDouble(TableUse::rowsPerSecond)
+              .sum();
+      String subject = "table " + table.name();
+      FailureIsolation.tryCompute(
+              subject, () -> clustering.findBest(input.readRows(), insertsPerSecond))
           .ifPresent(paths::add);
       if (!isAtPeak
           && (!uses.isEmpty()
               || !analytics.listQueries(query -> query.readsTable(table.id())).isEmpty())) {
-        new FragmentationSearch(
-                environment,
-                analytics,
-                objective,
-                table,
-                uses,
-                new PartPlacements(input, table, uses, clustering.getSharedFraction()),
-                queryCopies)
-            .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0)
+        FailureIsolation.tryCompute(
+                subject,
+                () ->
+                    new FragmentationSearch(
+                            environment,
+                            analytics,
+                            objective,
+                            table,
+                            uses,
+                            new PartPlacements(input, table, uses, clustering.getSharedFraction()),
+                            queryCopies)
+                        .findBest(isJoint(input) ? computeNewestSliceBytes(input, table) : 0))
             .filter(option -> !backoffEndSeconds.containsKey(Subject.of(option.change())))
             .ifPresent(options::add);
       }

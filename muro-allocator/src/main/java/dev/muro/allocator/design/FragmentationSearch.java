@@ -3,6 +3,7 @@ package dev.muro.allocator.design;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.SliceRange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TableLayout;
 import dev.muro.common.Bytes;
@@ -269,9 +270,11 @@ final class FragmentationSearch {
               && !operator.acceptsOrder(-1)
               && isSliceColumn(column.index())
               && Expressions.isRowIndependent(bound)) {
-            Bytes encoded =
-                KeyCodec.encode(
-                    new Object[] {Expressions.evaluate(bound, query.decodeEvaluation())});
+            Object time = SliceRange.evaluateBound(bound, query.decodeEvaluation());
+            if (time == null) {
+              continue;
+            }
+            Bytes encoded = KeyCodec.encode(time);
             long selectedCount =
                 encodeSample(column.index(), _ -> true)
                     .filter(value -> value.compareTo(encoded) >= 0)

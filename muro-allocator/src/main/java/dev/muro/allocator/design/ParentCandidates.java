@@ -63,13 +63,16 @@ public final class ParentCandidates {
   List<ForeignKey> listPossibleKeys(TableDescriptor table) {
     List<List<Integer>> knownColumns =
         listKnownKeys(table).stream().map(ForeignKey::columns).toList();
+    List<Integer> keyableColumns = SampledRow.listKeyableColumns(table);
     return catalog.tables().values().stream()
         .flatMap(
             parent ->
                 listColumnTuples(table, parent)
                     .filter(
                         columns ->
-                            !knownColumns.contains(columns) && isUsable(table, columns, parent))
+                            !knownColumns.contains(columns)
+                                && keyableColumns.containsAll(columns)
+                                && isUsable(table, columns, parent))
                     .map(columns -> createKey(columns, parent)))
         .sorted(
             Comparator.comparing((ForeignKey key) -> key.columns().equals(table.primaryKey()))

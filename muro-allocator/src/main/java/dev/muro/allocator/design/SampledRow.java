@@ -8,6 +8,7 @@ import dev.muro.common.BytesWriter;
 import dev.muro.common.SiteId;
 import dev.muro.types.KeyCodec;
 import dev.muro.types.RowCodec;
+import dev.muro.types.SqlType;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -20,6 +21,9 @@ import org.jspecify.annotations.Nullable;
  */
 public record SampledRow(Bytes key, Bytes value, Map<ForeignKey, SampledRow> parents) {
   private static final int MAX_ROW_BYTES = 4096;
+
+  /** In characters. A path with such a value leaves most of the longest key to the primary key. */
+  private static final int MAX_KEYABLE_LENGTH = 512;
 
   /** A value up to this size is always kept, so that a row of many columns keeps its keys. */
   private static final int SHORT_VALUE_BYTES = 64;
@@ -47,11 +51,39 @@ public record SampledRow(Bytes key, Bytes value, Map<ForeignKey, SampledRow> par
     return writer.toBytes();
   }
 
-  /** Returns the columns of {@code table} that a sampled row has, and that a path may use. */
+  /** Returns the columns of {@code table} that a sampled row has. */
   static List<Integer> listVisibleColumns(TableDescriptor table) {
     return table.listStoredColumns(table.id()).stream()
         .filter(column -> !table.columns().get(column).hidden())
         .toList();
+  }
+
+  /**
+   * Returns the visible columns whose every legal value fits into a key. A path by another one
+   * would make statements fail that succeed without it.
+   */
+  static List<Integer> listKeyableColumns(TableDescriptor table) {
+    return listVisibleColumns(table).stream()
+        .filter(
+            column ->
+                hasShortValues(table.columns().get(column).type())
+                    || table.indexes().stream()
+                        .anyMatch(
+                            index ->
+                                index.isPlain()
+                                    && !index.isInverted()
+                                    && index.columns().contains(column))
+                    || table.foreignKeys().stream().anyMatch(key -> key.columns().contains(column)))
+        .toList();
+  }
+
+  private static boolean hasShortValues(SqlType type) {
+    return switch (type.kind()) {
+      case VARCHAR, CHAR, NUMERIC ->
+          type.precision() != SqlType.UNCONSTRAINED && type.precision() <= MAX_KEYABLE_LENGTH;
+      case NAME, BYTE_CHAR -> true;
+      default -> !type.kind().isLarge();
+    };
   }
 
   /** Returns the value of {@code column} in the key format. */

@@ -23,7 +23,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.jspecify.annotations.Nullable;
 
 /**
  * The rate at which one short statement uses {@code columns} of a table's rows.
@@ -107,14 +106,17 @@ record TableUse(
 
   private static Stream<TableUse> analyzeStatement(
       PlanningEnvironment environment, StatementRate rate) {
-    return analyzeAction(
-        environment,
-        rate,
-        WhatIfPlanner.bindAction(rate.statement(), environment.catalog()).orElse(null));
+    return FailureIsolation.tryCompute(
+            "a statement",
+            () ->
+                WhatIfPlanner.bindAction(rate.statement(), environment.catalog())
+                    .map(action -> analyzeAction(environment, rate, action).toList()))
+        .stream()
+        .flatMap(List::stream);
   }
 
   private static Stream<TableUse> analyzeAction(
-      PlanningEnvironment environment, StatementRate rate, BoundStatement.@Nullable Action action) {
+      PlanningEnvironment environment, StatementRate rate, BoundStatement.Action action) {
     return switch (action) {
       case BoundStatement.ModifyingWith with ->
           with.writeOrder().stream()
@@ -152,7 +154,7 @@ record TableUse(
                           Math.min(
                               access.rowCount() * rate.executionsPerSecond(),
                               Math.max(rate.executionsPerSecond(), rate.rowsPerSecond()))));
-      case null, default -> Stream.empty();
+      default -> Stream.empty();
     };
   }
 

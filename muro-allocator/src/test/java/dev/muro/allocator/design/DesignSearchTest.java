@@ -56,6 +56,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Runs the design search with the real binder and planner, on a schema that is not the benchmark's.
@@ -80,6 +81,7 @@ class DesignSearchTest {
   private double deviceCount = 100_000;
   private double eventCount = 100_000;
   private boolean usesDepots;
+  private boolean hasNamedDepots;
   private boolean hasDistinctManuals;
   private boolean hasInfiniteEvents;
   private long sampledDevicesPerSite = 20_000;
@@ -318,6 +320,40 @@ class DesignSearchTest {
                 List.of(new LayoutChange.Recluster("devices", null, List.of(1)))));
   }
 
+  @ParameterizedTest
+  @CsvSource({"varchar(20), 1", "text UNIQUE, 1", "text, 0", "varchar, 0", "varchar(30000), 0"})
+  void tableIsNotClusteredByAColumnWhoseValuesCanExceedAKey(String type, int rewriteCount) {
+    catalog =
+        createCatalog(
+            "CREATE TABLE devices (id int8 PRIMARY KEY, depot "
+                + type
+                + ", reading int8, manual text)",
+            "CREATE TABLE events (device int8, id int8, at timestamptz, payload text, PRIMARY KEY (device, id))");
+    documentBytes = 10;
+    usesDepots = true;
+    hasNamedDepots = true;
+    addStatement("SELECT reading FROM devices WHERE id = 5", false, 5_000);
+
+    assertThat(runRounds(10)).hasSize(rewriteCount);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT count(*) FROM events WHERE at >= current_setting('app.start')::timestamptz",
+        "SELECT count(*) FROM events WHERE at >= to_timestamp(1 / extract(epoch FROM now()))",
+        "EXECUTE report (1)",
+        "DECLARE report CURSOR FOR SELECT count(*) FROM events",
+        "COPY (SELECT count(*) FROM events) TO STDOUT"
+      })
+  void statementThatCannotBeEvaluatedStopsNoRewrite(String sql) {
+    addStatement(UPDATE, false, 1_000);
+    addStatement(sql, true, 0.01);
+    addStatement(sql, false, 0.01);
+
+    assertThat(runRounds(20)).extracting(LayoutChange::tableName).contains("devices");
+  }
+
   private void addStatement(String sql, boolean isAnalytic, double rate) {
     addStatement(new SiteId(4), sql, isAnalytic, rate);
   }
@@ -414,7 +450,10 @@ class DesignSearchTest {
 
   private Object[] createDevice(long id) {
     return Stream.concat(
-            Stream.of(id, id % SITE_COUNT, id * 7_919 % 1_000),
+            Stream.<Object>of(
+                id,
+                hasNamedDepots ? "depot " + id % SITE_COUNT : (Object) (id % SITE_COUNT),
+                id * 7_919 % 1_000),
             documents.isEmpty()
                 ? Stream.of("m".repeat(documentBytes) + (hasDistinctManuals ? id : ""))
                 : documents.stream())

@@ -2,7 +2,6 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
-import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.MuroException;
@@ -17,6 +16,7 @@ import dev.muro.pgwire.engine.CopySink;
 import dev.muro.schema.BulkLoad;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.SystemKeys;
+import dev.muro.schema.store.TemporaryObjects;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
@@ -130,7 +130,7 @@ final class CopyExecutor {
         && restarted.getCopy().table().isSelfReferencing() == table.isSelfReferencing()
         && restarted.getCopy().table().checks().equals(table.checks())
         && restarted.getCopy().table().primaryKey().equals(table.primaryKey())
-        && !SchemaObjects.listAffectedTables(before, after).contains(table);
+        && !TemporaryObjects.listAffectedTables(before, after).contains(table);
   }
 
   /** Returns the error 23505 for {@code failure}, or null if no COPY has deferred that check. */

@@ -64,7 +64,7 @@ public final class StatementRegistry {
       EvaluationContext evaluation = plan.getPlannedEvaluation();
       Bytes encoded =
           plan.isAnalyticQuery() && evaluation != null
-              ? evaluation.withoutSettings().encode()
+              ? RecordedStatement.encodeContext(evaluation)
               : null;
       analyticQuery =
           encoded != null && text.sql().length() + encoded.length() <= MAX_RECORDED_BYTES
@@ -76,7 +76,7 @@ public final class StatementRegistry {
     public void recordFirstExecution(
         StatementText text, List<SqlType> parameterTypes, EvaluationContext evaluation) {
       if (firstStatement == null && text.sql().length() <= MAX_RECORDED_BYTES) {
-        Bytes encoded = evaluation.withoutSettings().encode();
+        Bytes encoded = RecordedStatement.encodeContext(evaluation);
         firstStatement =
             encoded.length() <= MAX_RECORDED_BYTES
                 ? new RecordedStatement(text.sql(), parameterTypes, encoded)

@@ -7,6 +7,7 @@ import dev.muro.planner.physical.PhysicalPlanner;
 import dev.muro.planner.physical.PlanningEnvironment;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
@@ -48,7 +49,12 @@ public final class WhatIfPlanner {
           .filter(syntax -> !(syntax instanceof Statement.SessionStatement))
           .map(
               syntax ->
-                  Binder.bind(syntax, catalog, List.of(), statement.parameterTypes()).action());
+                  Binder.bind(
+                          syntax,
+                          new NameResolver(catalog, List.of(), statement.decodeSearchPath()),
+                          statement.parameterTypes(),
+                          /* isCursor= */ false)
+                      .action());
     } catch (MuroException _) {
       return Optional.empty();
     }

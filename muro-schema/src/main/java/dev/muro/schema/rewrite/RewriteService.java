@@ -32,6 +32,7 @@ import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.schema.store.SystemKeys;
+import dev.muro.schema.store.TemporaryObjects;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.SchemaChange;
 import dev.muro.txn.api.KvTransaction;
@@ -109,10 +110,11 @@ public final class RewriteService implements LayoutRewriter {
 
   @Override
   public CompletableFuture<Long> startRewrite(LayoutChange change, String reason) {
+    Catalog planned = store.getCache().getCatalog();
     return runBlocking(
         () ->
             startJob(
-                    stored -> RewriteTarget.of(stored.catalog().applyLayoutChange(change)),
+                    stored -> applyPlannedChange(change, planned, stored.catalog()),
                     () -> null,
                     EvaluationContext.EMPTY,
                     reason,
@@ -123,6 +125,17 @@ public final class RewriteService implements LayoutRewriter {
                         new MuroException(
                             SqlState.INVALID_PARAMETER_VALUE,
                             "table \"" + change.tableName() + "\" already has this layout")));
+  }
+
+  /** The catalog's lock may have waited for a migration of the same tables. */
+  private static RewriteTarget applyPlannedChange(
+      LayoutChange change, Catalog planned, Catalog locked) {
+    if (!change.hasSameMeaning(planned, locked)) {
+      throw new MuroException(
+          SqlState.INVALID_PARAMETER_VALUE,
+          "table \"" + change.tableName() + "\" has changed since its layout was chosen");
+    }
+    return RewriteTarget.of(locked.applyLayoutChange(change));
   }
 
   @Override
@@ -282,6 +295,7 @@ public final class RewriteService implements LayoutRewriter {
         stored -> {
           RewriteTarget target = change.apply(stored);
           PostponedRewrites.checkNoConflict(stored, target.catalog(), statement.get());
+          TemporaryObjects.checkSize(stored.catalog(), target.catalog());
           LayoutChange layoutChange =
               statement.get() instanceof BoundStatement.SetLayout set ? set.change() : null;
           List<TableDescriptor> changed =
