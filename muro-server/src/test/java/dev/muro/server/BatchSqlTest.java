@@ -141,6 +141,24 @@ class BatchSqlTest extends ClusterTestBase {
   }
 
   @Test
+  void storedRowsKeepTheirFieldsWhenTheTableChanges() throws Exception {
+    executeSql(
+        "CREATE TABLE orders (id int PRIMARY KEY, code text, payer text, payee text)",
+        "INSERT INTO orders VALUES (1, 'code', 'payer', 'payee')",
+        "CREATE TABLE paid (payer text, payee text)",
+        "CREATE FUNCTION pay_order(item orders) RETURNS void LANGUAGE plpgsql AS $$ BEGIN INSERT INTO paid VALUES (item.payer, item.payee); END $$");
+    String query = "SELECT o FROM orders o";
+    assertSqlState("22012", formatCall("pay", query, "SELECT id / 0 FROM unnest($1) item"));
+    executeSql("ALTER TABLE orders DROP COLUMN code, ADD COLUMN memo text");
+
+    assertSqlState(
+        "42883", formatCall("pay", query, "SELECT pay_order(item) FROM unnest($1) item"));
+    executeSql(formatCall("pay", query, "INSERT INTO paid SELECT payer, payee FROM unnest($1)"));
+
+    assertThat(executeSql("SELECT payer || ' ' || payee FROM paid")).containsExactly("payer payee");
+  }
+
+  @Test
   void refusesATemporaryTableThatShadowsAPermanentOne() throws Exception {
     createAccounts("shadowed", 3);
     String call = formatCall("purge", "SELECT 1", "DELETE FROM shadowed WHERE id = ANY ($1)");

@@ -3,6 +3,7 @@ package dev.muro.engine.batch;
 import dev.muro.common.Clock;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.jobs.TimeSlice;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.StatementContext;
 import dev.muro.pgwire.settings.Settings;
@@ -27,7 +28,7 @@ public final class BackgroundSession implements StatementContext, SessionAccess 
   private Settings settings;
 
   public BackgroundSession(Settings settings, Clock clock, @Nullable Object[] parameters) {
-    this(settings, clock, parameters, createCancellation());
+    this(settings, clock, parameters, createCancellation(clock));
   }
 
   BackgroundSession(
@@ -40,9 +41,11 @@ public final class BackgroundSession implements StatementContext, SessionAccess 
         new EvaluationContext(parameters, now, now, settings.getTimeZone(), settings.getValues());
   }
 
-  /** Returns a signal whose scope has the lock timeout of these sessions. */
-  static Cancellation createCancellation() {
-    Cancellation cancellation = new Cancellation();
+  /**
+   * Returns a signal whose scope has the lock timeout of these sessions, and whose checks yield.
+   */
+  static Cancellation createCancellation(Clock clock) {
+    Cancellation cancellation = new Cancellation(new TimeSlice(clock)::yieldIfExpired);
     cancellation.attachSession(() -> LOCK_TIMEOUT, () -> {});
     return cancellation;
   }

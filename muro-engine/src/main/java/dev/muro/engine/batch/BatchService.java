@@ -14,6 +14,7 @@ import dev.muro.common.SqlState;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.jobs.JobContext;
+import dev.muro.jobs.JobError;
 import dev.muro.jobs.JobFence;
 import dev.muro.jobs.JobService;
 import dev.muro.jobs.JobType;
@@ -68,7 +69,6 @@ public final class BatchService implements JobType {
           SqlState.INVALID_PARAMETER_VALUE,
           "argument name must have 1 to " + MAX_NAME_LENGTH + " characters");
     }
-    services.catalogStore().refreshCache();
     checkNotRestoring();
     if (findMatchingRecord(request).filter(BatchRecord::isComplete).isPresent()) {
       context.reportNotice(
@@ -132,14 +132,18 @@ public final class BatchService implements JobType {
 
   /** A restore replaces the records and chunks of all batches. */
   private void checkNotRestoring() {
-    if (isRestoring()) {
+    if (isRestoring(fetchCatalog())) {
       throw new MuroException(SqlState.OBJECT_IN_USE, "a batch cannot run during a restore");
     }
   }
 
-  private boolean isRestoring() {
-    return services.catalogStore().getCache().getCatalog().nextKeySpaceId()
-        == Catalog.RESTORING_KEY_SPACE;
+  private static boolean isRestoring(Catalog catalog) {
+    return catalog.nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE;
+  }
+
+  private Catalog fetchCatalog() {
+    services.catalogStore().refreshCache();
+    return services.catalogStore().getCache().getCatalog();
   }
 
   private static MuroException createNameConflict(BatchRequest request) {
@@ -151,7 +155,6 @@ public final class BatchService implements JobType {
   @Override
   public void runJob(JobContext context) {
     BatchRequest request = BatchRequest.CODEC.decode(context.getJob().payload());
-    services.catalogStore().refreshCache();
     checkNotRestoring();
     Optional<BatchRecord> stored = findMatchingRecord(request);
     BatchRecord batch =
@@ -171,8 +174,7 @@ public final class BatchService implements JobType {
             List.of(chunks.anchors()),
             progress);
     // A former owner of an earlier release may have added to the abandoned generations.
-    store.deleteChunks(
-        context.getJob().getFence(), new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
+    clearChunks(context, batch, batch.getChunkPrefix());
     saveRecord(context, batch.toComplete(request.statement()));
   }
 
@@ -193,8 +195,8 @@ public final class BatchService implements JobType {
             false);
     saveRecord(context, batch);
     JobFence fence = context.getJob().getFence();
-    store.deleteChunks(fence, new Span(batch.getBatchPrefix(), batch.getChunkPrefix()));
-    Cancellation cancellation = BackgroundSession.createCancellation();
+    clearChunks(context, batch, batch.getChunkPrefix());
+    Cancellation cancellation = BackgroundSession.createCancellation(services.clock());
     context.addStopListener(cancellation::cancelPermanently);
     batch =
         batch.withChunks(
@@ -219,11 +221,22 @@ public final class BatchService implements JobType {
   public void revertJob(JobContext context) {
     BatchRecord batch =
         BatchRecord.findRecord(store.client(), context.getJob().name()).orElse(null);
-    services.catalogStore().refreshCache();
-    if (batch != null && batch.chunks() == null && !isRestoring()) {
-      store.deleteChunks(
-          context.getJob().getFence(),
-          new Span(batch.getBatchPrefix(), batch.getChunkPrefix().prefixEnd()));
+    if (batch != null && batch.chunks() == null) {
+      clearChunks(context, batch, batch.getChunkPrefix().prefixEnd());
+    }
+  }
+
+  /** Chunks that the disks cannot hold would be stored again and again. */
+  @Override
+  public boolean isRetryable(MuroException error) {
+    return JobError.isTransient(error) && error.getSqlState() != SqlState.DISK_FULL;
+  }
+
+  /** Removes the chunks of {@code batch} below {@code endKey}, unless a restore owns them. */
+  private void clearChunks(JobContext context, BatchRecord batch, Bytes endKey) {
+    Catalog catalog = fetchCatalog();
+    if (!isRestoring(catalog)) {
+      store.clearChunks(context, catalog.version(), new Span(batch.getBatchPrefix(), endKey));
     }
   }
 

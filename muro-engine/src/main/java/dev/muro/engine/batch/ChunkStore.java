@@ -2,16 +2,15 @@ package dev.muro.engine.batch;
 
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
+import dev.muro.jobs.JobContext;
 import dev.muro.jobs.JobFence;
 import dev.muro.txn.api.KeyValue;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
-import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.Transactions;
 import java.util.List;
-import java.util.function.Consumer;
 
 /**
  * The chunks that are not applied yet. A chunk's key ends with its <em>anchor</em>, a key next to
@@ -23,7 +22,6 @@ record ChunkStore(KvClient client) {
   static final int KEY_SPACE_ID = Integer.MAX_VALUE - 1;
 
   private static final int PAGE_BYTES = 1 << 20;
-  private static final int DELETION_PAGE_ROWS = 256;
 
   static ReadResult readFresh(KvClient client, ReadRequest request) {
     try (KvSnapshot snapshot = client.beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
@@ -36,30 +34,23 @@ record ChunkStore(KvClient client) {
   }
 
   void writeChunks(JobFence fence, List<KeyValue> chunks) {
-    commitWrites(
-        fence, transaction -> chunks.forEach(chunk -> transaction.put(chunk.key(), chunk.value())));
-  }
-
-  void deleteChunks(JobFence fence, Span span) {
-    for (Span remainder = span; remainder != null; ) {
-      ReadResult page = scanChunks(remainder, DELETION_PAGE_ROWS);
-      if (!page.rows().isEmpty()) {
-        commitWrites(
-            fence, transaction -> page.rows().forEach(chunk -> transaction.delete(chunk.key())));
-      }
-      remainder = page.resumeSpan();
-    }
-  }
-
-  private void commitWrites(JobFence fence, Consumer<KvTransaction> writes) {
     var _ =
         Transactions.runWithRetries(
             client,
             KvClient.ANY_SCHEMA_VERSION,
             transaction -> {
               fence.guardTransaction(transaction);
-              writes.accept(transaction);
+              chunks.forEach(chunk -> transaction.put(chunk.key(), chunk.value()));
               return true;
             });
+  }
+
+  /** Removes the chunks of abandoned generations. Unlike a commit, that works on full disks. */
+  void clearChunks(JobContext job, long catalogVersion, Span span) {
+    if (!scanChunks(span, 1).rows().isEmpty()) {
+      // No restore precedes the end of the job, and a later one fences this version.
+      job.checkOwnership();
+      Futures.await(client.clearSpans(List.of(span), catalogVersion));
+    }
   }
 }

@@ -69,7 +69,12 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
 
   /** What the chunks of one step share. */
   private record StepInput(
-      JobFence fence, CompiledStatement statement, Settings settings, ChunkPacer pacer) {}
+      JobFence fence,
+      List<SqlType> storedTypes,
+      List<SqlType> parameterTypes,
+      CompiledStatement statement,
+      Settings settings,
+      ChunkPacer pacer) {}
 
   private final Environment environment;
   private final EngineServices services;
@@ -135,10 +140,11 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
       long jobId, Request request, List<KeyValue> chunks, ChunkPacer pacer) {
     JobFence fence = jobs.getRunningFence(jobId);
     Settings settings = Settings.createDefaults(request.settings());
+    List<SqlType> types = ChunkTypes.resolveTypes(services, request.parameterTypes(), settings);
     CompiledStatement statement =
-        BatchStatements.prepareStatement(
-            services, request.statement(), request.parameterTypes(), settings);
-    StepInput step = new StepInput(fence, statement, settings, pacer);
+        BatchStatements.prepareStatement(services, request.statement(), types, settings);
+    StepInput step =
+        new StepInput(fence, request.parameterTypes(), types, statement, settings, pacer);
     long endNanos = services.clock().getMonotonicNanos() + STEP_DURATION.toNanos();
     List<ChunkRun> runs = new ArrayList<>();
     try {
@@ -146,7 +152,7 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
         if (!runs.isEmpty()) {
           Timers.sleepFor(environment, Duration.ofNanos(pacer.getIntervalNanos()));
         }
-        Cancellation cancellation = BackgroundSession.createCancellation();
+        Cancellation cancellation = BackgroundSession.createCancellation(services.clock());
         runs.add(
             new ChunkRun(
                 CompletableFuture.runAsync(
@@ -226,6 +232,7 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
               () -> {
                 Bytes chunk =
                     transaction.removeValue(step.statement(), sessions.apply(new Object[0]), key);
+                checkTypesUnchanged(step);
                 if (chunk != null) {
                   fetchAllRows(
                       transaction.execute(
@@ -244,6 +251,14 @@ final class ChunkWorker implements SpanPass.Worker<ChunkWorker.Request, ChunkWor
         transaction.rollback();
       }
       throw e;
+    }
+  }
+
+  /** The transaction may have bound the statement to a later catalog than the step has. */
+  private void checkTypesUnchanged(StepInput step) {
+    if (!ChunkTypes.resolveTypes(services, step.storedTypes(), step.settings())
+        .equals(step.parameterTypes())) {
+      throw new MuroException(SqlState.QUERY_CANCELED, "a row type has changed during the step");
     }
   }
 

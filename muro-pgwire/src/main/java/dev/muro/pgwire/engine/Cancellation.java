@@ -31,8 +31,19 @@ public final class Cancellation implements BooleanSupplier {
    */
   private volatile @Nullable Owner owner;
 
+  private final @Nullable Runnable checkListener;
+
   private final CancellationScope scope =
       new CancellationScope(this::throwIfCancelled, this::getLockTimeout);
+
+  public Cancellation() {
+    this(null);
+  }
+
+  /** Creates a signal that runs {@code checkListener} in each {@link #throwIfCancelled}. */
+  public Cancellation(@Nullable Runnable checkListener) {
+    this.checkListener = checkListener;
+  }
 
   /**
    * Connects this signal to a session until {@link #detachSession}. {@code connectionCheck} may set
@@ -72,6 +83,9 @@ public final class Cancellation implements BooleanSupplier {
 
   /** Throws the error that the client should get (57014 or 57P01) if the signal is set. */
   public void throwIfCancelled() {
+    if (checkListener != null) {
+      checkListener.run();
+    }
     Owner current = isCheckRequested ? owner : null;
     if (current != null && Thread.currentThread().equals(batchThread)) {
       isCheckRequested = false;

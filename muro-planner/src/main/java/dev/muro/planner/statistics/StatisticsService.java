@@ -92,12 +92,7 @@ public final class StatisticsService implements StatisticsSource {
     this.rpc = new Rpc<>(environment, transport, Service.STATISTICS, codec, codec);
     this.collector =
         new StatisticsCollector(
-            layouts,
-            admin,
-            environment.clock(),
-            cache,
-            (node, request) ->
-                rpc.call(node, request, TrafficClass.QUERY, COLLECTION_TIMEOUT_NANOS));
+            layouts, admin, environment.clock(), cache, this::callWhileReachable);
     this.prober = new LinkProber(topology, this::timeRoundTrip);
     BlockSketcher sketcher = new BlockSketcher(client.withoutSampling(), environment);
     rpc.serve(
@@ -168,24 +163,30 @@ public final class StatisticsService implements StatisticsSource {
   public void analyzeTables(List<String> tableNames) {
     StatisticsMessage request =
         new StatisticsMessage.Analyze(catalogs.get(), tableNames, createPoll(Map.of()));
-    NodeId coordinator = getCoordinator();
-    CompletableFuture<StatisticsMessage> response =
-        rpc.call(coordinator, request, TrafficClass.QUERY, COLLECTION_TIMEOUT_NANOS).copy();
-    environment.loop().execute(() -> failIfUnreachable(coordinator, response));
-    applyChanges(Futures.await(response));
+    applyChanges(Futures.await(callWhileReachable(getCoordinator(), request)));
   }
 
-  /** Watches {@code coordinator} on the node loop until {@code response} is done. */
-  private void failIfUnreachable(NodeId coordinator, CompletableFuture<?> response) {
-    if (!transport.isReachable(coordinator)) {
+  private CompletableFuture<StatisticsMessage> callWhileReachable(
+      NodeId node, StatisticsMessage request) {
+    CompletableFuture<StatisticsMessage> response =
+        rpc.call(node, request, TrafficClass.QUERY, COLLECTION_TIMEOUT_NANOS).copy();
+    environment.loop().execute(() -> failIfUnreachable(node, response));
+    return response;
+  }
+
+  /** Watches {@code node} on the node loop until {@code response} is done. */
+  private void failIfUnreachable(NodeId node, CompletableFuture<?> response) {
+    if (!transport.isReachable(node)) {
       response.completeExceptionally(
           new MuroException(
               SqlState.CANNOT_CONNECT_NOW,
-              "cannot collect statistics: the leader of the catalog's group is unreachable"));
+              "cannot collect statistics: node "
+                  + topology.getNode(node).name()
+                  + " is unreachable"));
     } else if (!response.isDone()) {
       environment
           .loop()
-          .schedule(REACHABILITY_INTERVAL_NANOS, () -> failIfUnreachable(coordinator, response));
+          .schedule(REACHABILITY_INTERVAL_NANOS, () -> failIfUnreachable(node, response));
     }
   }
 

@@ -15,6 +15,7 @@ import dev.muro.common.resource.BackgroundClass;
 import dev.muro.jobs.JobError;
 import dev.muro.jobs.SpanPass;
 import dev.muro.jobs.SpanPass.Step;
+import dev.muro.jobs.TimeSlice;
 import dev.muro.schema.rewrite.RewriteProtocol.PassResult;
 import dev.muro.schema.rewrite.RewriteProtocol.RunPass;
 import dev.muro.schema.store.StoredCatalog;
@@ -32,7 +33,6 @@ import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.ArrayDeque;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -43,7 +43,6 @@ import org.slf4j.LoggerFactory;
 final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
   private static final Logger LOG = LoggerFactory.getLogger(BackfillWorker.class);
   private static final Duration WORK_DURATION = Duration.ofSeconds(1);
-  private static final Duration TIME_SLICE = Duration.ofMillis(10);
 
   /** Each follower receives what a node writes, so this is about half of the slowest link. */
   private static final long MAX_BYTES_PER_SECOND = 6 << 20;
@@ -100,16 +99,11 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
   }
 
   /** Returns a scope that ends a batch once its phase has ended, as after a cancellation. */
-  @SuppressWarnings("ThreadPriorityCheck") // A virtual thread is never preempted.
   private CancellationScope createScope(RunPass request) {
-    AtomicLong yieldedAtNanos = new AtomicLong(context.getNowNanos());
+    TimeSlice timeSlice = new TimeSlice(context.environment().clock());
     return new CancellationScope(
         () -> {
-          if (context.getNowNanos() - yieldedAtNanos.get() > TIME_SLICE.toNanos()) {
-            // The node's other background tasks share the few carriers of this virtual thread.
-            Thread.yield();
-            yieldedAtNanos.set(context.getNowNanos());
-          }
+          timeSlice.yieldIfExpired();
           StoredCatalog stored = context.store().getCache().getCurrent();
           RewriteJob job = stored.findRewrite(request.rewriteId());
           if (stored.catalog().version() >= request.phaseVersion()
@@ -147,7 +141,9 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         context.store().awaitVersion(e.getMinimumVersion());
       } catch (MuroException e) {
         // Only the coordinator can replace a snapshot that is no longer readable.
+        // A copy that waited for disk space would block the DROP TABLE that frees some.
         if (!JobError.isTransient(e)
+            || (request.pass() == TableBackfill.Pass.COPY && e.getSqlState() == SqlState.DISK_FULL)
             || (request.pass().isReadOnly() && e.getSqlState() == SqlState.SERIALIZATION_FAILURE)) {
           return new PassProgress(
               progress.remainder(), progress.result().addResult(PassResult.ofFailure(e)));

@@ -210,8 +210,11 @@ final class SqlSession implements StatementContext {
       }
       return new Result(catalog, rows);
     } catch (MuroException e) {
-      // Only a schema change or setval commits during its statement.
-      if (!statements.getFirst().matches("(CREATE |ALTER |DROP |SELECT setval).*")) {
+      // Only a schema change, setval or a call that starts or cancels a job commits during its
+      // statement.
+      if (!statements
+          .getFirst()
+          .matches("(CREATE |ALTER |DROP |SELECT setval|CALL muro.(run_batch|cancel_job)).*")) {
         assertThat(e.getSqlState())
             .as("error before the commit: %s", e)
             .isNotEqualTo(SqlState.STATEMENT_COMPLETION_UNKNOWN);

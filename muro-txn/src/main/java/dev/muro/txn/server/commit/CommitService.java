@@ -24,6 +24,7 @@ import dev.muro.txn.server.delta.DeltaAdmission;
 import dev.muro.txn.server.lease.ReadLeaseGranter;
 import dev.muro.txn.server.read.LatestReader;
 import dev.muro.txn.state.Command;
+import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -33,6 +34,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Serves commits at a leader: it locks and checks a part, and appends its commit or prepare. */
 public final class CommitService {
+  /** A larger commit counts against the disk budget, also if it has few writes. */
+  private static final int MAX_SMALL_COMMIT_BYTES = 256 << 10;
+
   private static final long MAX_BLOCKING_PAUSE_NANOS = 2 * Timeouts.HOLD_NANOS;
 
   private final GroupContext group;
@@ -208,9 +212,11 @@ public final class CommitService {
   }
 
   private boolean hasDiskSpace(Request.Commit request) {
-    return request.part().writes().size() > LoadThrottle.MAX_SMALL_WRITE_COUNT
-        ? group.hasLoadSpace()
-        : group.hasDiskSpace();
+    List<Write> writes = request.part().writes();
+    boolean isLoad =
+        writes.size() > LoadThrottle.MAX_SMALL_WRITE_COUNT
+            || SortedWrites.computeSizeBytes(writes) > MAX_SMALL_COMMIT_BYTES;
+    return isLoad ? group.hasLoadSpace() : group.hasDiskSpace();
   }
 
   private List<Bytes> listChainedKeys(Request.Commit request) {

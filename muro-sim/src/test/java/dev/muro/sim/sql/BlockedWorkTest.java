@@ -1,0 +1,118 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.muro.catalog.StorageKeys;
+import dev.muro.common.ClusterTopology;
+import dev.muro.common.DiskSpace;
+import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
+import dev.muro.common.SqlState;
+import dev.muro.net.Service;
+import dev.muro.simenv.SimulatedDisk;
+import dev.muro.txn.api.KvClient;
+import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.StagingLimits;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** Long-running work that lacks disk space or a node ends with an error, and blocks nothing. */
+class BlockedWorkTest {
+  private static final int CHUNK_KEY_SPACE = Integer.MAX_VALUE - 1;
+  private static final String LARGE_BATCH =
+      "CALL muro.run_batch('large', 'SELECT repeat(''x'', 100000) || n FROM generate_series(1, 200) n', 'SELECT 1')";
+
+  private final SqlCluster cluster =
+      new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(3, 1));
+
+  @BeforeEach
+  void createTable() {
+    cluster.runStatement(0, "CREATE TABLE notes (id int PRIMARY KEY, body text)");
+    cluster.runStatement(0, "INSERT INTO notes VALUES (1, 'a')");
+  }
+
+  @Test
+  void fewWideRowsCountAgainstTheDiskBudget() {
+    changeDisks(disk -> disk.setSpareBytes(-1));
+
+    assertFails(SqlState.DISK_FULL, submitStatement(LARGE_BATCH));
+    assertFails(
+        SqlState.DISK_FULL,
+        submitStatement(
+            "INSERT INTO notes SELECT n, repeat('x', 20000) FROM generate_series(2, 200) n"));
+    cluster.runStatement(0, "INSERT INTO notes VALUES (2, 'b')");
+  }
+
+  @Test
+  void batchFreesItsChunksOnFullDisks() {
+    CompletableFuture<?> batch = submitStatement(LARGE_BATCH);
+    while (!hasChunks() && !batch.isDone()) {
+      cluster.getSimulation().runFor(Duration.ofMillis(10));
+    }
+    changeDisks(disk -> disk.setReportedSpace(DiskSpace.LOW));
+
+    assertFails(SqlState.DISK_FULL, batch);
+    assertThat(hasChunks()).isFalse();
+  }
+
+  @Test
+  void indexBuildOnFullDisksFailsAndLetsItsTableBeDropped() {
+    changeDisks(disk -> disk.setReportedSpace(DiskSpace.LOW));
+
+    assertFails(SqlState.DISK_FULL, submitStatement("CREATE INDEX ON notes (body)"));
+    cluster.runStatement(0, "DROP TABLE notes");
+  }
+
+  @Test
+  void analyzeDoesNotWaitForASamplerThatHasCrashed() {
+    cluster.runStatement(0, "CALL muro.place_rows('notes', NULL, NULL, 'r02', 'hq,r01,r02')");
+    NodeId sampler = cluster.listSiteNodes(2).getFirst();
+    cluster
+        .getSimulation()
+        .getNetwork()
+        .setMessageFilter(
+            (source, _, service, _) -> source.equals(sampler) && service == Service.STATISTICS);
+    CompletableFuture<?> analyze = submitStatement("ANALYZE notes");
+    cluster.getSimulation().runFor(Duration.ofSeconds(2));
+    assertThat(analyze).isNotDone();
+
+    cluster.crashNode(sampler);
+
+    cluster.getSimulation().runUntil(analyze::isDone, Duration.ofSeconds(5));
+  }
+
+  private void changeDisks(Consumer<SimulatedDisk> change) {
+    cluster.getSimulation().getNodes().forEach(node -> change.accept(node.getDisk()));
+    cluster.getSimulation().runFor(Duration.ofSeconds(1));
+  }
+
+  private CompletableFuture<?> submitStatement(String sql) {
+    return cluster.submitTask(0, node -> SqlSession.runTransaction(node, false, sql));
+  }
+
+  private void assertFails(SqlState expectedState, CompletableFuture<?> statement) {
+    assertThatThrownBy(() -> cluster.await(statement))
+        .isInstanceOfSatisfying(
+            MuroException.class, e -> assertThat(e.getSqlState()).isEqualTo(expectedState));
+  }
+
+  private boolean hasChunks() {
+    ReadRequest scan = new ReadRequest.Scan(StorageKeys.createSpan(CHUNK_KEY_SPACE), false, 1, 1);
+    return cluster.await(
+        cluster.submitTask(
+            0,
+            node -> {
+              try (KvSnapshot snapshot =
+                  node.getData().client().beginAdaptiveSnapshot(KvClient.ANY_SCHEMA_VERSION)) {
+                return !Futures.await(snapshot.read(List.of(scan))).getFirst().rows().isEmpty();
+              }
+            }));
+  }
+}
