@@ -10,15 +10,20 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Optional;
 import java.util.Queue;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks, in passes between an archive's rounds, that the location has every object that a restore
- * of the newest time needs. It reads the manifests, but not the data files. Methods block.
+ * of the newest time needs. Each pass reads the manifests, and the next data files that {@link
+ * #READ_BYTES_PER_SECOND} allows. Methods block.
  */
 final class ArchiveAudit {
   private static final Duration MIN_PASS_INTERVAL = Duration.ofSeconds(10);
   private static final Duration STEP_DURATION = Duration.ofMillis(200);
+
+  /** About 11 GB a day before compression, since a download from S3 can cost money. */
+  private static final long READ_BYTES_PER_SECOND = 128 << 10;
 
   /** The newest time cannot be restored, so the archive needs a new snapshot. */
   static final class BrokenChainException extends MuroException {
@@ -43,9 +48,19 @@ final class ArchiveAudit {
   private long snapshotTimestamp;
   private long passStartNanos;
 
+  /** The index in this pass of the first of {@link #pendingFiles}. */
+  private long fileIndex;
+
+  /** The files before this index have been read. */
+  private long unreadFileIndex;
+
+  /** When the rate of reads allows the next one. */
+  private long nextReadNanos;
+
   ArchiveAudit(BackupContext node, BackupRepository repository) {
     this.node = node;
     this.repository = repository;
+    nextReadNanos = node.getNowNanos();
   }
 
   /** Fails unless a round can continue the chain that ends at {@code archivedTimestamp}. */
@@ -97,9 +112,24 @@ final class ArchiveAudit {
           repository.listFiles(repository.readManifest(pendingManifests.element())));
       pendingManifests.remove();
     } else {
-      repository.checkPresent(pendingFiles.element());
+      checkFile(pendingFiles.element());
       pendingFiles.remove();
+      fileIndex++;
     }
+    if (isPassComplete() && unreadFileIndex >= fileIndex) {
+      unreadFileIndex = 0;
+      nextReadNanos = Math.max(nextReadNanos, node.getNowNanos());
+    }
+  }
+
+  private void checkFile(DataFile file) {
+    if (fileIndex != unreadFileIndex || node.getNowNanos() < nextReadNanos) {
+      repository.checkPresent(file);
+      return;
+    }
+    repository.readVersions(file, _ -> {});
+    unreadFileIndex++;
+    nextReadNanos += TimeUnit.SECONDS.toNanos(file.byteCount()) / READ_BYTES_PER_SECOND;
   }
 
   private void startPass(long archivedTimestamp) {
@@ -112,6 +142,7 @@ final class ArchiveAudit {
       throw createError(
           "the manifest after " + chain.getLast() + " is missing", chain.snapshot().timestamp());
     }
+    fileIndex = 0;
     pendingFiles.clear();
     pendingManifests.clear();
     pendingManifests.add(chain.snapshot());

@@ -95,6 +95,55 @@ class ArchiveHealthTest {
     checkNewestTime();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"data", "versions"})
+  void damagedFilesCauseNewSnapshot(String subdirectory) throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve(subdirectory))) {
+      for (Path file : files.toList()) {
+        if (!listFileLists().contains(root.relativize(file).toString())) {
+          Files.writeString(file, "damage");
+        }
+      }
+    }
+    archived.runInsertions(Duration.ofSeconds(30));
+
+    checkNewestTime();
+  }
+
+  private List<String> listFileLists() {
+    try (BackupRepository repository = new BackupRepository(location)) {
+      return repository.readManifest(repository.listSnapshots().getFirst()).fileLists();
+    }
+  }
+
+  @Test
+  void stalledArchiveFailsAndCanStartAgain() throws IOException {
+    Path unmounted = Files.move(root, directory.resolve("unmounted"));
+    cluster.getSimulation().runFor(Duration.ofMinutes(14));
+    assertThat(archived.describeArchive().state()).isEqualTo(JobState.RUNNING);
+    cluster.getSimulation().runFor(Duration.ofMinutes(2));
+    assertThat(archived.describeArchive().state()).isEqualTo(JobState.FAILED);
+
+    Files.move(unmounted, root);
+    archived.startArchive(location);
+    checkNewestTime();
+  }
+
+  @Test
+  void archiveTakesNewSnapshotAfterLongPause() {
+    callJobProcedure("pause_job");
+    cluster.getSimulation().runFor(Duration.ofMinutes(16));
+    archived.runInsertions(Duration.ofMinutes(2));
+    callJobProcedure("resume_job");
+    archived.runInsertions(Duration.ofSeconds(15));
+
+    checkNewestTime();
+    try (BackupRepository repository = new BackupRepository(location)) {
+      assertThat(repository.listChains()).as("chains after the pin has ended").hasSize(2);
+      assertThat(repository.verifyFiles()).isPositive();
+    }
+  }
+
   @Test
   void archiveContinuesAfterRecovery() {
     cluster.crashNode(cluster.getFirstNode().getId());
