@@ -10,8 +10,9 @@
   and is dropped when a routine writes its table. An action's writes wait until something reads them.
 - **Keys that are exchanged:** `SET id = id + 1` has no order of rows that is valid, since Muro checks unique keys at the end. `KeyHistory` notices it, and then
   each action reads all its rows first, and skips those that another foreign key has just moved.
+- **Order of keys:** A foreign key stores its creation number from protocol version 9 on, since the order of tables is not that of their keys.
 - **Test:** `ledger-event-order.sql`, `KeyExchangeCascadeTest`, and `LedgerSchemaTest.agreesOnRandomCascadesWithTriggersAndRoles`. Of 2,400 random statements,
-  7 differed: 3 because PostgreSQL's OIDs passed 99,999 and it sorts its triggers by their text, and 4 because it checks a row again that a trigger has updated.
+  7 differed: 3 named another of two violated keys, in statements without actions or row triggers, and 4 failed in PostgreSQL, or failed otherwise, because it checks a row again that a trigger has updated.
   Where triggers insert rows, the physical order can differ too.
 - **Cost:** Without an index on the foreign key, the referencing table is scanned once per 32 MiB of cached rows, where it was once per 2 MiB of parents.
   A trigger that uses the referencing table costs a read per parent row, as in PostgreSQL.

@@ -2,6 +2,7 @@ package dev.muro.catalog;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.types.StoredNames;
 import org.jspecify.annotations.Nullable;
 
 /** An error of class 23, with the fields by which clients tell constraints apart. */
@@ -9,6 +10,7 @@ public final class ConstraintViolationException extends MuroException {
   private final String detail;
   private final String tableName;
   private final String objectName;
+  private final String valueTableName;
 
   /**
    * Creates the error of a constraint of {@code tableName}.
@@ -17,7 +19,19 @@ public final class ConstraintViolationException extends MuroException {
    */
   public ConstraintViolationException(
       SqlState sqlState, String message, String detail, String tableName, String objectName) {
+    this(sqlState, message, detail, tableName, objectName, tableName);
+  }
+
+  /** As above, if {@code detail} shows the values of the table {@code valueTableName}. */
+  public ConstraintViolationException(
+      SqlState sqlState,
+      String message,
+      String detail,
+      String tableName,
+      String objectName,
+      String valueTableName) {
     super(sqlState, message);
+    this.valueTableName = valueTableName;
     this.detail = detail;
     this.tableName = tableName;
     this.objectName = objectName;
@@ -31,6 +45,10 @@ public final class ConstraintViolationException extends MuroException {
     return tableName;
   }
 
+  public String getValueTableName() {
+    return valueTableName;
+  }
+
   public String getObjectName() {
     return objectName;
   }
@@ -39,7 +57,11 @@ public final class ConstraintViolationException extends MuroException {
     return getSqlState() == SqlState.NOT_NULL_VIOLATION ? objectName : null;
   }
 
+  /** Returns the constraint's name without its table's schema. */
   public @Nullable String getConstraintName() {
-    return getSqlState() == SqlState.NOT_NULL_VIOLATION ? null : objectName;
+    String schema = StoredNames.split(tableName, _ -> true).schema();
+    return getSqlState() == SqlState.NOT_NULL_VIOLATION
+        ? null
+        : StoredNames.split(objectName, prefix -> prefix.equals(schema)).name();
   }
 }

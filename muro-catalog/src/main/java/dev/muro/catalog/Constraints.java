@@ -2,6 +2,7 @@ package dev.muro.catalog;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -24,6 +25,38 @@ public final class Constraints {
         table.checks());
   }
 
+  /**
+   * Gives the foreign keys that the table {@code tableName} lacks in {@code before} the next
+   * creation numbers.
+   */
+  public static Catalog numberNewForeignKeys(Catalog before, Catalog after, String tableName) {
+    TableDescriptor table = after.getTable(tableName);
+    List<ForeignKey> newKeys = new ArrayList<>(table.foreignKeys());
+    newKeys.removeAll(
+        before.findTable(tableName).map(TableDescriptor::foreignKeys).orElse(List.of()));
+    newKeys.removeIf(key -> key.getRules().creationNumber() != 0);
+    if (newKeys.isEmpty()) {
+      return after;
+    }
+    long lastNumber =
+        before.tables().values().stream()
+            .flatMap(each -> each.foreignKeys().stream())
+            .mapToLong(key -> key.getRules().creationNumber())
+            .max()
+            .orElse(0);
+    return after.putTable(
+        table.mapForeignKeys(
+            key ->
+                newKeys.contains(key)
+                    ? new ForeignKey(
+                        key.name(),
+                        key.columns(),
+                        key.referencedTableId(),
+                        key.referencedColumns(),
+                        key.getRules().withCreationNumber(lastNumber + 1 + newKeys.indexOf(key)))
+                    : key));
+  }
+
   /** Returns the catalog that the rewrite for VALIDATE CONSTRAINT leads to. */
   public static Catalog validateConstraint(Catalog catalog, String tableName, String name) {
     TableDescriptor table = getTableWithConstraint(catalog, tableName, name);
@@ -43,7 +76,8 @@ public final class Constraints {
                     key.getRules().onUpdate(),
                     key.getRules().onDelete(),
                     key.getRules().deleteColumns(),
-                    false));
+                    false,
+                    key.getRules().creationNumber()));
     return catalog.putTable(
         table.withConstraints(
             table.foreignKeys().stream()

@@ -6,6 +6,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -77,6 +78,8 @@ public record TriggeredActions(
             .forEach(references::add);
       }
     }
+    references.sort(
+        Comparator.comparingLong(reference -> reference.key().getRules().creationNumber()));
     return new TriggeredActions(table, event, triggers, List.copyOf(references));
   }
 

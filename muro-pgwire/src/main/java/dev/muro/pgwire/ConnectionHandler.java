@@ -185,7 +185,24 @@ final class ConnectionHandler {
     }
     SessionDirectory directory = services.engine().getSessionDirectory();
     SessionRegistry.BackendKey key = registry.createKey(directory.allocateProcessId());
-    Session session = new Session(services, reader, writer, createSettings(login, key.processId()));
+    Settings settings;
+    try {
+      settings = createSettings(login, key.processId());
+    } catch (MuroException e) {
+      services
+          .engine()
+          .getAuditLog()
+          .recordFailure(
+              "login_failure",
+              Map.of(
+                  "user",
+                  parameters.user(),
+                  "client",
+                  connection.getClientAddress().getHostAddress()),
+              e);
+      throw e;
+    }
+    Session session = new Session(services, reader, writer, settings);
     services
         .engine()
         .getAuditLog()

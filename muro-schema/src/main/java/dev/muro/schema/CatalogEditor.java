@@ -1,6 +1,7 @@
 package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Constraints;
 import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
@@ -36,10 +37,16 @@ import java.util.function.ToDoubleFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Computes the catalog that a schema statement leads to. It touches no data. */
+/**
+ * Computes the catalog that a schema statement leads to. It touches no data.
+ *
+ * @param numbersForeignKeys whether all nodes can read the creation number of a foreign key
+ */
 record CatalogEditor(
-    Catalog catalog, ToDoubleFunction<TableDescriptor> tableSizes, Consumer<Notice> notices) {
-
+    Catalog catalog,
+    ToDoubleFunction<TableDescriptor> tableSizes,
+    Consumer<Notice> notices,
+    boolean numbersForeignKeys) {
   RewriteTarget applyChange(BoundStatement.SchemaChange change) {
     return new RewriteTarget(
         editCatalog(change),
@@ -54,7 +61,9 @@ record CatalogEditor(
               var sequenceEdits) ->
           ifNotExists && reportIfExisting(definition.name())
               ? catalog
-              : applyEdits(catalog.createTable(definition, tableSizes), sequenceEdits);
+              : applyEdits(
+                  numberForeignKeys(catalog.createTable(definition, tableSizes), definition.name()),
+                  sequenceEdits);
       case BoundStatement.CreateTableAs create -> editCatalog(create.creation());
       case BoundStatement.ObjectChange objectChange -> applyEdits(catalog, objectChange.edits());
       case BoundStatement.CreateIndex(IndexDefinition definition, boolean ifNotExists) -> {
@@ -68,7 +77,8 @@ record CatalogEditor(
         alter.notices().forEach(notices);
         Catalog result = catalog.alterTable(alter.alteration(), tableSizes);
         reportCascades(alter.alteration().tableName(), result);
-        yield applyEdits(result, alter.sequenceEdits());
+        yield applyEdits(
+            numberForeignKeys(result, alter.alteration().tableName()), alter.sequenceEdits());
       }
       case BoundStatement.SetLayout(LayoutChange layoutChange, _) ->
           catalog.applyLayoutChange(layoutChange);
@@ -125,6 +135,13 @@ record CatalogEditor(
       case BoundStatement.AlterInSteps _ ->
           throw new IllegalArgumentException("change must be applied step by step");
     };
+  }
+
+  private Catalog numberForeignKeys(Catalog result, String tableName) {
+    // A statement that renames its table adds no key.
+    return (numbersForeignKeys && result.findTable(tableName).isPresent())
+        ? Constraints.numberNewForeignKeys(catalog, result, tableName)
+        : result;
   }
 
   /** Returns the change that drops {@code tableNames} with CASCADE. */

@@ -87,7 +87,7 @@ public final class SchemaChanger {
     }
     Catalog target;
     try {
-      target = new CatalogEditor(catalog, tableSizes, _ -> {}).applyChange(change).catalog();
+      target = new CatalogEditor(catalog, tableSizes, _ -> {}, false).applyChange(change).catalog();
     } catch (MuroException _) {
       // The online rewrite decides under the catalog's lock.
       return false;
@@ -131,7 +131,11 @@ public final class SchemaChanger {
               statement.set(change);
               return recordDroppedColumns(
                   stored.catalog(),
-                  new CatalogEditor(stored.catalog(), tableSizes, notices::add)
+                  new CatalogEditor(
+                          stored.catalog(),
+                          tableSizes,
+                          notices::add,
+                          store.getTopology().isVersionActive(9))
                       .applyChange(change));
             },
             statement::get,

@@ -177,7 +177,8 @@ public final class SchemaTransaction {
         new CatalogEditor(
                 current.catalog(),
                 tableSizes,
-                notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()))
+                notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()),
+                store.getTopology().isVersionActive(9))
             .applyChange(change);
     PostponedRewrites.checkNoConflict(
         current,
@@ -222,7 +223,7 @@ public final class SchemaTransaction {
     }
     Catalog catalog = current.catalog();
     Set<Integer> keptIds =
-        new CatalogEditor(catalog, tableSizes, _ -> {})
+        new CatalogEditor(catalog, tableSizes, _ -> {}, false)
             .applyChange(change)
             .catalog()
             .tables()

@@ -56,7 +56,7 @@ class LedgerSchemaTest extends ClusterTestBase {
     return Stream.of(
         System.getProperty(
                 "muro.scripts",
-                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners,event-order")
+                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners,event-order,privileges")
             .split(","));
   }
 

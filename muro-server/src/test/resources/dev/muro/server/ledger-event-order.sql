@@ -27,6 +27,18 @@ ALTER TRIGGER drop_transfers ON accounts RENAME TO "1 drop"
 DELETE FROM accounts WHERE id = 90
 SELECT * FROM accounts FULL JOIN transfers ON payer = accounts.id
 DROP TABLE customers, accounts, transfers, postings; DROP FUNCTION open_account, drop_transfers
+# The keys that reference a table act in the order of their creation, whatever that of their tables.
+CREATE TABLE owners (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, owner int NOT NULL); CREATE TABLE wallets (id int PRIMARY KEY, owner int);
+  CREATE TABLE payments (card int REFERENCES cards ON DELETE CASCADE, wallet int REFERENCES wallets ON DELETE RESTRICT);
+  INSERT INTO owners VALUES (1); INSERT INTO cards VALUES (1, 1); INSERT INTO wallets VALUES (1, 1); INSERT INTO payments VALUES (1, 1)
+ALTER TABLE wallets ADD CONSTRAINT a FOREIGN KEY (owner) REFERENCES owners ON DELETE CASCADE NOT VALID
+ALTER TABLE cards ADD FOREIGN KEY (owner) REFERENCES owners ON DELETE CASCADE
+DELETE FROM owners
+ALTER TABLE wallets VALIDATE CONSTRAINT a; ALTER TABLE wallets RENAME CONSTRAINT a TO b; ALTER TABLE wallets ADD note text
+DELETE FROM owners
+ALTER TABLE wallets DROP CONSTRAINT b, ADD CONSTRAINT b FOREIGN KEY (owner) REFERENCES owners ON DELETE CASCADE
+DELETE FROM owners
+DROP TABLE owners, cards, wallets, payments
 # Two foreign keys that share a column move a row once.
 CREATE TABLE branches (id int PRIMARY KEY, name text);
   CREATE TABLE borrowers (branch int REFERENCES branches ON UPDATE CASCADE, id int, PRIMARY KEY (branch, id));

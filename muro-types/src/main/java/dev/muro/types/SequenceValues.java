@@ -37,6 +37,10 @@ public final class SequenceValues {
     return valuesBySequenceId.get(sequenceId);
   }
 
+  public @Nullable Long getLastSequenceId() {
+    return lastSequenceId;
+  }
+
   /** Returns null unless {@code sequences} still has the sequence of the last {@code nextval}. */
   public @Nullable Long findLastValue(SequenceAccess sequences) {
     return lastSequenceId != null && sequences.containsSequence(lastSequenceId)

@@ -220,10 +220,11 @@ public record AccessControl(
 
   /**
    * Returns {@code violation} without its row or key, unless {@code roleId} may read the whole
-   * table.
+   * table that has them.
    */
   public MuroException hideUnreadableValues(ConstraintViolationException violation, int roleId) {
-    return hasPrivilege(roleId, SecuredObject.ofTable(violation.getTableName()), Privilege.SELECT)
+    return hasPrivilege(
+            roleId, SecuredObject.ofTable(violation.getValueTableName()), Privilege.SELECT)
         ? violation
         : new ConstraintViolationException(
             violation.getSqlState(),

@@ -2,6 +2,8 @@ package dev.muro.catalog.access;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import java.util.HashMap;
 import java.util.Map;
@@ -33,11 +35,38 @@ final class ObjectHistory {
   boolean isMet(Requirement entry, int roleId) {
     AccessControl access = AccessControl.of(newest);
     return findRequirement(entry)
-        .map(current -> current.isMet(roleId, access, access))
+        .map(
+            current ->
+                current.isMet(roleId, access, access)
+                    && (hasSameValues(entry, current) || wasMet(entry, roleId)))
         .orElseGet(
             () ->
                 isMetByNewestGrants(entry, roleId)
-                    && entry.isMet(roleId, access, AccessControl.of(bound)));
+                    && entry.isMet(roleId, access, AccessControl.of(bound))
+                    && wasMet(entry, roleId));
+  }
+
+  private boolean wasMet(Requirement entry, int roleId) {
+    AccessControl oldAccess = AccessControl.of(bound);
+    return AccessControl.of(newest).isSuperuser(roleId)
+        || entry.isMet(roleId, oldAccess, oldAccess);
+  }
+
+  /**
+   * Returns false if an old snapshot can show values of {@code entry} that a later grant was not
+   * meant for, since the column was dropped, or the table was rewritten or truncated.
+   */
+  private boolean hasSameValues(Requirement entry, Requirement current) {
+    if (entry.object().kind() != SecuredObject.Kind.TABLE
+        || entry.privilege() != Privilege.SELECT) {
+      return true;
+    }
+    String newName = current.object().name();
+    Optional<Integer> oldId = bound.findTable(entry.object().name()).map(TableDescriptor::id);
+    return oldId.isEmpty()
+        || (oldId.equals(newest.findTable(newName).map(TableDescriptor::id))
+            && (entry.columnIndex() < 0
+                || SchemaObjects.hasColumn(newest, newName, entry.columnIndex())));
   }
 
   /** The owner that a dropped view had goes on needing its privileges. */

@@ -58,6 +58,13 @@ record PrivilegeInquiry(
               : (Long) arguments.get(2);
       columns = index -> catalog.computeColumnNumber(object.name(), index) == number;
     }
+    // The functions of tables and of sequences take any relation.
+    SecuredObject.Kind namedKind =
+        functionName.equals("has_sequence_privilege")
+            ? SecuredObject.Kind.SEQUENCE
+            : object.kind() == SecuredObject.Kind.SEQUENCE
+                ? SecuredObject.Kind.TABLE
+                : object.kind();
     boolean hasAny = false;
     for (String name : names) {
       String plainName = name.replaceFirst(OPTION_SUFFIX, "");
@@ -66,7 +73,7 @@ record PrivilegeInquiry(
               .filter(
                   found ->
                       object.kind() == SecuredObject.Kind.SYSTEM
-                          || object.kind().listPrivileges().contains(found))
+                          || namedKind.listPrivileges().contains(found))
               .orElseThrow(() -> createUnknownPrivilege(name));
       boolean needsOption = !plainName.equals(name);
       hasAny |=

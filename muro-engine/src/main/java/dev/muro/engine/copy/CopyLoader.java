@@ -144,8 +144,12 @@ public final class CopyLoader implements CopySink {
   private void completeRows() {
     for (; !pendingLineNumbers.isEmpty(); pendingLineNumbers.removeFirst()) {
       @Nullable Object[] row = batch.get(batch.size() - pendingLineNumbers.size());
-      defaults.fillColumns(row, true);
-      writer.checkRow(table, row);
+      try {
+        defaults.fillColumns(row, true);
+        writer.checkRow(table, row);
+      } catch (MuroException e) {
+        throw errorTranslator.apply(e);
+      }
     }
   }
 

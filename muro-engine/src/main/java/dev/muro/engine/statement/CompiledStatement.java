@@ -30,6 +30,7 @@ import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.TypeLookup;
 import dev.muro.sql.binder.routine.CallBinder;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.sql.parser.StatementText;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn.Source;
 import dev.muro.types.CurrentRole;
@@ -244,16 +245,27 @@ public final class CompiledStatement implements PreparedStatement {
     return sources;
   }
 
-  /** Returns the text, without its constants if it can have a password. */
+  /**
+   * Returns the text, without its constants, or those of its routine's body, if it can have a
+   * password.
+   */
   public String getTextWithoutSecrets() {
-    boolean mayHaveSecrets =
-        switch (source.syntax()) {
-          case Statement.ChangeAccess(_, var change) ->
-              change instanceof AccessChange.CreateRole || change instanceof AccessChange.AlterRole;
-          case Statement.Call call -> List.of("backup", "restore").contains(call.name().name());
-          default -> false;
-        };
-    return mayHaveSecrets ? source.text().normalized() : source.text().sql();
+    StatementText text = source.text();
+    return switch (source.syntax()) {
+      case Statement.ChangeAccess(_, var change) ->
+          (change instanceof AccessChange.CreateRole || change instanceof AccessChange.AlterRole)
+              ? text.normalized()
+              : text.sql();
+      case Statement.Call call
+          when List.of("backup", "restore", "run_batch").contains(call.name().name()) ->
+          text.normalized();
+      case Statement.Do(String body) -> "do " + StatementText.normalizeBody(body);
+      case Statement.CreateRoutine create ->
+          text.normalized() + " -- " + StatementText.normalizeBody(create.routine().body());
+      case Statement.CreateTableAs _ -> text.normalized();
+      // Any argument of a routine may become a password.
+      default -> bound.effects().callsRoutines() ? text.normalized() : text.sql();
+    };
   }
 
   public int getTextLength() {

@@ -93,7 +93,12 @@ public abstract sealed class AbstractTransaction
    */
   final void checkPrivileges(CompiledStatement statement, StatementContext context) {
     audit.recordStatement(statement, context.getEvaluationContext());
-    statement.getRequirements().checkRole(audit.getRoleId(), this);
+    try {
+      statement.getRequirements().checkRole(audit.getRoleId(), this);
+    } catch (MuroException denial) {
+      audit.recordError(denial);
+      throw denial;
+    }
   }
 
   @Override

@@ -560,7 +560,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       MuroException violation = copies == null ? null : copies.findUniqueViolation(failed);
       return violation == null
           ? new RetryTransactionException("a deferred check failed")
-          : violation;
+          : super.translateError(violation);
     }
     // A deferred check may fail too, and that violation needs no wait.
     if (error instanceof PendingRewriteException && hasDeferredChecks) {

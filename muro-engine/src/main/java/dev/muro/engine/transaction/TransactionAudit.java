@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.pgwire.engine.AuditLog;
+import dev.muro.sql.SqlErrors;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
@@ -20,6 +21,7 @@ final class TransactionAudit {
   private Map<String, String> settings = Map.of();
   private @Nullable CompiledStatement statement;
   private boolean needsOutcome;
+  private @Nullable MuroException lastError;
 
   TransactionAudit(AuditLog log) {
     this.log = log;
@@ -51,9 +53,18 @@ final class TransactionAudit {
     return CurrentRole.parseId(settings, SessionValues.ROLE_ID);
   }
 
+  /** Reports {@code error}, unless the last call had it too. */
   void recordError(MuroException error) {
-    if (needsOutcome || error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
-      log.recordFailure("failure", describeSession(), error);
+    if ((needsOutcome || error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE)
+        && !error.equals(lastError)) {
+      lastError = error;
+      // A syntax error of EXECUTE quotes the text around it, which can be a password.
+      log.recordFailure(
+          "failure",
+          describeSession(),
+          error.getSqlState() == SqlState.SYNTAX_ERROR
+              ? SqlErrors.createSyntaxError("syntax error")
+              : error);
     }
   }
 
@@ -66,16 +77,7 @@ final class TransactionAudit {
   }
 
   private Map<String, String> describeSession() {
-    return Map.of(
-        "user",
-        CurrentRole.getLogin(settings).name(),
-        "role",
-        settings.getOrDefault(SessionValues.LOGIN_USER, "").isEmpty()
-            ? settings.getOrDefault(SessionValues.ROLE, "")
-            : CurrentRole.getSessionRoleName(settings),
-        "pid",
-        settings.getOrDefault(SessionValues.PROCESS_ID, ""),
-        "sql",
-        statement == null ? "" : statement.getTextWithoutSecrets());
+    return AuditLog.describeStatement(
+        settings, statement == null ? "" : statement.getTextWithoutSecrets());
   }
 }

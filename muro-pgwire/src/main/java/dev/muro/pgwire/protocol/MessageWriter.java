@@ -180,15 +180,11 @@ public final class MessageWriter {
     if (error instanceof ConstraintViolationException violation) {
       putField('D', violation.getDetail());
       NameString table = StoredNames.split(violation.getTableName(), _ -> true);
-      String constraintName = violation.getConstraintName();
+
       putField('s', table.schema());
       putField('t', table.name());
       putField('c', violation.getColumnName());
-      putField(
-          'n',
-          constraintName == null
-              ? null
-              : StoredNames.split(constraintName, prefix -> prefix.equals(table.schema())).name());
+      putField('n', violation.getConstraintName());
     }
     if (error instanceof ResultTypeChangedException) {
       putField('R', ResultTypeChangedException.ROUTINE);

@@ -3,6 +3,7 @@ package dev.muro.pgwire.session;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.CachedRoles;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.ResultColumn;
@@ -10,6 +11,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.Identifiers;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionValues;
 import dev.muro.types.SqlType;
@@ -76,7 +78,12 @@ final class SessionCommands {
         if (set.local() && !batch.isInMultiStatementQuery()) {
           warnOutsideBlock("SET LOCAL can only be used in transaction blocks");
         }
-        setVariable(set.name(), set.value(), set.local());
+        try {
+          setVariable(set.name(), set.value(), set.local());
+        } catch (MuroException e) {
+          recordDenial(set, e);
+          throw e;
+        }
         yield StatementResult.ofTag("SET");
       }
       case Statement.Reset reset -> {
@@ -186,6 +193,23 @@ final class SessionCommands {
     if (value == null && name.equals(SessionValues.USER)) {
       // The role returns to that of the startup message.
       setVariable(SessionValues.ROLE, null, local);
+    }
+  }
+
+  /** No transaction of the engine sees the errors of SET. */
+  private void recordDenial(Statement.SetVariable set, MuroException error) {
+    if (error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE) {
+      engine
+          .getAuditLog()
+          .recordFailure(
+              "failure",
+              AuditLog.describeStatement(
+                  transactions.getState().settings().getValues(),
+                  "SET "
+                      + set.name()
+                      + " = "
+                      + Identifiers.quoteIfNeeded(String.valueOf(set.value()))),
+              error);
     }
   }
 

@@ -223,6 +223,14 @@ public final class NameResolver {
     if (object.kind() != SecuredObject.Kind.SYSTEM) {
       requireSchemaUsage(object.name());
     }
+    requireOnlyPrivilege(object, privilege, columnIndex);
+  }
+
+  /**
+   * As {@link #requirePrivilege}, without USAGE on the schema, for an object that the statement
+   * does not name.
+   */
+  public void requireOnlyPrivilege(SecuredObject object, Privilege privilege, int columnIndex) {
     String viewName =
         view != null
                 && privilege != Privilege.EXECUTE
@@ -402,6 +410,11 @@ public final class NameResolver {
       return SqlType.resolveName(type.name(), type.modifiers());
     }
     Optional<TableDescriptor> table = findRowType(type);
+    UserType.findType(catalog, resolved.name())
+        .filter(_ -> isUserObject(resolved))
+        .map(UserType::name)
+        .or(() -> table.map(TableDescriptor::name))
+        .ifPresent(this::requireSchemaUsage);
     if (table.isPresent() && UserType.findType(catalog, resolved.name()).isEmpty()) {
       return RowTypes.describeRow(table.get()).toSqlType();
     }

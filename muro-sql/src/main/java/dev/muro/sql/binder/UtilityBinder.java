@@ -2,7 +2,8 @@ package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ViewDescriptor;
-import dev.muro.catalog.access.Grant;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.Requirement;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -55,8 +56,8 @@ record UtilityBinder(BindContext context) {
       ViewDescriptor view = names.findView(names.resolveRelation(name));
       String relationName = view == null ? names.resolveUtilityTarget(name).name() : view.name();
       names.requirePrivilege(
-          SecuredObject.ofTable(relationName), statement.privilege(), Grant.WHOLE_OBJECT);
-      addRelation(relationName, relationNames);
+          SecuredObject.ofTable(relationName), statement.privilege(), Requirement.TABLE_LOCK);
+      addRelation(relationName, relationNames, statement.privilege());
     }
     List<Expression> calls = new ArrayList<>();
     if (statement.strength() != Statement.TableLockStrength.NONE) {
@@ -80,12 +81,24 @@ record UtilityBinder(BindContext context) {
         List.of());
   }
 
-  /** Adds {@code name} to {@code names}, and for a view also what that reads. */
-  private void addRelation(String name, Set<String> names) {
+  /**
+   * Adds {@code name} to {@code names}, and for a view also what that reads, on which its owner
+   * needs {@code privilege}.
+   */
+  private void addRelation(String name, Set<String> names, Privilege privilege) {
     Catalog catalog = context.getNames().getCatalog();
     ViewDescriptor view = catalog.views().get(name);
     if (catalog.containsName(name) && names.add(name) && view != null) {
-      view.dependencies().forEach(dependency -> addRelation(dependency, names));
+      for (String dependency : view.dependencies()) {
+        if (catalog.findTable(dependency).isPresent() || catalog.views().containsKey(dependency)) {
+          context
+              .getNames()
+              .enterView(view)
+              .requirePrivilege(
+                  SecuredObject.ofTable(dependency), privilege, Requirement.TABLE_LOCK);
+        }
+        addRelation(dependency, names, privilege);
+      }
     }
   }
 

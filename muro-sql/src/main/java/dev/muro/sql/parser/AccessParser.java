@@ -41,8 +41,10 @@ record AccessParser(TokenStream tokens, ObjectParser objects) {
       }
     }
     if (tokens.isAt("grant") || tokens.isAt("revoke")) {
+      String verb = tokens.peek().text().toUpperCase(Locale.ROOT);
+      AccessChange change = parseGrant();
       return new Statement.ChangeAccess(
-          tokens.peek().text().toUpperCase(Locale.ROOT), parseGrant());
+          change instanceof ChangeMembers ? verb + " ROLE" : verb, change);
     }
     if (tokens.accept("alter", "default", "privileges")) {
       return new Statement.ChangeAccess("ALTER DEFAULT PRIVILEGES", parseDefaults());

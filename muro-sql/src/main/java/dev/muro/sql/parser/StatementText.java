@@ -1,5 +1,8 @@
 package dev.muro.sql.parser;
 
+import dev.muro.catalog.Catalog;
+import dev.muro.catalog.LongNames;
+import dev.muro.common.MuroException;
 import java.util.List;
 
 /**
@@ -34,6 +37,17 @@ public record StatementText(String sql, String normalized) {
     }
     return new StatementText(
         source.substring(tokens.getFirst().start(), tokens.getLast().end()), normalized.toString());
+  }
+
+  /**
+   * Returns the normalized text of the body of a routine, or {@code ?} if it has no valid tokens.
+   */
+  public static String normalizeBody(String body) {
+    try {
+      return of(body, Lexer.tokenize(body, new LongNames(Catalog.EMPTY))).normalized().strip();
+    } catch (MuroException _) {
+      return "?";
+    }
   }
 
   private static boolean needsSpace(Token previous, Token next) {

@@ -104,7 +104,8 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
                 describeKey(target, key.referencedColumns(), removedRow),
                 Schemas.splitName(catalog, source.name()).name()),
         source.name(),
-        key.name());
+        key.name(),
+        target.name());
   }
 
   /** Reports the duplicate storage key {@code key}. */

@@ -39,6 +39,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -93,15 +94,7 @@ public final class GatewayFunctions {
     functions.addVolatile(
         "setval", List.of(TEXT, INT8, BOOLEAN), INT8, GatewayFunctions::setSequenceValue);
     functions.addVolatile("currval", List.of(TEXT), INT8, GatewayFunctions::getCurrentValue);
-    functions.addVolatile(
-        "lastval",
-        List.of(),
-        INT8,
-        (_, context) ->
-            requireDefined(
-                getSequenceValues(context)
-                    .findLastValue(context.getAttachment(SequenceAccess.class)),
-                "lastval"));
+    functions.addVolatile("lastval", List.of(), INT8, (_, context) -> getLastValue(context));
     functions.addStable(
         PlanFunctions.PREFIX + USER_RELATION,
         List.of(TEXT),
@@ -372,16 +365,30 @@ public final class GatewayFunctions {
   private static String authorizeSequence(
       String functionName, Object[] values, EvaluationContext context) {
     String name = parseRelationName((String) values[0]);
+    authorizeSequence(
+        functionName,
+        () -> context.getAttachment(SequenceAccess.class).getSequenceId(name),
+        context);
+    return name;
+  }
+
+  private static void authorizeSequence(
+      String functionName, LongSupplier sequenceId, EvaluationContext context) {
     int roleId = CurrentRole.getId(context);
     if (roleId != CurrentRole.BOOTSTRAP_ID) {
       context
           .getAttachment(PrivilegeAccess.class)
-          .checkSequenceCall(
-              roleId,
-              functionName,
-              context.getAttachment(SequenceAccess.class).getSequenceId(name));
+          .checkSequenceCall(roleId, functionName, sequenceId.getAsLong());
     }
-    return name;
+  }
+
+  private static Object getLastValue(EvaluationContext context) {
+    SequenceValues values = getSequenceValues(context);
+    Long value =
+        requireDefined(
+            values.findLastValue(context.getAttachment(SequenceAccess.class)), "lastval");
+    authorizeSequence("lastval", () -> requireNonNull(values.getLastSequenceId()), context);
+    return value;
   }
 
   private static Object getCurrentValue(Object[] values, EvaluationContext context) {

@@ -3,6 +3,7 @@ package dev.muro.sql.binder.dml;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.access.Privilege;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.ast.Statement;
@@ -35,7 +36,7 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
             .toList();
     String name = clause.constraintName();
     if (name != null) {
-      return List.of(
+      IndexDescriptor arbiter =
           candidates.stream()
               .filter(
                   index ->
@@ -51,7 +52,10 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
                       new MuroException(
                           SqlState.UNDEFINED_OBJECT,
                           "unique constraint \"%s\" for table \"%s\" does not exist"
-                              .formatted(name, table.name()))));
+                              .formatted(name, table.name())));
+      // A conflict shows that a row has the key.
+      context.getNames().requireTablePrivilege(table.name(), Privilege.SELECT, arbiter.columns());
+      return List.of(arbiter);
     }
     if (clause.keys().isEmpty()) {
       return candidates;

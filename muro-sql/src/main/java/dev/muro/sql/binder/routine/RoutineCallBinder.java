@@ -368,7 +368,8 @@ public record RoutineCallBinder(BindContext context) {
           RoutineDescriptor.resolveKey(context.getNames().getCatalog(), key);
       context
           .getNames()
-          .requirePrivilege(SecuredObject.of(routine), Privilege.EXECUTE, Requirement.ANY_COLUMN);
+          .requireOnlyPrivilege(
+              SecuredObject.of(routine), Privilege.EXECUTE, Requirement.ANY_COLUMN);
       var _ = context.getRoutineUsage().recordRoutineCall(routine, false);
     }
   }

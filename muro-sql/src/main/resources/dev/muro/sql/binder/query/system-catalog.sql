@@ -143,15 +143,19 @@ CREATE VIEW information_schema.triggers AS
     NULL::name action_reference_old_table, NULL::name action_reference_new_table, NULL::name action_reference_old_row,
     NULL::name action_reference_new_row, NULL::timestamptz created
   FROM muro_catalog.triggers JOIN pg_catalog.pg_class c ON c.oid = tgrelid JOIN pg_catalog.pg_namespace n ON n.oid = relnamespace
-    JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) e (mask, event) ON tgtype & mask <> 0;
+    JOIN (VALUES (4, 'INSERT'), (8, 'DELETE'), (16, 'UPDATE')) e (mask, event) ON tgtype & mask <> 0
+  WHERE (pg_has_role(relowner, 'USAGE') OR has_table_privilege(c.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+    OR has_any_column_privilege(c.oid, 'INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.schemata AS
-  SELECT current_database() catalog_name, nspname schema_name, pg_get_userbyid(nspowner) schema_owner FROM pg_catalog.pg_namespace;
+  SELECT current_database() catalog_name, nspname schema_name, pg_get_userbyid(nspowner) schema_owner FROM pg_catalog.pg_namespace
+  WHERE pg_has_role(nspowner, 'USAGE') OR has_schema_privilege(oid, 'CREATE, USAGE');
 
 CREATE VIEW information_schema.tables AS
   SELECT current_database() table_catalog, schema_name table_schema, relname table_name,
     CASE relkind WHEN 'r' THEN 'BASE TABLE' ELSE 'VIEW' END::varchar table_type
-  FROM muro_catalog.relations WHERE relkind IN ('r', 'v');
+  FROM muro_catalog.relations WHERE relkind IN ('r', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+    OR has_any_column_privilege(oid, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.table_privileges AS
   SELECT pg_get_userbyid(grantor) grantor, coalesce(pg_get_userbyid(grantee), 'PUBLIC') grantee, current_database() table_catalog,
@@ -165,8 +169,10 @@ CREATE VIEW information_schema.role_table_grants AS
   SELECT * FROM information_schema.table_privileges WHERE grantee <> 'PUBLIC' OR pg_has_role(grantor, 'USAGE');
 
 CREATE VIEW information_schema.views AS
-  SELECT current_database() table_catalog, schemaname table_schema, viewname table_name, definition::varchar view_definition
-  FROM pg_catalog.pg_views;
+  SELECT current_database() table_catalog, schema_name table_schema, relname table_name,
+    CASE WHEN pg_has_role(relowner, 'USAGE') THEN definition END::varchar view_definition
+  FROM muro_catalog.relations WHERE relkind = 'v' AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(oid, 'SELECT, INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+    OR has_any_column_privilege(oid, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.columns AS
   SELECT current_database() table_catalog, r.schema_name table_schema, relname table_name, attname column_name,
@@ -183,7 +189,7 @@ CREATE VIEW information_schema.columns AS
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation, 'NEVER'::varchar is_generated
   FROM muro_catalog.columns JOIN muro_catalog.relations r ON r.oid = attrelid JOIN muro_catalog.types t ON t.oid = base_type_oid
   LEFT JOIN (SELECT oid, schema_name domain_schema, typname domain_name, typnotnull domain_not_null FROM muro_catalog.types) d ON d.oid = domain_oid
-  WHERE relkind IN ('r', 'v');
+  WHERE relkind IN ('r', 'v') AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.domains AS
   SELECT current_database() domain_catalog, schema_name domain_schema, typname domain_name,
@@ -197,33 +203,36 @@ CREATE VIEW information_schema.table_constraints AS
     CASE contype WHEN 'p' THEN 'PRIMARY KEY' WHEN 'u' THEN 'UNIQUE' WHEN 'f' THEN 'FOREIGN KEY' ELSE 'CHECK' END::varchar constraint_type
   FROM (SELECT conname, contype, conrelid FROM muro_catalog.constraints
     UNION ALL SELECT format('2200_%s_%s_not_null', attrelid, attnum)::name, 'c', attrelid FROM muro_catalog.columns WHERE attnotnull) c
-  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind = 'r';
+  JOIN muro_catalog.relations r ON r.oid = conrelid WHERE relkind = 'r' AND (pg_has_role(relowner, 'USAGE') OR has_table_privilege(r.oid, 'INSERT, UPDATE, DELETE, TRUNCATE, REFERENCES, TRIGGER')
+    OR has_any_column_privilege(r.oid, 'INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.key_column_usage AS
   SELECT current_database() constraint_catalog, schema_name constraint_schema, conname constraint_name,
     current_database() table_catalog, schema_name table_schema, relname table_name, attname column_name,
     array_position(conkey, attnum) ordinal_position
   FROM muro_catalog.constraints JOIN muro_catalog.relations r ON r.oid = conrelid JOIN muro_catalog.columns ON attrelid = conrelid
-  WHERE contype <> 'c' AND attnum = ANY (conkey);
+  WHERE contype <> 'c' AND attnum = ANY (conkey) AND (pg_has_role(relowner, 'USAGE') OR has_column_privilege(r.oid, attnum, 'SELECT, INSERT, UPDATE, REFERENCES'));
 
 CREATE VIEW information_schema.constraint_column_usage AS
   SELECT current_database() table_catalog, t.schema_name table_schema, t.relname table_name, attname column_name,
     current_database() constraint_catalog, r.schema_name constraint_schema, conname constraint_name
   FROM muro_catalog.constraints JOIN muro_catalog.relations r ON r.oid = conrelid
   JOIN muro_catalog.relations t ON t.oid = CASE contype WHEN 'f' THEN confrelid ELSE conrelid END JOIN muro_catalog.columns ON attrelid = t.oid
-  WHERE attnum = ANY (coalesce(confkey, conkey));
+  WHERE attnum = ANY (coalesce(confkey, conkey)) AND pg_has_role(t.relowner, 'USAGE');
 
 CREATE VIEW information_schema.sequences AS
   SELECT current_database() sequence_catalog, schema_name sequence_schema, relname sequence_name,
     format_type(seqtypid, NULL)::varchar data_type, CASE seqtypid WHEN 21 THEN 16 WHEN 23 THEN 32 ELSE 64 END numeric_precision,
     2 numeric_precision_radix, 0 numeric_scale, seqstart::varchar start_value, seqmin::varchar minimum_value,
     seqmax::varchar maximum_value, seqincrement::varchar increment, CASE WHEN seqcycle THEN 'YES' ELSE 'NO' END::varchar(3) cycle_option
-  FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid WHERE NOT is_identity;
+  FROM muro_catalog.sequences JOIN muro_catalog.relations ON oid = seqrelid WHERE NOT is_identity
+    AND (pg_has_role(relowner, 'USAGE') OR has_sequence_privilege(oid, 'SELECT, UPDATE, USAGE'));
 
 CREATE VIEW information_schema.routines AS
   SELECT current_database() routine_catalog, schema_name routine_schema, proname routine_name,
-    CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END::varchar routine_type, prosrc::varchar routine_definition
-  FROM muro_catalog.routines;
+    CASE prokind WHEN 'p' THEN 'PROCEDURE' ELSE 'FUNCTION' END::varchar routine_type,
+    CASE WHEN pg_has_role(proowner, 'USAGE') THEN prosrc END::varchar routine_definition
+  FROM muro_catalog.routines WHERE pg_has_role(proowner, 'USAGE') OR has_function_privilege(oid, 'EXECUTE');
 
 CREATE FUNCTION obj_description(_oid oid, _catalog name = NULL) RETURNS text
   RETURN (SELECT description FROM muro_catalog.comments WHERE objoid = _oid AND objsubid = 0);
