@@ -6,6 +6,7 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionPrinter;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.expr.Implications;
+import dev.muro.types.function.Volatility;
 import java.util.BitSet;
 import java.util.List;
 import java.util.function.Predicate;
@@ -135,7 +136,14 @@ public record IndexDescriptor(
 
   /** Returns whether every row that satisfies {@code conjuncts} provably has an entry. */
   public boolean hasAllRowsOf(List<Expression> conjuncts) {
-    return isValid && (predicate == null || Implications.isImplied(predicate, conjuncts));
+    // The previous release accepted the text of a row with a time, and computed it in UTC.
+    return isValid
+        && !containsNode(
+            node ->
+                node instanceof Expression.Cast cast
+                    && cast.operand().type().rowType() != null
+                    && Expressions.getVolatility(cast) != Volatility.IMMUTABLE)
+        && (predicate == null || Implications.isImplied(predicate, conjuncts));
   }
 
   /** Returns all keys of this index. */

@@ -1,11 +1,17 @@
 package dev.muro.catalog;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.types.RowType;
+import dev.muro.types.SqlArray;
+import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.PlanFunctions;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -36,12 +42,7 @@ public final class StoredRows {
   static CheckConstraint adaptCheck(
       CheckConstraint check, TableDescriptor table, TableDescriptor newForm) {
     return new CheckConstraint(
-        check.name(),
-        replaceRows(
-            check.condition(),
-            node -> isWholeRow(node, table) ? buildRow(newForm) : null,
-            _ -> null),
-        check.isNotValid());
+        check.name(), replaceRows(check.condition(), table, newForm), check.isNotValid());
   }
 
   /**
@@ -50,62 +51,171 @@ public final class StoredRows {
    */
   public static Expression adaptCondition(
       Expression condition, TableDescriptor table, TableDescriptor newForm) {
-    Function<Expression, @Nullable Expression> rows =
-        node ->
-            node instanceof Expression.ColumnReference row
-                    && TriggerDescriptor.getTableColumn(row.index()) == TriggerDescriptor.WHOLE_ROW
-                ? new Expression.ColumnReference(
-                    row.index(), RowTypes.describeRow(newForm).toSqlType())
-                : null;
-    return replaceRows(
-        condition,
-        rows,
-        node ->
-            node instanceof Expression.Call call
-                    && call.getName().equals("$field")
-                    && rows.apply(call.arguments().getFirst()) != null
-                ? toColumnReference(call, table)
-                : null);
-  }
-
-  private static Expression toColumnReference(Expression.Call field, TableDescriptor table) {
-    Expression.ColumnReference row = (Expression.ColumnReference) field.arguments().getFirst();
-    int position = Composites.expandFields(row).indexOf(field);
-    int index = table.listColumnNames().indexOf(row.type().getFields().get(position).name());
-    // Up to protocol 8, the row kept the names that it had at the trigger's creation.
-    int columnIndex = index < 0 ? position : index;
-    boolean isNew =
-        row.index() == TriggerDescriptor.getConditionColumn(TriggerDescriptor.WHOLE_ROW, true);
-    return new Expression.ColumnReference(
-        TriggerDescriptor.getConditionColumn(columnIndex, isNew),
-        table.columns().get(columnIndex).type());
-  }
-
-  /** Each function returns the replacement of a node, or null. */
-  private static Expression replaceRows(
-      Expression node,
-      Function<Expression, @Nullable Expression> rows,
-      Function<Expression, @Nullable Expression> fields) {
-    Expression testedRow = Composites.findNullTestedRow(node);
-    Expression row = rows.apply(testedRow == null ? node : testedRow);
-    if (row != null) {
-      return testedRow == null
-          ? row
-          : Composites.buildStoredNullTest(row, node instanceof Expression.Or);
+    SqlType newType = RowTypes.describeRow(newForm).toSqlType();
+    Expression testedRow = Composites.findNullTestedRow(condition);
+    if (testedRow != null && hasRowType(testedRow, table)) {
+      return Composites.buildStoredNullTest(
+          adaptCondition(testedRow, table, newForm), condition instanceof Expression.Or);
     }
-    Expression field = fields.apply(node);
-    return field != null
-        ? field
-        : Expressions.mapChildren(node, child -> replaceRows(child, rows, fields));
+    int column = findSelectedColumn(condition, table);
+    if (column >= 0) {
+      Expression row =
+          adaptCondition(Expressions.getChildren(condition).getFirst(), table, newForm);
+      SqlType type = newForm.columns().get(column).type();
+      if (row instanceof Expression.ColumnReference reference) {
+        boolean isNew =
+            reference.index()
+                == TriggerDescriptor.getConditionColumn(TriggerDescriptor.WHOLE_ROW, true);
+        return new Expression.ColumnReference(
+            TriggerDescriptor.getConditionColumn(column, isNew), type);
+      }
+      int position = listVisibleColumns(newForm).indexOf(column);
+      return position < 0
+          ? Expression.Constant.of(null, type)
+          : PlanFunctions.getField(row, position, type);
+    }
+    if (hasRowType(condition, table) && !condition.type().equals(newType)) {
+      List<Expression> fields = listFields(condition);
+      if (fields != null) {
+        List<Expression> values = new ArrayList<>();
+        for (int position : mapFieldPositions(listFieldColumns(condition.type(), table), newForm)) {
+          values.add(
+              position < 0
+                  ? Expression.Constant.of(null, newType.getFields().get(values.size()).type())
+                  : adaptCondition(fields.get(position), table, newForm));
+        }
+        return Composites.construct(requireNonNull(newType.rowType()), values);
+      }
+    }
+    Expression adapted =
+        Expressions.mapChildren(condition, child -> adaptCondition(child, table, newForm));
+    return hasRowType(condition, table) || condition.type().getUserTypeName().equals(table.name())
+        ? Expressions.withType(
+            adapted, condition.type().withRowType(requireNonNull(newType.rowType())))
+        : adapted;
+  }
+
+  /**
+   * Adapts the conditions that the previous release has left behind the changes of their tables.
+   */
+  public static Catalog adaptConditions(Catalog catalog) {
+    return SchemaObjects.mapObjects(
+            catalog,
+            object ->
+                object instanceof TriggerDescriptor trigger
+                    ? catalog
+                        .findTable(trigger.tableName())
+                        .map(
+                            table ->
+                                trigger.mapCondition(
+                                    condition -> adaptCondition(condition, table, table)))
+                        .orElse(trigger)
+                    : object)
+        .withVersion(catalog.version());
+  }
+
+  /**
+   * Returns whether {@code trigger} of {@code table} names the column {@code index}, also as a
+   * field.
+   */
+  public static boolean usesColumn(TriggerDescriptor trigger, TableDescriptor table, int index) {
+    return trigger.usesColumn(index)
+        || (trigger.condition() != null && selectsColumn(trigger.condition(), table, index));
+  }
+
+  private static boolean selectsColumn(Expression node, TableDescriptor table, int index) {
+    Expression testedRow = Composites.findNullTestedRow(node);
+    return findSelectedColumn(node, table) == index
+        || (testedRow == null ? Expressions.getChildren(node) : List.of(testedRow))
+            .stream().anyMatch(child -> selectsColumn(child, table, index));
+  }
+
+  /** Returns for each visible column of {@code table} its position in {@code columns}, or -1. */
+  public static List<Integer> mapFieldPositions(List<Integer> columns, TableDescriptor table) {
+    return listVisibleColumns(table).stream().map(columns::indexOf).toList();
+  }
+
+  private static boolean hasRowType(Expression value, TableDescriptor table) {
+    // The previous release kept the former name of the table in the type of OLD and NEW.
+    return value instanceof Expression.ColumnReference column
+        ? TriggerDescriptor.getTableColumn(column.index()) == TriggerDescriptor.WHOLE_ROW
+        : value.type().kind() == TypeKind.COMPOSITE
+            && value.type().getUserTypeName().equals(table.name());
+  }
+
+  /** Returns the fields of a constructor or of a literal other than NULL, and otherwise null. */
+  private static @Nullable List<Expression> listFields(Expression row) {
+    return row instanceof Expression.Constant constant
+            && constant.getValue() instanceof SqlArray values
+        ? IntStream.range(0, values.size())
+            .<Expression>mapToObj(
+                index ->
+                    Expression.Constant.of(
+                        values.get(index), row.type().getFields().get(index).type()))
+            .toList()
+        : Composites.findConstructorArguments(row);
+  }
+
+  /** Returns the column of {@code table} that {@code node} selects from a row of it, or -1. */
+  private static int findSelectedColumn(Expression node, TableDescriptor table) {
+    return node instanceof Expression.Call call
+            && call.getName().equals("$field")
+            && hasRowType(call.arguments().getFirst(), table)
+            && call.arguments().getLast() instanceof Expression.Constant constant
+            && constant.getValue() instanceof Long position
+        ? listFieldColumns(call.arguments().getFirst().type(), table).get(position.intValue())
+        : -1;
+  }
+
+  /**
+   * Returns the column of each field of {@code type}. Up to protocol 8, a trigger kept the row type
+   * of its creation, which has the columns that were dropped since, under their last names.
+   */
+  private static List<Integer> listFieldColumns(SqlType type, TableDescriptor table) {
+    List<String> names = requireNonNull(type.rowType()).listFieldNames();
+    if (names.equals(RowTypes.describeRow(table).listFieldNames())) {
+      return listVisibleColumns(table);
+    }
+    List<Integer> columns = new ArrayList<>();
+    for (int index = 0; index < table.columns().size() && columns.size() < names.size(); index++) {
+      ColumnDescriptor column = table.columns().get(index);
+      if (!column.hidden() || column.name().equals(names.get(columns.size()))) {
+        columns.add(index);
+      }
+    }
+    // A column that was renamed and then dropped is not recognized by its name.
+    return columns.size() == names.size()
+        ? columns
+        : IntStream.range(0, table.columns().size())
+            .filter(index -> table.columns().get(index).hasColumnNumber())
+            .boxed()
+            .toList();
+  }
+
+  private static List<Integer> listVisibleColumns(TableDescriptor table) {
+    return IntStream.range(0, table.columns().size())
+        .filter(index -> !table.columns().get(index).hidden())
+        .boxed()
+        .toList();
+  }
+
+  private static Expression replaceRows(
+      Expression node, TableDescriptor table, TableDescriptor newForm) {
+    Expression testedRow = Composites.findNullTestedRow(node);
+    if (!isWholeRow(testedRow == null ? node : testedRow, table)) {
+      return Expressions.mapChildren(node, child -> replaceRows(child, table, newForm));
+    }
+    Expression row = buildRow(newForm);
+    return testedRow == null
+        ? row
+        : Composites.buildStoredNullTest(row, node instanceof Expression.Or);
   }
 
   private static Expression buildRow(TableDescriptor table) {
     return Composites.construct(
         RowTypes.describeRow(table),
-        IntStream.range(0, table.columns().size())
-            .filter(index -> !table.columns().get(index).hidden())
-            .mapToObj(
-                index -> new Expression.ColumnReference(index, table.columns().get(index).type()))
+        listVisibleColumns(table).stream()
+            .map(index -> new Expression.ColumnReference(index, table.columns().get(index).type()))
             .toList());
   }
 }

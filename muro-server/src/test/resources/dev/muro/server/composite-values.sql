@@ -83,7 +83,7 @@ SELECT typname, typtype, format_type(typarray, NULL), attname, format_type(attty
 DROP VIEW fee_ids; DROP TABLE fees; DROP TYPE amount
 # Where the checks of domains run.
 CREATE DOMAIN total AS numeric NOT NULL; CREATE DOMAIN code AS varchar(3); CREATE DOMAIN quantity AS int
-CREATE TABLE stock (id int PRIMARY KEY, n int, total total, q quantity); INSERT INTO stock VALUES (1, -1, 0, -1), (2, -2, 0, -2); CREATE TABLE shelf (n int); INSERT INTO shelf VALUES (-1)
+CREATE TABLE stock (id int PRIMARY KEY, n int, total total, q quantity); INSERT INTO stock VALUES (1, -1, 0, -1), (2, -2, 0, -2); CREATE TABLE shelf (n int); INSERT INTO shelf VALUES (-1), (-2)
 DO $$ DECLARE t total := 0; BEGIN SELECT total INTO t FROM stock WHERE false; END $$
 DO $$ DECLARE t total := 0; BEGIN FOR t IN SELECT total FROM stock WHERE false LOOP END LOOP; END $$
 DO $$ DECLARE r record; n int := 1; BEGIN SELECT * INTO r FROM stock WHERE false; SELECT id INTO n FROM stock WHERE false; ASSERT r.total IS NULL AND n IS NULL; END $$
@@ -92,10 +92,10 @@ SELECT {{ABC}}::code, 'ABCDEF'::code
 SELECT '{ABCDEF}'::code[]::text
 PREPARE to_code AS SELECT $1::code
 EXECUTE to_code ('ABCDEF')
-DEALLOCATE to_code; CREATE INDEX ON shelf ((n::quantity))
+DEALLOCATE to_code; CREATE INDEX ON shelf ((n::quantity)); CREATE INDEX ON shelf (n) WHERE n::quantity > -9
 CREATE FUNCTION keep_row() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN IF TG_OP = 'DELETE' THEN RETURN OLD; END IF; RETURN NEW; END $$
 CREATE TRIGGER keep_row BEFORE UPDATE OR DELETE ON stock FOR EACH ROW EXECUTE FUNCTION keep_row(); ALTER DOMAIN quantity ADD CHECK (VALUE > 0) NOT VALID
-UPDATE stock SET n = 0; DELETE FROM stock WHERE id = 1
+UPDATE stock SET n = 0; DELETE FROM stock WHERE id = 1; DELETE FROM shelf WHERE n = -1; UPDATE shelf SET n = 2
 UPDATE stock SET q = -3
 INSERT INTO shelf VALUES (-1)
 DROP TABLE stock, shelf; DROP FUNCTION keep_row; DROP DOMAIN total, code, quantity
@@ -107,3 +107,15 @@ DROP TABLE orders; DROP TYPE item; DROP DOMAIN positive
 # Records keep the names of their fields.
 SELECT to_json(r) FROM (SELECT s FROM (SELECT 1 a) s UNION ALL SELECT s FROM (SELECT 2.5 b) s) q (r)
 SELECT to_json(ARRAY[s, t]), to_json(CASE WHEN a > 1 THEN s ELSE t END) FROM (SELECT 1 a) s, (SELECT 'x'::text b) t
+# Fields of other rows than OLD and NEW, stars in VALUES, and missing fields.
+CREATE TABLE payments (id int, legacy int, amount int, fee int); INSERT INTO payments VALUES (1, 0, 5, 5)
+CREATE FUNCTION skip_row() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+CREATE TRIGGER large BEFORE UPDATE ON payments FOR EACH ROW WHEN ((coalesce(NEW, OLD)).amount > 100 OR NEW = ROW(1, 0, 7, 7)::payments) EXECUTE FUNCTION skip_row()
+ALTER TABLE payments DROP legacy
+ALTER TABLE payments DROP amount
+UPDATE payments SET amount = 500; UPDATE payments SET fee = 500; UPDATE payments SET amount = 7, fee = 7
+SELECT v.* FROM payments p, LATERAL (VALUES (p.*), (2, 2, 2), ((p).*)) v
+CREATE DOMAIN required AS int NOT NULL; CREATE TYPE entry AS (code text, amount required); CREATE DOMAIN price AS numeric(6, 2)
+DO $$ DECLARE e entry := ('a', 1); BEGIN SELECT 'x' INTO e; END $$
+PREPARE rounded AS SELECT $1::price, $1 + 0; EXECUTE rounded (1.239); DEALLOCATE rounded
+DROP TABLE payments; DROP FUNCTION skip_row; DROP TYPE entry; DROP DOMAIN required, price

@@ -5,9 +5,11 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
+import dev.muro.types.expr.Expressions;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +50,34 @@ public final class IndexExpressions {
     return Arrays.asList(values);
   }
 
+  /** Applies to the new {@code rows} the checks of the domains to which {@code index} casts. */
+  public static void checkDomains(IndexDescriptor index, List<@Nullable Object[]> rows) {
+    if (!index.containsNode(Expression.DomainCheck.class::isInstance)) {
+      return;
+    }
+    Evaluator predicate =
+        ExpressionCompiler.compile(
+            Objects.requireNonNullElse(index.predicate(), Expression.Constant.TRUE));
+    List<Evaluator> keys = index.expressions().stream().map(ExpressionCompiler::compile).toList();
+    for (@Nullable Object[] row : rows) {
+      if (predicate.isTrue(row, EvaluationContext.EMPTY)) {
+        keys.forEach(key -> key.evaluate(row, EvaluationContext.EMPTY));
+      }
+    }
+  }
+
   private static Evaluator getEvaluator(Expression expression) {
     if (EVALUATORS.size() >= MAX_CACHED_EVALUATOR_COUNT) {
       EVALUATORS.clear();
     }
-    return EVALUATORS.computeIfAbsent(expression, ExpressionCompiler::compile);
+    // A stored row must keep its entry if it violates a later constraint of a domain.
+    return EVALUATORS.computeIfAbsent(
+        expression,
+        key ->
+            ExpressionCompiler.compile(
+                Expressions.rewrite(
+                    key,
+                    node ->
+                        node instanceof Expression.DomainCheck check ? check.operand() : node)));
   }
 }

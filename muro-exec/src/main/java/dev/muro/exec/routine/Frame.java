@@ -168,10 +168,12 @@ final class Frame {
   @Nullable Object[] convertRow(
       @Nullable Object[] row, List<ResultColumn> columns, List<SqlType> types) {
     @Nullable Object[] converted = new Object[types.size()];
-    for (int index = 0;
-        index < Math.min(converted.length, Math.min(row.length, columns.size()));
-        index++) {
-      converted[index] = convertValue(row[index], columns.get(index).type(), types.get(index));
+    for (int index = 0; index < converted.length; index++) {
+      if (index >= columns.size()) {
+        converted[index] = convertValue(null, SqlType.TEXT, types.get(index));
+      } else if (index < row.length) {
+        converted[index] = convertValue(row[index], columns.get(index).type(), types.get(index));
+      }
     }
     return converted;
   }
@@ -182,11 +184,8 @@ final class Frame {
   @Nullable Object convertValue(@Nullable Object value, SqlType source, SqlType target) {
     Object converted = castValue(value, source, target);
     // The conversion of a row has checked the fields whose types differ.
-    boolean hasAllFields =
-        source.kind() == TypeKind.COMPOSITE
-            && target.kind() == TypeKind.COMPOSITE
-            && source.getFields().size() >= target.getFields().size();
-    if (target.containsDomain() && !source.equals(target) && !hasAllFields) {
+    boolean isRow = source.kind() == TypeKind.COMPOSITE && target.kind() == TypeKind.COMPOSITE;
+    if (target.containsDomain() && !source.equals(target) && !isRow) {
       new DomainChecker(target).checkValue(converted, host.createEvaluation(Rows.EMPTY));
     }
     return converted;

@@ -7,6 +7,7 @@ import dev.muro.catalog.LostParents;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.StoredDomains;
 import dev.muro.catalog.StoredLiterals;
+import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
@@ -81,7 +82,7 @@ public record StoredCatalog(
           ReturnBodyBinder.bindStoredBodies(
               InvalidIndexes.invalidateIndexesOfChangedFunctions(catalog));
     }
-    return stored.withCatalog(LostParents.addPlaceholders(catalog));
+    return stored.withCatalog(LostParents.addPlaceholders(StoredRows.adaptConditions(catalog)));
   }
 
   Bytes encode() {

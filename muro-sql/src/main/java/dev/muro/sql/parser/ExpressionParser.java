@@ -347,12 +347,16 @@ final class ExpressionParser {
     if (tokens.isAtParenthesizedQuery()) {
       return parseFields(new Expr.ScalarSubquery(queries.parseParenthesizedQuery()), start);
     }
-    List<Expr> fields = tokens.parseParenthesizedList(this::parseExpression);
+    List<Expr> fields = tokens.parseParenthesizedList(this::parseField);
     return parseFields(
         fields.size() == 1
             ? fields.getFirst()
             : tokens.recordSelection(new Expr.Row(fields), start),
         start);
+  }
+
+  private Expr parseField() {
+    return tokens.parseWithRange(this::parseExpression);
   }
 
   /** Parses the selections after {@code row}, whose text is at the offset {@code start}. */
@@ -400,7 +404,7 @@ final class ExpressionParser {
           new Expr.Row(
               tokens.accept("(", ")")
                   ? List.of()
-                  : tokens.parseParenthesizedList(this::parseExpression)),
+                  : tokens.parseParenthesizedList(this::parseField)),
           start);
     }
     if (TypeParser.isAtTypedLiteral(tokens)) {

@@ -14,6 +14,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.table.IndexExpressions;
 import dev.muro.table.IndexKeys;
 import dev.muro.table.OrphanPaths;
 import dev.muro.table.read.IndexRange;
@@ -93,6 +94,11 @@ public final class ConstraintChecker {
         if (condition.evaluate(row, evaluation) instanceof Boolean result && !result) {
           throw violations.createCheckViolation(table, check, row);
         }
+      }
+    }
+    for (IndexDescriptor index : table.indexes()) {
+      if (!index.isPlain()) {
+        IndexExpressions.checkDomains(index, rows);
       }
     }
   }

@@ -96,24 +96,24 @@ public final class Expressions {
 
   /** Applies {@code mapper} to the type of every node. */
   public static Expression mapTypes(Expression expression, UnaryOperator<SqlType> mapper) {
-    return rewrite(
-        expression,
-        node -> {
-          SqlType type = mapper.apply(node.type());
-          return switch (node) {
-            case ColumnReference column -> new ColumnReference(column.index(), type);
-            case Constant constant -> new Constant(constant.encodedValue(), type);
-            case Parameter parameter -> new Parameter(parameter.index(), type);
-            case Call call -> new Call(call.signature(), call.arguments(), type);
-            case Cast cast -> new Cast(cast.operand(), type, cast.explicit());
-            case Expression.DomainCheck check ->
-                new Expression.DomainCheck(check.operand(), type, check.explicit());
-            case Case choice ->
-                new Case(choice.conditions(), choice.results(), choice.defaultResult(), type);
-            case Coalesce coalesce -> new Coalesce(coalesce.operands(), type);
-            case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> node;
-          };
-        });
+    return rewrite(expression, node -> withType(node, mapper.apply(node.type())));
+  }
+
+  /** Returns {@code node} with the result type {@code type}, unless that is always boolean. */
+  public static Expression withType(Expression node, SqlType type) {
+    return switch (node) {
+      case ColumnReference column -> new ColumnReference(column.index(), type);
+      case Constant constant -> new Constant(constant.encodedValue(), type);
+      case Parameter parameter -> new Parameter(parameter.index(), type);
+      case Call call -> new Call(call.signature(), call.arguments(), type);
+      case Cast cast -> new Cast(cast.operand(), type, cast.explicit());
+      case Expression.DomainCheck check ->
+          new Expression.DomainCheck(check.operand(), type, check.explicit());
+      case Case choice ->
+          new Case(choice.conditions(), choice.results(), choice.defaultResult(), type);
+      case Coalesce coalesce -> new Coalesce(coalesce.operands(), type);
+      case Comparison _, And _, Or _, Not _, IsNull _, InList _ -> node;
+    };
   }
 
   /** Calls {@code visitor} for every node, parents first. */

@@ -8,6 +8,7 @@ import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDescriptor;
@@ -259,7 +260,7 @@ final class AlterTableBinder {
           drop, readers.getFirst(), (current, _) -> Views.dropDefinitions(current, readers, true));
     }
     for (TriggerDescriptor trigger : Triggers.listTriggers(catalog, table.name())) {
-      if (trigger.usesColumn(index)) {
+      if (StoredRows.usesColumn(trigger, table, index)) {
         dropDependent(
             drop,
             "trigger " + trigger.name(),

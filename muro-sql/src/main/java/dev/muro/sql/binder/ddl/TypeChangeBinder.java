@@ -3,6 +3,7 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
+import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Triggers;
 import dev.muro.catalog.TypeChange;
@@ -151,7 +152,7 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
     NameResolver names = context.getNames();
     if (!ViewColumnUsage.listReadingViews(names, table, index).isEmpty()
         || Triggers.listTriggers(names.getCatalog(), table.name()).stream()
-            .anyMatch(trigger -> trigger.usesColumn(index))) {
+            .anyMatch(trigger -> StoredRows.usesColumn(trigger, table, index))) {
       throw SqlErrors.createUnsupported(
           "altering the type of column "
               + table.columns().get(index).name()

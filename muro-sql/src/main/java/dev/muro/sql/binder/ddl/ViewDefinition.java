@@ -7,7 +7,6 @@ import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.postgres.Definitions;
 import dev.muro.common.MuroException;
@@ -17,7 +16,6 @@ import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
-import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.NamedValue;
@@ -134,7 +132,7 @@ public final class ViewDefinition {
     }
     definition.starEdits.forEach(Runnable::run);
     StringBuilder text = definition.formatRange(0, view.sql().length());
-    String query = definition.qualifyRoutinesAndTypes(text, longNames);
+    String query = new NameQualifier(view, reader).qualifyRoutinesAndTypes(text, longNames);
     return outputNames.equals(view.columnNames()) ? query : definition.addColumnNames(query);
   }
 
@@ -186,67 +184,6 @@ public final class ViewDefinition {
           view, () -> new QueryBinder(context).bindQuery(query, Scope.EMPTY).getOutputNames());
     }
     context.bindRoutineBody(view, () -> ReturnBodyBinder.bindBody(routine, context, query));
-    return List.of();
-  }
-
-  /**
-   * Adds the schema to each name in {@code text} for which the reader would not find the view's
-   * object.
-   */
-  private String qualifyRoutinesAndTypes(StringBuilder text, LongNames longNames) {
-    SourceRanges names = new SourceRanges();
-    SqlParser.parseWithRanges(text.toString(), longNames, names);
-    NameResolver own = reader.enterView(view);
-    names
-        .getNamedNodes()
-        .descendingMap()
-        .forEach(
-            (offset, node) -> {
-              String space = text.charAt(offset) == '"' ? " " : "";
-              if (node instanceof TypeName type
-                  && own.findRowType(type).isPresent()
-                  && !own.findRowType(type).equals(reader.findRowType(type))) {
-                // The table may have another name now.
-                text.replace(
-                    offset,
-                    requireNonNull(names.findRange(node)).end(),
-                    space + formatType(own.resolveType(type)));
-                return;
-              }
-              listObjects(own, node).stream()
-                  .findFirst()
-                  .filter(name -> !listObjects(reader, node).contains(name))
-                  .ifPresent(
-                      name ->
-                          text.insert(
-                              offset.intValue(),
-                              space
-                                  + Identifiers.quoteIfNeeded(
-                                      Schemas.getSchema(reader.getCatalog(), name))
-                                  + "."));
-            });
-    return text.toString();
-  }
-
-  /**
-   * Returns the stored names that the call or type name {@code node} can denote, if it is
-   * unqualified.
-   */
-  private static List<String> listObjects(NameResolver resolver, Object node) {
-    if (node instanceof Expr.Call call && call.getQualifiedName().schema() == null) {
-      return resolver.findExtensionOfFunction(call.getQualifiedName()).isPresent()
-          ? List.of(call.name())
-          : resolver.listRoutines(call.getQualifiedName()).stream()
-              .map(RoutineDescriptor::name)
-              .toList();
-    }
-    if (node instanceof TypeName type && type.schema() == null) {
-      QualifiedName resolved = resolver.resolveTypeName(new QualifiedName(null, type.name()));
-      return NameResolver.isUserObject(resolved)
-              && UserType.findType(resolver.getCatalog(), resolved.name()).isPresent()
-          ? List.of(resolved.name())
-          : List.of();
-    }
     return List.of();
   }
 
@@ -501,19 +438,23 @@ public final class ViewDefinition {
     List<RoutineDescriptor.Parameter> parameters = routine.listCallParameters();
     List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
     for (int index = 0; index < call.arguments().size(); index++) {
-      if (call.arguments().get(index) instanceof Expr.NamedArgument(String name, Expr value)) {
+      Expr argument = call.arguments().get(index);
+      if (argument instanceof Expr.NamedArgument(String name, Expr value)) {
         castArgument(
             value,
             (name.equals(Expr.NamedArgument.VARIADIC)
                     ? parameters.getLast()
                     : parameters.get(names.indexOf(name)))
                 .type());
+      } else if (parameters.get(index).isVariadic()) {
+        // An overload for the elements would fit them better.
+        insertText(requireNonNull(ranges.findRange(argument)).start(), "VARIADIC ARRAY[");
+        insertText(
+            requireNonNull(ranges.findRange(call.arguments().getLast())).end(),
+            "]::" + formatType(reader.getCatalog(), parameters.get(index).type()));
+        return;
       } else {
-        RoutineDescriptor.Parameter parameter =
-            parameters.get(Math.min(index, parameters.size() - 1));
-        castArgument(
-            call.arguments().get(index),
-            parameter.isVariadic() ? parameter.type().getElementType() : parameter.type());
+        castArgument(argument, parameters.get(index).type());
       }
     }
   }
@@ -557,23 +498,54 @@ public final class ViewDefinition {
         new Replacement(literal.endOffset(), ExpressionPrinter.printLiteral(value)));
   }
 
-  /** Inserts {@code text} before the last parenthesis of the constructor {@code row}. */
-  public void appendFields(Expr row, String text) {
+  /** Gives the constructor {@code row} the fields at {@code positions}, and NULL for each -1. */
+  public void replaceFields(Expr.Row row, List<Integer> positions) {
     SourceRanges.Selection range = requireNonNull(ranges.findSelection(row));
-    replacements.put(range.nameStart(), new Replacement(range.end(), text + ")"));
+    long keptCount = positions.stream().filter(position -> position >= 0).count();
+    if (keptCount >= row.fields().size()) {
+      replacements.put(
+          range.nameStart(),
+          new Replacement(range.end(), ", NULL".repeat(positions.size() - (int) keptCount) + ")"));
+      return;
+    }
+    StringJoiner text = new StringJoiner(", ", " ROW(", ")");
+    for (int position : positions) {
+      SourceRanges.Range field = position < 0 ? null : ranges.findRange(row.fields().get(position));
+      text.add(field == null ? "NULL" : formatRange(field.start(), field.end()));
+    }
+    replacements.subMap(range.start(), range.end()).clear();
+    insertions.keySet().removeIf(offset -> offset > range.start() && offset < range.end());
+    replacements.put(range.start(), new Replacement(range.end(), text.toString()));
+  }
+
+  /**
+   * Declares that the text has the composite result of {@code item} as the one column {@code name}.
+   */
+  public void recordCompositeColumn(FromItem.Function item, FromItem.Alias alias, String name) {
+    FromItem.Position position = item.position();
+    String column = alias.columns().isEmpty() ? name : alias.columns().getFirst();
+    replacements.put(
+        position.start(), new Replacement(position.start(), "LATERAL (SELECT \"?row?\" FROM "));
+    replacements.put(
+        position.aliasStart(),
+        new Replacement(
+            position.end(),
+            " \"?row?\") %s(%s)"
+                .formatted(
+                    Identifiers.quoteIfNeeded(alias.name()), Identifiers.quoteIfNeeded(column))));
   }
 
   private void castArgument(Expr argument, SqlType type) {
     SourceRanges.Range range = ranges.findRange(argument);
     if (range != null) {
       insertText(range.start(), "(");
-      insertText(range.end(), ")::" + formatType(type));
+      insertText(range.end(), ")::" + formatType(reader.getCatalog(), type));
     }
   }
 
   /** Qualifies a user's type, since the paths of the view and of the reader may differ. */
-  private String formatType(SqlType type) {
-    return new Definitions(reader.getCatalog(), new SearchPath(List.of())).formatType(type);
+  static String formatType(Catalog catalog, SqlType type) {
+    return new Definitions(catalog, new SearchPath(List.of())).formatType(type);
   }
 
   private void insertText(int offset, String text) {

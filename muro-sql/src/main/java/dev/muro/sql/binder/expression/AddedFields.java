@@ -1,22 +1,30 @@
 package dev.muro.sql.binder.expression;
 
-import static java.util.Objects.requireNonNull;
-
+import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.WholeRows;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowType;
+import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
+import dev.muro.types.format.TextFormat;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.stream.Stream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Gives a constructor or literal of a table's row, in a view, NULL for the columns added since. */
+/**
+ * Adapts a constructor or literal of a table's row, in a view, to the present columns: added ones
+ * are NULL, and dropped ones are left out.
+ */
 public record AddedFields(BindContext context) {
   /**
    * Returns {@code value}, which is bound from {@code source}, for a conversion to {@code type}.
@@ -26,39 +34,53 @@ public record AddedFields(BindContext context) {
         context.isInViewText() && type.kind() == TypeKind.COMPOSITE
             ? CompositeBinder.findRowTable(context, type)
             : null;
-    List<Expression> fields =
-        source instanceof Expr.Row ? Composites.findConstructorArguments(value) : null;
-    if (table == null || (fields == null && !(source instanceof Expr.StringLiteral))) {
+    if (table == null) {
       return value;
     }
     List<String> names = context.listColumnNames(table);
-    int addedCount = type.getFields().size();
-    for (int index = 0; index < names.size(); index++) {
-      if (!names.get(index).isEmpty()) {
-        // The text assigns by position, so it depends on each column.
-        context.recordColumnSource(value, table, index);
-        addedCount--;
-      }
+    List<Integer> known =
+        IntStream.range(0, names.size())
+            .filter(index -> !names.get(index).isEmpty())
+            .boxed()
+            .toList();
+    if (source instanceof Expr.Row row && CompositeBinder.hasStar(row)) {
+      // A dump could not leave out a part of the star.
+      known.forEach(index -> context.recordColumnSource(value, table, index));
+      context.getUseListener(value).run();
     }
-    context.getUseListener(value).run();
-    return addedCount <= 0 ? value : addNulls(source, fields, addedCount);
-  }
-
-  private Expression addNulls(Expr source, @Nullable List<Expression> fields, int addedCount) {
+    List<Integer> positions = StoredRows.mapFieldPositions(known, table);
+    if (positions.equals(IntStream.range(0, known.size()).boxed().toList())) {
+      return value;
+    }
     if (source instanceof Expr.StringLiteral literal) {
-      String text = literal.value().strip().replaceFirst("\\)$", ",".repeat(addedCount) + ")");
+      RowType original =
+          new RowType("", Collections.nCopies(known.size(), new RowType.Field("", SqlType.TEXT)));
+      SqlArray fields =
+          (SqlArray)
+              TextFormat.parse(literal.value(), original.toSqlType(), EvaluationContext.EMPTY);
+      List<@Nullable Object> values = new ArrayList<>();
+      positions.forEach(position -> values.add(position < 0 ? null : fields.get(position)));
+      String text =
+          TextFormat.format(
+              SqlArray.of(Collections.nCopies(values.size(), ""), values), ZoneOffset.UTC);
       context.editViewDefinition(definition -> definition.replaceLiteral(literal, text));
       return Expression.Constant.of(text, SqlType.UNKNOWN);
     }
-    context.editViewDefinition(
-        definition -> definition.appendFields(source, ", NULL".repeat(addedCount)));
+    List<Expression> fields = Composites.findConstructorArguments(value);
+    if (!(source instanceof Expr.Row row) || fields == null) {
+      return value;
+    }
+    context.editViewDefinition(definition -> definition.replaceFields(row, positions));
     return WholeRows.constructRow(
         "",
-        Stream.concat(
-                requireNonNull(fields).stream(),
-                Collections.nCopies(addedCount, Expression.Constant.of(null, SqlType.TEXT))
-                    .stream())
-            .map(field -> new NamedValue("", field))
+        positions.stream()
+            .map(
+                position ->
+                    new NamedValue(
+                        "",
+                        position < 0
+                            ? Expression.Constant.of(null, SqlType.TEXT)
+                            : fields.get(position)))
             .toList());
   }
 }

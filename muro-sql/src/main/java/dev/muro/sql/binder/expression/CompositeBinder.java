@@ -75,7 +75,7 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
   }
 
   /** Binds the fields of {@code row}, with those for which a star stands. */
-  List<Expression> bindFields(Expr.Row row, Function<Expr, Expression> fieldBinder) {
+  public List<Expression> bindFields(Expr.Row row, Function<Expr, Expression> fieldBinder) {
     List<Expression> values = new ArrayList<>();
     for (Expr field : row.fields()) {
       List<NamedValue> expanded = expandStar(field);

@@ -132,6 +132,14 @@ record FunctionItemBinder(BindContext context, FromBinder from) {
         && context.getNames().requireType(type)) {
       return bindFields(item, alias, rows, rows.columns().getFirst(), rows.columns().getLast());
     }
+    if (!call.routine().returnsFields()
+        && type.kind() == TypeKind.COMPOSITE
+        && !item.withOrdinality()) {
+      context.editViewDefinition(
+          definition ->
+              definition.recordCompositeColumn(
+                  item, alias, call.routine().resultColumns().getFirst().name()));
+    }
     return nameColumns(
         item,
         alias,

@@ -188,20 +188,24 @@ public final class QueryBinder {
 
   /** Returns the number of columns of {@code values}, which all rows must share. */
   public static int getColumnCount(Query.Values values) {
-    int columnCount = values.rows().getFirst().size();
-    if (values.rows().stream().anyMatch(row -> row.size() != columnCount)) {
+    return getColumnCount(values.rows());
+  }
+
+  private static int getColumnCount(List<? extends List<?>> rows) {
+    int columnCount = rows.getFirst().size();
+    if (rows.stream().anyMatch(row -> row.size() != columnCount)) {
       throw SqlErrors.createSyntaxError("VALUES lists must all be the same length");
     }
     return columnCount;
   }
 
   private QueryBlock bindValues(Query.Values values, Scope scope, int firstColumnId) {
-    int columnCount = getColumnCount(values);
     ExpressionBinder binder = new ExpressionBinder(context, scope, "VALUES");
     List<List<Expression>> rows = new ArrayList<>();
     for (List<Expr> row : values.rows()) {
-      rows.add(new ArrayList<>(row.stream().map(binder::bind).toList()));
+      rows.add(binder.createCompositeBinder().bindFields(new Expr.Row(row), binder::bind));
     }
+    int columnCount = getColumnCount(rows);
     List<String> names = new ArrayList<>();
     for (int i = 0; i < columnCount; i++) {
       int column = i;

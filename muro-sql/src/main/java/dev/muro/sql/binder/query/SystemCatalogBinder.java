@@ -322,9 +322,7 @@ public record SystemCatalogBinder(BindContext context) {
       context.getRoutineUsage().recordCatalogRead();
     }
     TypeKind source = value.type().kind();
-    if (source == TypeKind.UNKNOWN
-        && type.domain() != null
-        && (type.kind().isArray() || type.kind().isCharacter())) {
+    if (source == TypeKind.UNKNOWN && type.domain() != null) {
       // PostgreSQL reads these with the domain's input function, which does not truncate.
       if (value instanceof Expression.Parameter parameter) {
         return context
