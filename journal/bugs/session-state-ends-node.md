@@ -15,5 +15,5 @@
 
   A session with many portals, savepoints or statements is refused before the small allocations of others are.
 - **Not done:** the ledger for savepoints. Its third of the heap would refuse long transactions with pgjdbc's `autosave` that succeed today.
-- **Cost:** a query that computes strings reserves up to 2 MiB more.
+- **Cost:** a query that computes strings reserves about 1 MiB more.
 - **Test:** `MemoryLimitTest.cursorsAreLimitedTogether`, `heldCursorsRetainNoParameters` and `settingsUnderSavepointsAreLimitedTogether`.

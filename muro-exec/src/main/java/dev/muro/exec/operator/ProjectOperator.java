@@ -47,7 +47,7 @@ final class ProjectOperator implements Operator {
       failure = RowFailures.postponeFailure(error, output);
     }
     // A suspended cursor or an unread result keeps the batch, and has no other account for it.
-    context.memory().recordInputBatch(outputBytes);
+    context.memory().recordComputedBatch(outputBytes);
     return output;
   }
 }

@@ -172,6 +172,11 @@ public final class MemoryAccount implements AutoCloseable {
     }
   }
 
+  /** As {@link #recordInputBatch}, for computed rows, which have no encoded copy. */
+  public void recordComputedBatch(long batchBytes) {
+    recordInputBatch(batchBytes / INPUT_COPY_COUNT);
+  }
+
   /** Records that {@code bytes} are no longer used. */
   public void free(long bytes) {
     usedBytes -= bytes;
