@@ -36,6 +36,7 @@ import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.DroppedSpanCollector.DroppedSpans;
 import dev.muro.schema.store.StoredCatalog;
+import dev.muro.schema.store.TemporaryObjects;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.hint.KeyHints;
 import dev.muro.table.read.TableCursor;
@@ -321,6 +322,7 @@ public final class SchemaTransaction {
       rewrites.awaitPropagation();
       return;
     }
+    TemporaryObjects.checkSize(before, after);
     long version = before.version() + 1;
     StoredCatalog result = original.withCatalog(recordDataChanges(after).withVersion(version));
     List<Span> fencedSpans = listFencedSpans(before, after);
@@ -385,7 +387,7 @@ public final class SchemaTransaction {
     }
     // A gateway that still has a view's old text learns of the change from the view's tables.
     listChangedViews(before, after).forEach(view -> spans.addAll(Views.listSpans(before, view)));
-    SchemaObjects.listAffectedTables(before, after)
+    TemporaryObjects.listAffectedTables(before, after)
         .forEach(table -> spans.addAll(table.listSpans()));
     listAlteredSequences(before, after)
         .forEach(sequence -> spans.add(Span.ofKey(sequence.getCounterKey())));
