@@ -9,5 +9,6 @@
 | The holder changed the schema | The block kept its pinned catalog: `information_schema` lacked a new table, and a query of it got 42P01. | The grant records the newest catalog. A statement whose dependencies differ in it is replayed, or gets 40001. |
 
 - **Rejected:** 40001 after any schema change, which another client's temporary table would cause. Adopting the newer catalog would skip the fences that earlier reads rely on.
+- **Its tester** found that a lock in a view was missed, and that counting such a statement as a write gave `UPDATE ... WHERE try_claim(id)` 0A000. It now has an effect of its own.
 - **Cost:** such a function takes shared locks and reads at the leaders, and such a batch no longer reads stale data.
 - **Test:** `ReadAfterLockTest`.

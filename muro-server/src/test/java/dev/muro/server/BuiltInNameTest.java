@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -10,16 +11,21 @@ import org.junit.jupiter.api.Test;
 /** A user's functions and tables that have the names of built-in ones. */
 class BuiltInNameTest extends ClusterTestBase {
   @Test
-  void openWriterDoesNotCommitAfterANewOverloadOfABuiltInFunction() throws SQLException {
-    executeSql(
-        "CREATE TABLE lengths (n int PRIMARY KEY)", "BEGIN", "INSERT INTO lengths VALUES (0)");
-    try (Connection other = cluster.connect(0);
+  void openWriterCommitsNoResultOfABuiltInFunctionAfterItsNewOverload() throws SQLException {
+    String insertion = "INSERT INTO lengths VALUES (length('ab'::varchar))";
+    executeSql("CREATE TABLE lengths (n int)", "BEGIN", "INSERT INTO lengths VALUES (0)");
+    try (Connection caller = cluster.connect(1);
+        Connection other = cluster.connect(0);
         Statement migration = other.createStatement()) {
+      TestCluster.executeSql(caller, "BEGIN", insertion);
       migration.execute("CREATE FUNCTION length(varchar) RETURNS int RETURN -1");
+
+      assertThatThrownBy(() -> TestCluster.executeSql(caller, "COMMIT"))
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
     }
 
-    assertSqlState("40001", "INSERT INTO lengths VALUES (length('ab'::varchar)); COMMIT");
-    executeSql("ROLLBACK");
+    assertThat(executeSql(insertion, "COMMIT", "SELECT n FROM lengths ORDER BY n"))
+        .containsExactly("-1", "0");
   }
 
   @Test

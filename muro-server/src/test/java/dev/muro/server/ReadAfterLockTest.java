@@ -35,6 +35,9 @@ class ReadAfterLockTest extends ClusterTestBase {
         CREATE OR REPLACE FUNCTION lock_schema() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
           PERFORM pg_advisory_xact_lock(1);
           RETURN (SELECT table_name FROM information_schema.tables WHERE table_name = 'fees'); END $$;
+        CREATE OR REPLACE VIEW export_lock AS SELECT pg_advisory_xact_lock(1)::text AS result;
+        CREATE OR REPLACE FUNCTION lock_by_view() RETURNS text LANGUAGE plpgsql AS $$ BEGIN
+          PERFORM * FROM export_lock; RETURN (SELECT state FROM exports); END $$;
         CREATE OR REPLACE PROCEDURE lock_into(INOUT result text) LANGUAGE plpgsql AS $$ BEGIN
           PERFORM take_lock(); SELECT state INTO result FROM exports; END $$""");
     executeSql("BEGIN", "SELECT pg_advisory_xact_lock(1)");
@@ -70,6 +73,8 @@ class ReadAfterLockTest extends ClusterTestBase {
         "BEGIN; SELECT FROM lock_keys; SELECT lock_state(); COMMIT",
         "SELECT pg_advisory_xact_lock(1), get_state()",
         "CALL lock_into(NULL)",
+        "SELECT lock_by_view()",
+        "UPDATE lock_keys SET key = 1 WHERE lock_state() = 'sent' RETURNING 'sent'",
         "DO $$ BEGIN PERFORM take_lock(); PERFORM set_config('app.state', get_state(), false); END $$; SHOW app.state",
         "BEGIN READ WRITE; SELECT pg_advisory_xact_lock(key) FROM lock_keys; TABLE exports; COMMIT",
         "SELECT take_lock(); SELECT state FROM exports"

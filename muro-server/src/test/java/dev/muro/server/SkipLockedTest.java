@@ -28,7 +28,7 @@ class SkipLockedTest extends ClusterTestBase {
   void createTables() throws SQLException {
     executeSql(
         """
-        DROP TABLE IF EXISTS orders, payments CASCADE;
+        DROP TABLE IF EXISTS orders, payments, jobs CASCADE;
         CREATE TABLE orders (id int PRIMARY KEY, amount int, note text);
         CREATE TABLE payments (order_id int);
         CREATE INDEX ON payments (order_id);
@@ -136,6 +136,21 @@ class SkipLockedTest extends ClusterTestBase {
 
     // As in PostgreSQL's serializable transactions.
     assertSqlState("40001", "FETCH ALL c");
+  }
+
+  @Test
+  void rowThatMovedToAnotherParentIsNotSkipped() throws SQLException {
+    executeSql(
+        "CREATE TABLE jobs (id int PRIMARY KEY, order_id int NOT NULL REFERENCES orders)",
+        "INSERT INTO jobs SELECT g, 1 FROM generate_series(1, 5) g",
+        "BEGIN",
+        "DECLARE c CURSOR FOR SELECT id FROM jobs ORDER BY id FOR UPDATE SKIP LOCKED",
+        "FETCH c");
+    TestCluster.executeSql(
+        other, "DELETE FROM jobs WHERE id = 2", "UPDATE jobs SET order_id = 2 WHERE id = 4");
+
+    assertThat(executeSql("FETCH c")).containsExactly("3");
+    assertSqlState("40001", "FETCH c");
   }
 
   @Test

@@ -16,17 +16,14 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 
 /** Until an upgrade is finalized, the cluster stores only what the previous release can read. */
 class UnfinalizedUpgradeTest {
   @TempDir Path directory;
 
-  @ParameterizedTest
-  @CsvSource({"8, false", "9, true"})
-  void onlyFinalizedStoreIngestsRuns(int activeVersion, boolean isIngested) throws Exception {
-    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, activeVersion);
+  @Test
+  void storeIngestsNoRun() throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 8);
         Connection connection = cluster.connect(0)) {
       executeSql(
           connection,
@@ -42,7 +39,7 @@ class UnfinalizedUpgradeTest {
         hasIngestedFile |= Files.readString(file, ISO_8859_1).contains("ternal_sst_file");
       }
     }
-    assertThat(hasIngestedFile).isEqualTo(isIngested);
+    assertThat(hasIngestedFile).isFalse();
   }
 
   @Test

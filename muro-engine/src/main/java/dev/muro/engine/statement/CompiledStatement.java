@@ -170,6 +170,11 @@ public final class CompiledStatement implements PreparedStatement {
   }
 
   @Override
+  public boolean readsAfterLock() {
+    return bound.effects().readsAfterLock();
+  }
+
+  @Override
   public boolean isReadOnly() {
     return isReadOnly(bound.action());
   }

@@ -39,6 +39,7 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
         schemaChanges.commit();
       } else if (transaction != null) {
         if (owner.isLocking()) {
+          owner.catalog.skipUnrelatedFences(transaction, () -> {});
           owner.catalog.validateReads(transaction);
         }
         Futures.await(transaction.commit());

@@ -113,7 +113,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
       CompiledStatement statement = context.isCursor() ? bound.getCursorForm() : bound;
       checkPrivileges(statement, context);
       boolean mayHaveWrites = isLocking && transaction != null;
-      if (!statement.isReadOnly() || hasOutdatedSnapshot) {
+      if (!statement.isReadOnly() || hasOutdatedSnapshot || statement.readsAfterLock()) {
         beginLocking(context);
       }
       if (statement.getAction() instanceof BoundStatement.SchemaChange change) {
@@ -518,9 +518,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   public void commit() {
-    if (transaction != null && isLocking) {
-      catalog.skipUnrelatedFences(transaction, () -> {});
-    }
     new CommitExecutor(this, transaction).commitTransaction();
   }
 

@@ -1,6 +1,9 @@
 package dev.muro.exec.operator;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -78,6 +81,9 @@ public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
     @Nullable Object[] locked;
     try {
       locked = rereadRow(scan, row, ReadMode.NO_WAIT);
+      if (locked == null) {
+        locked = findMovedRow(scan, row);
+      }
     } catch (MuroException error) {
       if (error.getSqlState() != SqlState.LOCK_NOT_AVAILABLE) {
         throw error;
@@ -101,10 +107,25 @@ public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
   private @Nullable Object @Nullable [] rereadRow(
       TableScan scan, @Nullable Object[] row, ReadMode mode) {
     boolean isExclusive = scan.forUpdate() && mode instanceof ReadMode.NoWait;
-    return scan.rereadRow(
-        readerFactory.apply(
-            LockingReader.of((requests, _) -> transaction.read(requests, isExclusive, mode))),
-        row);
+    return scan.rereadRow(createTransactionReader(isExclusive, mode), row);
+  }
+
+  /** An update of a clustering column gives a row another storage key. */
+  private @Nullable Object @Nullable [] findMovedRow(TableScan scan, @Nullable Object[] row) {
+    TableDescriptor table = scan.table();
+    if (table.isKeyedByPrimaryKey() || table.primaryKey().isEmpty()) {
+      return null;
+    }
+    List<Object> key =
+        table.primaryKey().stream().map(index -> requireNonNull(row[index])).toList();
+    return createTransactionReader(false, ReadMode.NO_WAIT)
+        .findRows(table, table.primaryKey(), List.of(key), scan.projection())
+        .getFirst();
+  }
+
+  private TableReader createTransactionReader(boolean isExclusive, ReadMode mode) {
+    return readerFactory.apply(
+        LockingReader.of((requests, _) -> transaction.read(requests, isExclusive, mode)));
   }
 
   private static boolean isSameRow(@Nullable Object[] row, @Nullable Object @Nullable [] other) {

@@ -39,6 +39,11 @@ public interface PreparedStatement {
     return false;
   }
 
+  /** Returns whether one of its routines may read after it has acquired an advisory lock. */
+  default boolean readsAfterLock() {
+    return false;
+  }
+
   default boolean usesRelationsOrRoutines() {
     return true;
   }

@@ -42,7 +42,7 @@ final class TransactionLookahead {
   /** Whether a scanned statement may acquire an advisory lock. */
   private boolean hasAdvisoryLock;
 
-  /** Whether a statement follows such a one, and so cannot share its snapshot. */
+  /** Whether a read can follow that lock, and so cannot share the snapshot. */
   private boolean readsAfterLock;
 
   /** Whether the commit would wait for a deferred write's locks under other timeouts. */
@@ -96,7 +96,7 @@ final class TransactionLookahead {
     statementCount =
         hasArgumentQuery || first.getSyntax() instanceof Statement.DeclareCursor ? 2 : 1;
     hasAdvisoryLock = prepared.acquiresAdvisoryLock();
-    readsAfterLock = false;
+    readsAfterLock = prepared.readsAfterLock();
     changesTimeout = false;
     hasFallibleStep = false;
     hasClose = false;
@@ -261,7 +261,7 @@ final class TransactionLookahead {
         if (isReadOnly) {
           PreparedStatement prepared = statement.prepared().get();
           isReadOnly = prepared.isReadOnly();
-          readsAfterLock |= hasAdvisoryLock;
+          readsAfterLock |= hasAdvisoryLock || prepared.readsAfterLock();
           hasAdvisoryLock |= prepared.acquiresAdvisoryLock();
         }
       }

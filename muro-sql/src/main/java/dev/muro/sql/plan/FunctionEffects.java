@@ -21,6 +21,7 @@ import java.util.Set;
  * @param sharesLocks whether the statement or a routine may have FOR SHARE
  * @param hasLockingClause whether the statement itself has FOR UPDATE or FOR SHARE
  * @param acquiresAdvisoryLock whether the statement or a routine may acquire one
+ * @param readsAfterLock whether a volatile routine may then read, which a snapshot cannot serve
  * @param readSpans the keys that routines may read
  * @param stableReadSpans those that routines read from the snapshot of the statement
  * @param systemViews the views that the statements of routines are bound with
@@ -35,13 +36,14 @@ public record FunctionEffects(
     boolean sharesLocks,
     boolean hasLockingClause,
     boolean acquiresAdvisoryLock,
+    boolean readsAfterLock,
     List<Span> readSpans,
     List<Span> stableReadSpans,
     List<SystemView> systemViews) {
   public static final FunctionEffects NONE =
       new FunctionEffects(
-          false, false, false, Set.of(), false, false, false, false, false, List.of(), List.of(),
-          List.of());
+          false, false, false, Set.of(), false, false, false, false, false, false, List.of(),
+          List.of(), List.of());
 
   /** Returns whether a volatile routine may read the rows that the statement has written so far. */
   public boolean mayReadOwnWrites() {

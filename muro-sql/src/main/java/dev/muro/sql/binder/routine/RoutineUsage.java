@@ -30,6 +30,7 @@ import java.util.EnumSet;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
@@ -109,9 +110,8 @@ public final class RoutineUsage {
     return needsGateway;
   }
 
-  /** A routine's reads after an advisory lock must lock the newest rows, and not use a snapshot. */
   public boolean writesRows() {
-    return writesRows || (acquiresAdvisoryLock && hasVolatileReads);
+    return writesRows;
   }
 
   /**
@@ -239,7 +239,7 @@ public final class RoutineUsage {
     if (words.stream().anyMatch(SystemCatalogBinder::isCatalogName) || isDynamic) {
       SystemCatalogBinder.SCHEMA_TABLES.forEach(this::recordCatalogRead);
     }
-    acquiresAdvisoryLock |= words.stream().anyMatch(LockFunctions::acquiresAdvisoryLock);
+    acquiresAdvisoryLock |= words.stream().anyMatch(this::mayAcquireAdvisoryLock);
     hasVolatileReads |=
         routine.volatility() == Volatility.VOLATILE
             && !(spans.isEmpty() && catalogTables.isEmpty());
@@ -270,10 +270,11 @@ public final class RoutineUsage {
             readsCatalog || callsRoutines,
             Set.copyOf(catalogTables),
             hasSideEffects,
-            writesRows(),
+            writesRows,
             sharesLocks,
             hasLockingClause,
             acquiresAdvisoryLock,
+            acquiresAdvisoryLock && hasVolatileReads,
             List.copyOf(readSpans),
             List.copyOf(stableReadSpans),
             resolver.getSystemViews())
@@ -297,6 +298,13 @@ public final class RoutineUsage {
   }
 
   /** Adds {@code word}, and the objects of that name in other schemas than {@code public}. */
+  /** A view's dependencies lack the built-in functions that its text names. */
+  private boolean mayAcquireAdvisoryLock(String word) {
+    ViewDescriptor view = resolver.getCatalog().views().get(word);
+    return LockFunctions.acquiresAdvisoryLock(word)
+        || (view != null && view.sql().toLowerCase(Locale.ROOT).contains("_advisory_"));
+  }
+
   private void addWord(String word, Set<String> names, Deque<RoutineDescriptor> pending) {
     Catalog catalog = resolver.getCatalog();
     Stream<String> temporaryNames =
