@@ -297,7 +297,6 @@ public final class RoutineUsage {
     }
   }
 
-  /** Adds {@code word}, and the objects of that name in other schemas than {@code public}. */
   /** A view's dependencies lack the built-in functions that its text names. */
   private boolean mayAcquireAdvisoryLock(String word) {
     ViewDescriptor view = resolver.getCatalog().views().get(word);
@@ -305,6 +304,7 @@ public final class RoutineUsage {
         || (view != null && view.sql().toLowerCase(Locale.ROOT).contains("_advisory_"));
   }
 
+  /** Adds {@code word}, and the objects of that name in other schemas than {@code public}. */
   private void addWord(String word, Set<String> names, Deque<RoutineDescriptor> pending) {
     Catalog catalog = resolver.getCatalog();
     Stream<String> temporaryNames =
