@@ -119,7 +119,9 @@ async function runSmallClusterScenario() {
   await clickText(".alert button", "Terminate");
   await waitForText(".empty", "No session runs a statement");
 
-  await clickText("button", "Log out");
+  // This click reloads the page, which can happen before `clickText` has returned its result.
+  await waitForText("header > button", "Log out");
+  await Promise.all([page.waitForNavigation(), page.click("header > button")]);
   await waitForText("button", "Log in");
 }
 
