@@ -76,9 +76,7 @@ record BackupExpiry(BackupRepository repository, LocationObjects objects) {
       BackupIndex index, long timestamp, Set<Long> retiredClusterIds) {
     for (long clusterId : retiredClusterIds) {
       if (!index.listClusterIds().contains(clusterId)) {
-        throw new MuroException(
-            SqlState.INVALID_PARAMETER_VALUE,
-            "%s has no backup of cluster %016x".formatted(objects.getLocation(), clusterId));
+        throw repository.createUnknownClusterError(clusterId);
       }
     }
     if (!retiredClusterIds.isEmpty()

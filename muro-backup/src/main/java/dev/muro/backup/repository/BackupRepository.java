@@ -142,7 +142,17 @@ public final class BackupRepository implements AutoCloseable {
   /** Returns the backups of the location's source cluster, or of all clusters if it has none. */
   public BackupIndex readIndex() {
     BackupIndex index = BackupIndex.readIndex(objects);
-    return objects.getLocation().findSourceClusterId().map(index::selectCluster).orElse(index);
+    Optional<Long> sourceId = objects.getLocation().findSourceClusterId();
+    if (sourceId.isPresent() && !index.listClusterIds().contains(sourceId.get())) {
+      throw createUnknownClusterError(sourceId.get());
+    }
+    return sourceId.map(index::selectCluster).orElse(index);
+  }
+
+  MuroException createUnknownClusterError(long clusterId) {
+    return new MuroException(
+        SqlState.INVALID_PARAMETER_VALUE,
+        "%s has no backup of cluster %016x".formatted(objects.getLocation(), clusterId));
   }
 
   /** Returns each snapshot of {@link #readIndex} with the changes that continue it. */

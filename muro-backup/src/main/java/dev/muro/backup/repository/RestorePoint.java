@@ -112,7 +112,7 @@ public record RestorePoint(RestoreChain chain, long timestamp) {
   public static MuroException createAmbiguityError(long clusterId, long otherClusterId) {
     return new MuroException(
         SqlState.INVALID_PARAMETER_VALUE,
-        "the location has backups of the clusters %016x and %016x; choose one with --source-cluster, or source_cluster in SQL"
+        "the location has backups of the clusters %016x and %016x; choose one with muro restore --source-cluster"
             .formatted(clusterId, otherClusterId));
   }
 
