@@ -1,5 +1,6 @@
 package dev.muro.planner;
 
+import dev.muro.catalog.Schemas;
 import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
@@ -172,10 +173,19 @@ final class StatementExecution {
         });
   }
 
-  /** Calls {@link #checkReadOnly} if the session of {@code evaluation} is read-only. */
+  /**
+   * Calls {@link #checkReadOnly} if the session of {@code evaluation} is read-only, except for
+   * temporary tables.
+   */
   static void checkAccessMode(StatementPlan plan, EvaluationContext evaluation) {
     SessionAccess session = evaluation.findAttachment(SessionAccess.class);
-    if (session != null && session.isReadOnly()) {
+    if (session != null
+        && session.isReadOnly()
+        && (plan.getEffects().hasLockingClause()
+            || !plan.listModifiers().stream()
+                .allMatch(
+                    modifier ->
+                        Schemas.isTemporary(plan.getCatalog(), modifier.getTable().name())))) {
       checkReadOnly(plan);
     }
   }

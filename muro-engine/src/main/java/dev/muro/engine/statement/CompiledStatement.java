@@ -2,6 +2,7 @@ package dev.muro.engine.statement;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.catalog.access.Privilege;
@@ -177,6 +178,26 @@ public final class CompiledStatement implements PreparedStatement {
   @Override
   public boolean isReadOnly() {
     return isReadOnly(bound.action());
+  }
+
+  @Override
+  public boolean writesOnlyTemporaryTables() {
+    return !bound.effects().hasLockingClause() && writesOnlyTemporaryTables(bound.action());
+  }
+
+  private boolean writesOnlyTemporaryTables(BoundStatement.Action action) {
+    return switch (action) {
+      case BoundStatement.Modification change ->
+          Schemas.isTemporary(schema.catalog(), change.table().name());
+      case BoundStatement.CopyFrom copy ->
+          Schemas.isTemporary(schema.catalog(), copy.table().name());
+      case BoundStatement.ModifyingWith with ->
+          with.steps().stream()
+              .map(BoundStatement.Step::action)
+              .allMatch(
+                  step -> step instanceof BoundStatement.Query || writesOnlyTemporaryTables(step));
+      default -> false;
+    };
   }
 
   private static boolean isReadOnly(BoundStatement.Action action) {

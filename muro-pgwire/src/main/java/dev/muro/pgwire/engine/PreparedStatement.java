@@ -19,6 +19,13 @@ public interface PreparedStatement {
   boolean isReadOnly();
 
   /**
+   * Returns whether it changes the rows of temporary tables only, as a read-only transaction may.
+   */
+  default boolean writesOnlyTemporaryTables() {
+    return false;
+  }
+
+  /**
    * Returns false once the statement must be prepared again, such as after a schema change. The
    * session checks it before every execution and replay, so it must be cheap.
    */

@@ -203,7 +203,7 @@ final class TransactionController {
     }
     // A routine's statements are checked when they run.
     if (!prepared.isReadOnly() && !prepared.isRoutineCall() && !prepared.writesWhenFetched()) {
-      checkWritable();
+      checkWritable(prepared);
     }
     if (options != null && hasLeasedReads && state.settings().confirmsReads()) {
       throw new MuroException(
@@ -263,13 +263,14 @@ final class TransactionController {
   void openSnapshot() {
     if (transaction == null) {
       hasLeasedReads = !state.settings().confirmsReads();
-      beginTransaction(TransactionLookahead.createOpenOptions(state, lastAttempt));
+      beginTransaction(lookahead.createOpenOptions(state, lastAttempt));
     }
     getEngineTransaction().openSnapshot();
   }
 
-  private void checkWritable() {
-    if (state.readOnly() || (options != null && options.readOnly())) {
+  private void checkWritable(PreparedStatement prepared) {
+    if ((state.readOnly() && !prepared.writesOnlyTemporaryTables())
+        || (options != null && options.readOnly())) {
       throw new MuroException(
           SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
     }

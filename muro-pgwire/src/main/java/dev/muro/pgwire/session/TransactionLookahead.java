@@ -107,7 +107,7 @@ final class TransactionLookahead {
       ending = Ending.OPEN;
     }
     boolean isComplete = ending == Ending.COMMIT || ending == Ending.ROLLBACK;
-    boolean readOnly = state.isAlwaysReadOnly() || (isComplete && isReadOnly && !readsAfterLock);
+    boolean readOnly = cannotWrite(state) || (isComplete && isReadOnly && !readsAfterLock);
     return new TransactionOptions(
         readOnly,
         isReadOnly,
@@ -123,11 +123,18 @@ final class TransactionLookahead {
   }
 
   /** Returns the options of a block that begins without a statement, and whose end is unknown. */
-  static TransactionOptions createOpenOptions(
+  TransactionOptions createOpenOptions(
       SessionState state, @Nullable EngineTransaction previousAttempt) {
-    boolean readOnly = state.isAlwaysReadOnly();
+    boolean readOnly = cannotWrite(state);
     Duration maxStaleness = readOnly ? state.settings().getMaxStaleness() : Duration.ZERO;
     return new TransactionOptions(readOnly, true, false, false, maxStaleness, previousAttempt);
+  }
+
+  /** A read-only transaction may write to temporary tables, unless it may read stale data. */
+  private boolean cannotWrite(SessionState state) {
+    return state.isAlwaysReadOnly()
+        && (objects.getSearchPath(state).temporarySchema() == null
+            || !state.settings().getMaxStaleness().isZero());
   }
 
   /**

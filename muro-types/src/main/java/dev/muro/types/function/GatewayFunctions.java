@@ -404,7 +404,7 @@ public final class GatewayFunctions {
   private static Object takeNextValue(Object[] values, EvaluationContext context) {
     String name = authorizeSequence("nextval", values, context);
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
-    SequenceValues sessionValues = getWritableValues(context);
+    SequenceValues sessionValues = getWritableValues(name, context);
     AttemptAccess attempt = context.findAttachment(AttemptAccess.class);
     enforceLockOrder(sequences, name, context);
     long value = sequences.getNextValue(name, attempt);
@@ -419,7 +419,7 @@ public final class GatewayFunctions {
     String name = authorizeSequence("setval", values, context);
     boolean isCalled = values.length == 2 || (Boolean) values[2];
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
-    SequenceValues sessionValues = getWritableValues(context);
+    SequenceValues sessionValues = getWritableValues(name, context);
     prepareIrreversibleEffect(context);
     sequences.setValue(name, (Long) values[1], isCalled);
     if (isCalled) {
@@ -467,12 +467,15 @@ public final class GatewayFunctions {
     return context.getAttachment(SessionAccess.class).getSequenceValues();
   }
 
-  private static SequenceValues getWritableValues(EvaluationContext context) {
+  private static SequenceValues getWritableValues(String sequenceName, EvaluationContext context) {
     SessionAccess session = context.findAttachment(SessionAccess.class);
     if (session == null) {
       return new SequenceValues();
     }
-    if (session.isReadOnly()) {
+    String temporarySchema =
+        session.isReadOnly() ? session.getSearchPath().temporarySchema() : null;
+    if (session.isReadOnly()
+        && (temporarySchema == null || !sequenceName.startsWith(temporarySchema + "."))) {
       throw new MuroException(
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot change a sequence in a read-only transaction");
