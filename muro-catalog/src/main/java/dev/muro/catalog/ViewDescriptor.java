@@ -4,6 +4,7 @@ import dev.muro.common.AddedField;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,19 @@ public record ViewDescriptor(
   /** Returns {@link TableDescriptor#listColumnNames} of {@code table} as of the view's creation. */
   public List<String> listOriginalColumnNames(TableDescriptor table) {
     return describeTable(table).originalColumnNames();
+  }
+
+  /** Returns this view with {@code names} among its dependencies. */
+  public ViewDescriptor addDependencies(List<String> names) {
+    return new ViewDescriptor(
+        name,
+        sql,
+        columnNames,
+        columnTypes,
+        Stream.concat(dependencies.stream(), names.stream()).distinct().toList(),
+        alteredTables,
+        truncatesByBytes,
+        searchPath);
   }
 
   AlteredTable describeTable(TableDescriptor table) {

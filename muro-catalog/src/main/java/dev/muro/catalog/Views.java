@@ -110,8 +110,13 @@ public final class Views {
 
   /** Keeps the meaning of all views while {@code table} gets {@code newName} or other columns. */
   static Catalog preserveNames(Catalog catalog, TableDescriptor table, String newName) {
-    UnaryOperator<ViewDescriptor> mapper =
-        view -> hasColumnsOf(catalog, view, table) ? preserveNames(view, table, newName) : view;
+    return mapDefinitions(
+        catalog,
+        view -> hasColumnsOf(catalog, view, table) ? preserveNames(view, table, newName) : view);
+  }
+
+  /** Applies {@code mapper} to the views and the bound bodies of routines. */
+  public static Catalog mapDefinitions(Catalog catalog, UnaryOperator<ViewDescriptor> mapper) {
     Map<String, ViewDescriptor> views = new LinkedHashMap<>(catalog.views());
     views.replaceAll((_, view) -> mapper.apply(view));
     return SchemaObjects.mapObjects(

@@ -62,6 +62,15 @@ class ExpressionRoundTripTest extends RoundTripTestBase {
   }
 
   @Test
+  void typeChangeKeepsTheCastsOfPostgres() {
+    runOnBoth(
+        """
+        CREATE TABLE flags (s smallint CHECK (s & 6 = 0), a numeric(4, 1), b numeric(5, 1), CHECK (coalesce(a, b) / coalesce(b, a) = 0));
+        ALTER TABLE flags ALTER s TYPE numeric, ALTER a TYPE int, ALTER b TYPE int;
+        INSERT INTO flags VALUES (1.2, 1, 2)""");
+  }
+
+  @Test
   void indexKeepsItsDivisionAndItsConflictTarget() {
     runOnBoth(
         """

@@ -65,7 +65,8 @@ CREATE VIEW outputs AS SELECT *, to_json(f) FROM get_bounds(), list_fees() f
 CREATE VIEW constructors AS SELECT ROW(1, 'a')::fees AS a, '(2,"b)")'::fees AS b, format_fee((3, 'c')) AS c, format_fee('(4,d)') AS d
 ALTER TABLE fees ADD cents int
 CREATE TABLE rates (legacy int, rate int, label text)
-CREATE VIEW base_rates AS SELECT (ROW(1, next_number(), 'a')::rates).rate, '(1,2,"x y")'::rates AS literal, ARRAY[(1, 2, 'b')::rates] AS rates
+CREATE VIEW base_rates AS SELECT (ROW(1, next_number(), 'a')::rates).rate, '(1,2,"x y")'::rates AS literal, ARRAY[(1, 2, 'b')::rates] AS rates,
+  '{"(1,2,c)",NULL}'::rates[] AS literals, ARRAY[(1, 2, 'd'), '(3,4,e)']::rates[] AS elements
 ALTER TABLE rates DROP legacy, ADD note int
 CREATE FUNCTION get_fee(VARIADIC numeric[]) RETURNS text RETURN 'variadic'; CREATE VIEW quoted AS SELECT get_fee(1.5) AS a, get_fee(1, 2) AS b
 CREATE FUNCTION get_quote() RETURNS text RETURN get_fee(1.5)

@@ -3,16 +3,34 @@ package dev.muro.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.Schemas;
+import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.Views;
+import dev.muro.catalog.access.Acl;
+import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.Binder;
+import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.ddl.ReturnBodyBinder;
+import dev.muro.sql.parser.SqlParser;
+import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.types.CurrentRole;
+import dev.muro.types.EvaluationContext;
+import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.function.Volatility;
+import java.time.Instant;
+import java.time.ZoneOffset;
 import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-/** The definitions of release 0.4.0 keep calling a user's function that now has a built-in twin. */
+/** The definitions of earlier releases keep their functions and types. */
 class EarlierDefinitionTest {
   @ParameterizedTest
   @CsvSource({"pg_size_pretty, true", "abs, false"})
@@ -26,6 +44,46 @@ class EarlierDefinitionTest {
                 List.of(overload, createFunction("caller", "SELECT " + name + "(size)::text"))));
     assertThat(catalog.findRoutine("caller(bigint)").orElseThrow().boundBody().dependencies())
         .isEqualTo(callsRoutine ? List.of(overload.getSignature()) : List.of());
+  }
+
+  @Test
+  void storedViewKeepsItsTypeBesideALaterNamesake() {
+    SearchPath path = SearchPath.parse("tenant, public");
+    Catalog catalog =
+        Schemas.createSchema(
+            Catalog.EMPTY, "tenant", Acl.createForSchema(CurrentRole.BOOTSTRAP_ID));
+    catalog =
+        Views.createView(
+            EnumTypes.createEnum(catalog, "rating", List.of("low")),
+            new ViewDescriptor(
+                "ratings",
+                "SELECT 'low'::rating",
+                List.of("rating"),
+                List.of(SqlType.TEXT),
+                List.of(),
+                path),
+            false);
+    EvaluationContext session =
+        new EvaluationContext(
+            new Object[0],
+            Instant.EPOCH,
+            Instant.EPOCH,
+            ZoneOffset.UTC,
+            CurrentRole.addBootstrapIdentity(Map.of()));
+    BoundStatement.ObjectChange creation =
+        (BoundStatement.ObjectChange)
+            Binder.bindSchemaChange(
+                (Statement.SchemaStatement)
+                    SqlParser.parse("CREATE TYPE tenant.rating AS ENUM ('low')").getFirst(),
+                new NameResolver(catalog, List.of(), path),
+                session);
+    for (CatalogEdit edit : creation.edits()) {
+      catalog = edit.applyTo(catalog, _ -> {});
+    }
+
+    BoundStatement query =
+        Binder.bind(SqlParser.parse("TABLE ratings").getFirst(), catalog, List.of(), List.of());
+    assertThat(query.resultColumns().getFirst().type().getUserTypeName()).isEqualTo("rating");
   }
 
   private static RoutineDescriptor createFunction(String name, String body) {

@@ -343,25 +343,39 @@ public record Definitions(Catalog catalog, SearchPath path) {
         table,
         Expressions.rewrite(
             expression,
-            node ->
-                Expressions.mapChildren(
-                    node, operand -> makeCastExplicit(addTextCast(node, operand)))));
+            node -> Expressions.mapChildren(node, operand -> toWrittenCast(node, operand))));
   }
 
-  /** Adds the cast of a varchar to text, which bound expressions omit. */
-  private static Expression addTextCast(Expression parent, Expression operand) {
-    boolean expectsText =
-        parent instanceof Expression.Comparison
-            || parent instanceof Expression.InList
-            || (parent instanceof Expression.Call call
-                && FunctionRegistry.getFunction(call.signature())
-                        .getParameterKind(call.arguments().indexOf(operand))
-                    == TypeKind.TEXT);
-    return expectsText
-            && operand instanceof Expression.ColumnReference
-            && operand.type().kind() == TypeKind.VARCHAR
-        ? new Expression.Cast(operand, SqlType.TEXT, true)
-        : operand;
+  /** Returns {@code operand} of {@code parent} with the cast that PostgreSQL would have stored. */
+  private static Expression toWrittenCast(Expression parent, Expression operand) {
+    if (operand instanceof Expression.Cast cast) {
+      // Dropping the modifiers needs no cast there.
+      return cast.type().equals(cast.operand().type().withoutModifiers())
+          ? cast
+          : makeCastExplicit(cast);
+    }
+    TypeKind kind = operand.type().kind();
+    TypeKind expected =
+        switch (parent) {
+          case Expression.Comparison _, Expression.InList _ -> TypeKind.TEXT;
+          case Expression.Call call
+              when List.of("%", "mod", "&", "|", "#").contains(call.getName()) ->
+              call.type().kind();
+          // There, only these operators have overloads for two different integer types.
+          case Expression.Call call when !List.of("+", "-", "*", "/").contains(call.getName()) ->
+              FunctionRegistry.getFunction(call.signature())
+                  .getParameterKind(call.arguments().indexOf(operand));
+          default -> kind;
+        };
+    // Bound expressions omit the casts that keep a value's representation.
+    boolean isOmitted =
+        kind != expected
+            && (kind == TypeKind.VARCHAR
+                ? expected == TypeKind.TEXT
+                : kind.isInteger() && expected.isInteger());
+    return isOmitted && !(operand instanceof Expression.Constant)
+        ? new Expression.Cast(makeCastExplicit(operand), SqlType.of(expected), true)
+        : makeCastExplicit(operand);
   }
 
   /** Tools recognize serial columns and string defaults by PostgreSQL's exact text. */

@@ -3,16 +3,19 @@ package dev.muro.sql.binder.ddl;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.CompositeDescriptor;
 import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.EnumDescriptor;
 import dev.muro.catalog.EnumTypes;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowTypes;
+import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TriggerFunctions;
 import dev.muro.catalog.UserType;
+import dev.muro.catalog.UserTypes;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
@@ -62,7 +65,21 @@ public record ObjectBinder(BindContext context) {
     checkTypeName("an enum", name);
     create.labels().forEach(label -> checkLabel(label, create.labels().size()));
     return createChange(
-        "CREATE TYPE", (catalog, _) -> EnumTypes.createEnum(catalog, name, create.labels()));
+        "CREATE TYPE",
+        (catalog, _) ->
+            EnumTypes.createEnum(
+                ViewBinder.recordHiddenTypes(catalog, context.getNames(), name),
+                name,
+                create.labels()));
+  }
+
+  <T extends SchemaObject & UserType> BoundStatement.SchemaChange createType(
+      String commandTag, T type) {
+    return createChange(
+        commandTag,
+        (catalog, _) ->
+            UserTypes.addType(
+                ViewBinder.recordHiddenTypes(catalog, context.getNames(), type.name()), type));
   }
 
   static void checkTypeName(String description, String name) {
@@ -244,6 +261,12 @@ public record ObjectBinder(BindContext context) {
   private ObjectComment resolveComment(Catalog catalog, Statement.Comment statement) {
     QualifiedName target = statement.name().name();
     context.getNames().checkSchemaExists(target.schema());
+    if (statement.kind() == ObjectKind.COLUMN
+        && createTargetResolver().findType(target).orElse(null) instanceof CompositeDescriptor
+        && !catalog.containsName(context.getNames().resolveRelation(target).name())) {
+      throw SqlErrors.createUnsupported(
+          "a comment on an attribute of the composite type " + target);
+    }
     String name =
         switch (statement.kind()) {
           case TABLE, VIEW, INDEX, SEQUENCE, COLUMN, CONSTRAINT, TRIGGER ->

@@ -15,7 +15,6 @@ import dev.muro.catalog.TableDefinition;
 import dev.muro.catalog.TableDefinition.ForeignKeyDefinition;
 import dev.muro.catalog.TableDefinition.KeyDefinition;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.catalog.UserTypes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -124,8 +123,7 @@ public final class SchemaBinder {
                     definition.columns().stream()
                         .map(column -> new RowType.Field(column.name(), column.type()))
                         .toList()));
-        yield ObjectBinder.createChange(
-            "CREATE TYPE", (catalog, _) -> UserTypes.addType(catalog, type));
+        yield new ObjectBinder(context).createType("CREATE TYPE", type);
       }
       case Statement.CreateEnum create -> new ObjectBinder(context).bindCreateEnum(create);
       case Statement.AddEnumLabel add -> new ObjectBinder(context).bindAddLabel(add);

@@ -264,8 +264,15 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
             !(node instanceof Expression.Cast(Expression operand, SqlType type, var _))
                 ? node
                 : type.equals(operand.type().withoutModifiers())
+                        || isWidening(operand.type().kind(), type)
                     ? operand
                     : new Expression.Cast(operand, type, true));
+  }
+
+  private static boolean isWidening(TypeKind source, SqlType target) {
+    return target.kind().isInteger()
+        ? source.isInteger() && source.compareTo(target.kind()) <= 0
+        : source == TypeKind.VARCHAR && target.equals(SqlType.TEXT);
   }
 
   private Expression rebindInvertedKey(Expression old, List<ColumnDescriptor> columns) {

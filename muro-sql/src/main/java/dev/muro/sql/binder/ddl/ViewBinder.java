@@ -1,8 +1,11 @@
 package dev.muro.sql.binder.ddl;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.UserType;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.common.MuroException;
@@ -11,6 +14,7 @@ import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.Scope;
@@ -19,11 +23,13 @@ import dev.muro.sql.binder.query.FromBinder;
 import dev.muro.sql.binder.query.QueryBinder;
 import dev.muro.sql.binder.query.QueryBlock;
 import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.parser.SourceRanges;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Expression;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -150,6 +156,48 @@ public final class ViewBinder {
         }
       }
     }
+  }
+
+  /**
+   * Keeps the new type {@code newName} from hiding a type of the definitions that the previous
+   * release has stored without their types.
+   */
+  static Catalog recordHiddenTypes(Catalog catalog, NameResolver outer, String newName) {
+    String name = Schemas.splitName(catalog, newName).name();
+    List<String> namesakes =
+        Stream.concat(
+                UserType.listTypes(catalog).stream().map(UserType::name),
+                catalog.tables().values().stream().map(TableDescriptor::name))
+            .filter(other -> Schemas.splitName(catalog, other).name().equals(name))
+            .toList();
+    if (namesakes.isEmpty()) {
+      return catalog;
+    }
+    NameResolver resolver =
+        new NameResolver(catalog, outer.getSystemViews(), outer.getSearchPath());
+    return Views.mapDefinitions(
+        catalog,
+        view -> {
+          if (!Collections.disjoint(view.dependencies(), namesakes)) {
+            return view;
+          }
+          SourceRanges ranges = new SourceRanges();
+          SqlParser.parseWithRanges(
+              view.sql(), new LongNames(catalog, view.truncatesByBytes()), ranges);
+          NameResolver own = resolver.enterView(view);
+          for (Object node : ranges.getNamedNodes().values()) {
+            if (node instanceof TypeName type
+                && type.name().equals(name)
+                && type.schema() == null) {
+              String used =
+                  own.findRowType(type)
+                      .map(TableDescriptor::name)
+                      .orElse(own.resolveTypeName(new QualifiedName(null, name)).name());
+              return namesakes.contains(used) ? view.addDependencies(List.of(used)) : view;
+            }
+          }
+          return view;
+        });
   }
 
   private Query parseUserQuery(String sql, boolean truncatesByBytes) {

@@ -10,7 +10,6 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
-import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.format.TextFormat;
@@ -26,12 +25,23 @@ import org.jspecify.annotations.Nullable;
  * are NULL, and dropped ones are left out.
  */
 public record AddedFields(BindContext context) {
+  /** Binds the {@code elements} of an array constructor whose cast gives them {@code type}. */
+  List<Expression> bindElements(List<Expr> elements, SqlType type, ExpressionBinder binder) {
+    return elements.stream().map(element -> addNulls(element, binder.bind(element), type)).toList();
+  }
+
+  private static SqlArray selectFields(SqlArray row, List<Integer> positions) {
+    List<@Nullable Object> values = new ArrayList<>();
+    positions.forEach(position -> values.add(position < 0 ? null : row.get(position)));
+    return SqlArray.of(Collections.nCopies(values.size(), ""), values);
+  }
+
   /**
    * Returns {@code value}, which is bound from {@code source}, for a conversion to {@code type}.
    */
   public Expression addNulls(Expr source, Expression value, SqlType type) {
     TableDescriptor table =
-        context.isInViewText() && type.kind() == TypeKind.COMPOSITE
+        context.isInViewText() && type.rowType() != null
             ? CompositeBinder.findRowTable(context, type)
             : null;
     if (table == null) {
@@ -55,14 +65,19 @@ public record AddedFields(BindContext context) {
     if (source instanceof Expr.StringLiteral literal) {
       RowType original =
           new RowType("", Collections.nCopies(known.size(), new RowType.Field("", SqlType.TEXT)));
-      SqlArray fields =
+      boolean isArray = type.kind().isArray();
+      SqlArray parsed =
           (SqlArray)
-              TextFormat.parse(literal.value(), original.toSqlType(), EvaluationContext.EMPTY);
-      List<@Nullable Object> values = new ArrayList<>();
-      positions.forEach(position -> values.add(position < 0 ? null : fields.get(position)));
+              TextFormat.parse(
+                  literal.value(),
+                  isArray ? original.toSqlType().getArrayType() : original.toSqlType(),
+                  EvaluationContext.EMPTY);
       String text =
           TextFormat.format(
-              SqlArray.of(Collections.nCopies(values.size(), ""), values), ZoneOffset.UTC);
+              isArray
+                  ? parsed.mapElements(row -> selectFields((SqlArray) row, positions))
+                  : selectFields(parsed, positions),
+              ZoneOffset.UTC);
       context.editViewDefinition(definition -> definition.replaceLiteral(literal, text));
       return Expression.Constant.of(text, SqlType.UNKNOWN);
     }

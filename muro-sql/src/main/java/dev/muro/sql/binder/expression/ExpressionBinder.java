@@ -263,12 +263,13 @@ public final class ExpressionBinder {
     if (type.kind().isNamedOid() && cast.operand() instanceof Expr.StringLiteral literal) {
       return new NameStringBinder(context).bindObjectLiteral(literal, type, this);
     }
-    return new SystemCatalogBinder(context)
-        .castValue(
-            cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
-                ? builder.buildArray(bindAll(elements), type.getElementType())
-                : new AddedFields(context).addNulls(cast.operand(), bind(cast.operand()), type),
-            type);
+    AddedFields rows = new AddedFields(context);
+    Expression value =
+        cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
+            ? builder.buildArray(
+                rows.bindElements(elements, type.getElementType(), this), type.getElementType())
+            : rows.addNulls(cast.operand(), bind(cast.operand()), type);
+    return new SystemCatalogBinder(context).castValue(value, type);
   }
 
   private Expression bindSubscript(Expr.Subscript subscript) {
