@@ -155,7 +155,8 @@ final class BackupRun {
   private boolean isRetryable(MuroException error) {
     boolean hasHadSnapshot = isContinuous && job.getJob().progress().fractionCompleted() == 1;
     return switch (error.getSqlState()) {
-      case IO_ERROR, OBJECT_IN_USE -> hasHadSnapshot;
+      // During a rolling change of the password, some exporters cannot decrypt the secrets.
+      case IO_ERROR, OBJECT_IN_USE, INVALID_PASSWORD -> hasHadSnapshot;
       case DATA_CORRUPTED -> checkpoint.hasSnapshot();
       default -> JobError.isTransient(error);
     };
@@ -192,10 +193,7 @@ final class BackupRun {
         .anyMatch(
             other ->
                 !other.progress().checkpoint().isEmpty()
-                    && BackupJob.PAYLOAD_CODEC
-                        .decode(other.payload())
-                        .path()
-                        .equals(location.path()));
+                    && BackupJob.PAYLOAD_CODEC.decode(other.payload()).isSameDirectory(location));
   }
 
   private void beginSnapshot(long timestamp) {
@@ -288,7 +286,7 @@ final class BackupRun {
             List.of(),
             List.of());
     try {
-      repository.writeManifest(manifest);
+      repository.writeManifest(manifest, snapshots.usesMarkers());
     } catch (MuroException e) {
       // A node has written to another storage, or an expiry has passed this round.
       if (e.getSqlState() == SqlState.DATA_CORRUPTED) {

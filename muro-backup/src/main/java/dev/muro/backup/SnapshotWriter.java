@@ -9,8 +9,12 @@ import java.util.List;
 
 /** The lock and the manifest of the snapshots of job {@code jobId}. Methods block. */
 record SnapshotWriter(BackupContext node, BackupRepository repository, long jobId) {
-  /** From this version on, exporters keep clear of the files that a running expiry deletes. */
+  /** From this version on, exporters know the markers of expiries, and expiries the receipts. */
   private static final int MARKER_PROTOCOL_VERSION = 9;
+
+  boolean usesMarkers() {
+    return node.catalogs().getTopology().isVersionActive(MARKER_PROTOCOL_VERSION);
+  }
 
   SnapshotLock createLock(long timestamp) {
     return new SnapshotLock(node.getClusterId(), jobId, timestamp);
@@ -18,9 +22,7 @@ record SnapshotWriter(BackupContext node, BackupRepository repository, long jobI
 
   /** Also releases the locks that this cluster's earlier snapshots have left. */
   void acquireLock(long timestamp) {
-    repository.acquireLock(
-        createLock(timestamp),
-        node.catalogs().getTopology().isVersionActive(MARKER_PROTOCOL_VERSION));
+    repository.acquireLock(createLock(timestamp), usesMarkers());
     releaseLocks(timestamp);
   }
 
@@ -38,7 +40,8 @@ record SnapshotWriter(BackupContext node, BackupRepository repository, long jobI
             checkpoint.timestamp(),
             List.of(),
             checkpoint.fileLists(),
-            new GroupPlacer(node).describeGroups()));
+            new GroupPlacer(node).describeGroups()),
+        usesMarkers());
     repository.releaseLock(createLock(checkpoint.timestamp()));
   }
 

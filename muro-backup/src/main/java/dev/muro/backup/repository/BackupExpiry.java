@@ -118,7 +118,7 @@ record BackupExpiry(BackupRepository repository, LocationObjects objects) {
     return earlierSnapshots.getLast().timestamp();
   }
 
-  /** Fails if a retained snapshot lacks its manifest or a file, which the operator may yet find. */
+  /** Fails if a retained snapshot lacks its manifest or a file list, which name what it needs. */
   private Set<String> collectUsedNames(BackupIndex index, ExpiryHorizons horizons) {
     Set<String> usedNames = new HashSet<>();
     for (ManifestName name :
@@ -130,7 +130,6 @@ record BackupExpiry(BackupRepository repository, LocationObjects objects) {
           name,
           () -> {
             Manifest manifest = repository.readManifest(name);
-            repository.checkPresent(manifest);
             usedNames.addAll(manifest.fileLists());
             repository.listFiles(manifest).forEach(file -> usedNames.add(file.name()));
           });

@@ -2,6 +2,7 @@ package dev.muro.backup.repository;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.nio.file.Path;
 import java.util.HexFormat;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -53,6 +54,12 @@ public record BackupLocation(String path, Map<String, String> options) {
           "cluster identifier \"" + text + "\" does not have 16 hexadecimal digits");
     }
     return HexFormat.fromHexDigitsToLong(text);
+  }
+
+  public boolean isSameDirectory(BackupLocation other) {
+    return !path.startsWith(S3_PREFIX)
+        && !other.path.startsWith(S3_PREFIX)
+        && Path.of(path).normalize().equals(Path.of(other.path).normalize());
   }
 
   public Optional<Long> findSourceClusterId() {

@@ -83,11 +83,17 @@ public final class BackupRepository implements AutoCloseable {
     }
   }
 
-  /** Fails with XX001 unless this process sees all files of {@code manifest}. */
-  public void writeManifest(Manifest manifest) {
+  /**
+   * Fails with XX001 unless this process sees all files of {@code manifest}.
+   *
+   * @param writesReceipt false while an expiry can be of a release that would leave it behind
+   */
+  public void writeManifest(Manifest manifest, boolean writesReceipt) {
     checkPresent(manifest);
     objects.writeObject(manifest.getName().toString(), Manifest.CODEC.encode(manifest));
-    objects.writeMarker(manifest.getName().formatName(ManifestName.RECEIPT_DIRECTORY));
+    if (writesReceipt) {
+      objects.writeMarker(manifest.getName().formatName(ManifestName.RECEIPT_DIRECTORY));
+    }
   }
 
   /** Deletes the receipt of a manifest of changes, once a later one proves that it has existed. */

@@ -137,7 +137,7 @@ class BackupExpiryTest {
 
     assertThat(repository.expireBackups(99, Set.of())).isOne();
     repository.writeManifest(
-        new Manifest(1, 25, 35, List.of(unfinishedRound), List.of(), List.of()));
+        new Manifest(1, 25, 35, List.of(unfinishedRound), List.of(), List.of()), true);
     assertThat(repository.verifyFiles()).isEqualTo(5);
     assertThat(repository.expireBackups(40, Set.of(2L))).isZero();
     assertFailure("22023", () -> repository.expireBackups(99, Set.of(1L, 2L)));
@@ -154,6 +154,15 @@ class BackupExpiryTest {
 
     assertFailure("XX001", () -> repository.expireBackups(99, Set.of()));
     assertThat(repository.listSnapshots()).hasSize(2);
+  }
+
+  @Test
+  void laterSnapshotWithoutItsFileDoesNotBlockExpiry() throws IOException {
+    BackupRepository repository = createBackups("incomplete");
+    writeManifest(repository, 1, 0, 30, "lost");
+    Files.delete(directory.resolve("incomplete").resolve(writeFile(repository, "lost", 0).name()));
+
+    assertThat(repository.expireBackups(22, Set.of())).isOne();
   }
 
   @Test

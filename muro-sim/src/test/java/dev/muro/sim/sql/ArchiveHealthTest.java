@@ -73,7 +73,10 @@ class ArchiveHealthTest {
     archived.runInsertions(Duration.ofSeconds(10));
 
     assertThat(archived.isArchiveHealthy()).isFalse();
-    assertThatThrownBy(() -> archived.takeSnapshot(location)).hasMessageContaining("is missing");
+    for (String path : List.of(location.path(), location.path() + "/")) {
+      assertThatThrownBy(() -> archived.takeSnapshot(new BackupLocation(path, Map.of())))
+          .hasMessageContaining("is missing");
+    }
     assertThat(Files.deleteIfExists(root)).isEqualTo(isMountPoint);
     Files.move(unmounted, root);
     archived.runInsertions(Duration.ofSeconds(10));
@@ -142,6 +145,28 @@ class ArchiveHealthTest {
       assertThat(repository.listChains()).as("chains after the pin has ended").hasSize(2);
       assertThat(repository.verifyFiles()).isPositive();
     }
+  }
+
+  @Test
+  void rollingChangeOfPasswordLeavesNoGap() {
+    callJobProcedure("cancel_job");
+    BackupLocation encrypted =
+        new BackupLocation(
+            directory.resolve("encrypted").toString(),
+            Map.of(BackupLocation.KEY_OPTION, "0123456789abcdef".repeat(2)));
+    archived.startArchive(encrypted);
+    cluster.setPassword("changed");
+    for (SqlNode node : cluster.listRunningNodes().reversed()) {
+      cluster.crashNode(node.getId());
+      cluster.startStoppedNodes();
+      cluster.getSimulation().runFor(Duration.ofSeconds(15));
+      archived.runInsertions(Duration.ofSeconds(30));
+    }
+    Instant time = archived.getTime();
+
+    assertThat(archived.isArchiveHealthy()).isFalse();
+    archived.startArchive(encrypted);
+    archived.checkRestore(encrypted, time);
   }
 
   @Test

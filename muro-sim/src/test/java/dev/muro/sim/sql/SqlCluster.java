@@ -29,6 +29,7 @@ final class SqlCluster {
   private final StagingLimits stagingLimits;
   private final Map<NodeId, SqlNode> nodes = new TreeMap<>();
   private List<NodeId> disabledNodes = List.of();
+  private String password = "password";
   private boolean clientsStopped;
   private int activeClientCount;
 
@@ -110,9 +111,15 @@ final class SqlCluster {
                         environment,
                         topology,
                         transport,
-                        machine.getId().value() % 2 == 0 ? stagingLimits : StagingLimits.DEFAULT)));
+                        machine.getId().value() % 2 == 0 ? stagingLimits : StagingLimits.DEFAULT,
+                        password)));
       }
     }
+  }
+
+  /** Applies to the nodes that start from now on. */
+  void setPassword(String newPassword) {
+    password = newPassword;
   }
 
   /** Crashes {@code ids}, which do not start again until another call omits them. */

@@ -58,7 +58,8 @@ final class SqlNode {
       Environment environment,
       ClusterTopology topology,
       Transport network,
-      StagingLimits stagingLimits) {
+      StagingLimits stagingLimits,
+      String password) {
     Transport transport = new RelayingTransport(environment, topology, network);
     id = environment.nodeId();
     loop = environment.loop();
@@ -75,7 +76,7 @@ final class SqlNode {
             () -> NodeResources.DEFAULT,
             executor,
             executor,
-            "password",
+            password,
             BACKFILL_BATCH_ROWS,
             stagingLimits);
     SqlServices sql =
