@@ -9,7 +9,9 @@
 - **Sharing rounds:** A round per parent row would take hours across sites. `KeyedRowCache` reads the rows of later entries ahead, follows the actions' changes,
   and is dropped when a routine writes its table. An action's writes wait until something reads them.
 - **Keys that are exchanged:** `SET id = id + 1` has no order of rows that is valid, since Muro checks unique keys at the end. `KeyHistory` notices it, and then
-  each action reads all its rows first, and skips those that another foreign key has just moved.
+  each action reads all its rows first. A value that the statement has changed never matches an equal one that it has not, as if the new keys were unused ones.
+  The first version only skipped rows that another key had moved in the same generation, and a tester moved a loan twice through keys of different depths.
+- **Same as PostgreSQL:** If PostgreSQL accepts the order of rows, as for `SET id = id - 1`, the result is its own. That can still move a row twice through keys of different depths.
 - **Order of keys:** A foreign key stores its creation number from protocol version 9 on, since the order of tables is not that of their keys.
 - **Test:** `ledger-event-order.sql`, `KeyExchangeCascadeTest`, and `LedgerSchemaTest.agreesOnRandomCascadesWithTriggersAndRoles`. Of 2,400 random statements,
   7 differed: 3 named another of two violated keys, in statements without actions or row triggers, and 4 failed in PostgreSQL, or failed otherwise, because it checks a row again that a trigger has updated.

@@ -16,6 +16,7 @@ import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.TransactionOptions;
 import dev.muro.pgwire.settings.Settings;
 import dev.muro.sql.parser.SqlParser;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.Identifiers;
 import dev.muro.types.SearchPath;
 import java.security.SecureRandom;
@@ -148,7 +149,9 @@ public final class TemporarySchemas {
           .execute(
               drop,
               new BackgroundSession(
-                  Settings.createDefaults(Map.of()), services.clock(), new Object[0]))
+                  Settings.createDefaults(CurrentRole.addBootstrapIdentity(Map.of())),
+                  services.clock(),
+                  new Object[0]))
           .close();
     } catch (RuntimeException failure) {
       transaction.rollback();

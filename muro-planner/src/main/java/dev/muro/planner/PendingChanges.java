@@ -190,7 +190,11 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
         .forEach(modifier -> nestedWriteCounts.merge(modifier.getTable().id(), 1L, Long::sum));
     if (isVisible
         && !entries.isEmpty()
-        && entries.stream().anyMatch(entry -> plan.dependsOnTable(entry.changes().getTable()))) {
+        && entries.stream()
+            .anyMatch(
+                entry ->
+                    entry.changes().hasPendingRows()
+                        && plan.dependsOnTable(entry.changes().getTable()))) {
       try {
         writeAll();
       } catch (ConstraintViolationException violation) {

@@ -206,7 +206,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
 
   @Override
   public EvaluationContext createActionEvaluation(
-      int ownerId, @Nullable StatementSnapshot actionSnapshot) {
+      CurrentRole owner, @Nullable StatementSnapshot actionSnapshot) {
     RoutineExecution action =
         new RoutineExecution(
             engine,
@@ -217,7 +217,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
             deferChecks,
             memory,
             cancellationCheck,
-            evaluation.attach(describeRole(ownerId)));
+            evaluation.attach(owner));
     action.triggerDepth++;
     return action.evaluation;
   }

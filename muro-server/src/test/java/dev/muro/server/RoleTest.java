@@ -195,6 +195,37 @@ class RoleTest extends ClusterTestBase {
   }
 
   @Test
+  void domainCallsNoRoutineWhosePrivilegeNobodyChecks() throws SQLException {
+    executeSql(
+        "CREATE FUNCTION credit() RETURNS int LANGUAGE sql AS 'SELECT 1'; CREATE DOMAIN plain AS int");
+    assertFailure("0A000", () -> executeSql("CREATE DOMAIN credited AS int DEFAULT credit()"));
+    assertFailure("0A000", () -> executeSql("ALTER DOMAIN plain SET DEFAULT credit()"));
+  }
+
+  @Test
+  void openTransactionFollowsNewOwnersAndMemberships() throws SQLException {
+    executeSql(
+        """
+        CREATE ROLE old_owner; CREATE ROLE new_owner; CREATE ROLE north; CREATE ROLE agent IN ROLE north;
+        CREATE TABLE offices (id int PRIMARY KEY); INSERT INTO offices VALUES (1); GRANT ALL ON offices TO agent;
+        CREATE TABLE desks (office int REFERENCES offices ON DELETE CASCADE); INSERT INTO desks VALUES (1);
+        ALTER TABLE desks OWNER TO old_owner; GRANT SELECT ON desks TO agent""");
+    String inquiry =
+        "SELECT pg_has_role('north', 'member'), has_table_privilege('desks', 'select') FROM offices";
+    try (Connection session = cluster.connect(2);
+        Connection writer = cluster.connect(2)) {
+      TestCluster.executeSql(writer, "BEGIN", "TABLE offices");
+      assertThat(TestCluster.executeSql(session, "SET ROLE agent", "BEGIN", inquiry))
+          .containsExactly("t|t");
+      executeSql(
+          "ALTER TABLE desks OWNER TO new_owner; REVOKE north FROM agent; REVOKE ALL ON desks FROM agent");
+      assertThat(TestCluster.executeSql(session, inquiry)).containsExactly("f|f");
+      TestCluster.executeSql(writer, "DELETE FROM offices", "COMMIT");
+    }
+    assertThat(executeSql("TABLE desks")).isEmpty();
+  }
+
+  @Test
   void auditLogHasEventsWithoutPasswords() throws Exception {
     try (Connection session = cluster.connect(2)) {
       TestCluster.executeSql(session, "CREATE USER audited PASSWORD 'hidden words'");

@@ -30,7 +30,8 @@ public interface CatalogAccess {
    * Evaluates a function such as {@code has_table_privilege}, whose first argument is the role.
    * Null for an unknown OID.
    */
-  @Nullable Boolean hasPrivilege(String functionName, List<Object> arguments, SearchPath path);
+  @Nullable Boolean hasPrivilege(
+      String functionName, List<Object> arguments, EvaluationContext context);
 
   /** Returns the result of {@code format_type} under {@code path}. */
   String formatType(long typeOid, int typeModifier, SearchPath path);

@@ -5,6 +5,8 @@ import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.types.CurrentRole;
+import dev.muro.types.EvaluationContext;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -13,7 +15,7 @@ import java.util.Optional;
  * Finds the objects of a statement's catalog in the newest one, where their names can belong to
  * other objects.
  */
-final class ObjectHistory {
+public final class ObjectHistory {
   private final Catalog bound;
   private final Catalog newest;
   private final ObjectIdentifiers boundOids;
@@ -26,6 +28,38 @@ final class ObjectHistory {
     new ObjectIdentifiers(newest)
         .getRelationOids()
         .forEach((name, oid) -> newestNamesByOid.put(oid, name));
+  }
+
+  /**
+   * Returns the present owner of the table {@code tableName} of {@code bound}. A table of the
+   * bootstrap user needs no newer catalog. May block.
+   */
+  public static CurrentRole findNewestOwner(
+      Catalog bound, String tableName, EvaluationContext context) {
+    SecuredObject table = SecuredObject.ofTable(tableName);
+    int ownerId = AccessControl.getOwnerId(bound, table);
+    Catalog newest =
+        ownerId == CurrentRole.BOOTSTRAP_ID
+            ? bound
+            : context.getAttachment(Authorizer.class).awaitPrivilegeCatalog();
+    int newestId = findNewestAcl(bound, newest, table).ownerId();
+    return new CurrentRole(
+        newestId, AccessControl.of(newest).getRoleName(newestId, context.getSettings()));
+  }
+
+  /**
+   * Returns the owner and grants that {@code object} of {@code bound} has in {@code newest}, or had
+   * if it is gone.
+   */
+  public static Acl findNewestAcl(Catalog bound, Catalog newest, SecuredObject object) {
+    Acl oldAcl = AccessControl.of(bound).getAcl(object);
+    return oldAcl.equals(AccessControl.of(newest).getAcl(object))
+        ? oldAcl
+        : new ObjectHistory(bound, newest)
+            .findObject(object)
+            .filter(SecuredObject.collectObjects(newest)::contains)
+            .map(AccessControl.of(newest)::getAcl)
+            .orElse(oldAcl);
   }
 
   /**

@@ -5,7 +5,9 @@ import dev.muro.catalog.LongNames;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.access.Authorizer;
 import dev.muro.types.CatalogAccess;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
@@ -113,9 +115,20 @@ public final class PostgresCatalog implements CatalogAccess {
 
   @Override
   public @Nullable Boolean hasPrivilege(
-      String functionName, List<Object> arguments, SearchPath path) {
+      String functionName, List<Object> arguments, EvaluationContext context) {
+    SearchPath path = SearchPath.of(context);
+    // A view can select rows by the answer, so a REVOKE must hold in an open snapshot too.
+    Authorizer authorizer = context.findAttachment(Authorizer.class);
+    Catalog newest =
+        (authorizer == null || CurrentRole.getId(context) == CurrentRole.BOOTSTRAP_ID)
+            ? catalog
+            : authorizer.awaitPrivilegeCatalog();
     return new PrivilegeInquiry(
-            catalog, settings, getRows(), (kind, text) -> findObject(kind, text, path, path))
+            catalog,
+            newest,
+            settings,
+            getRows(),
+            (kind, text) -> findObject(kind, text, path, path))
         .evaluateCall(functionName, arguments);
   }
 

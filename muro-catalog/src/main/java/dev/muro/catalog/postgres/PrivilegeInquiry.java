@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Grant;
+import dev.muro.catalog.access.ObjectHistory;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
@@ -22,16 +23,20 @@ import java.util.function.IntPredicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Answers {@code has_table_privilege} and its like. An argument is a name or an OID. */
+/**
+ * Answers {@code has_table_privilege} and its like. An argument is a name or an OID in {@code
+ * catalog}, and {@code newest} has the roles and grants.
+ */
 record PrivilegeInquiry(
     Catalog catalog,
+    Catalog newest,
     Map<String, String> settings,
     CatalogRows rows,
     BiFunction<TypeKind, String, @Nullable NamedOid> finder) {
   private static final String OPTION_SUFFIX = " with (grant|admin) option$";
 
   @Nullable Boolean evaluateCall(String functionName, List<Object> arguments) {
-    AccessControl access = AccessControl.of(catalog);
+    AccessControl access = AccessControl.of(newest);
     int roleId =
         arguments.getFirst().equals("public")
             ? Grant.PUBLIC_ID
@@ -80,8 +85,7 @@ record PrivilegeInquiry(
           (object.kind() == SecuredObject.Kind.SYSTEM
                   && (name.equals("select") || name.equals("usage")))
               || access.isSuperuser(roleId)
-              || access
-                  .getAcl(object)
+              || ObjectHistory.findNewestAcl(catalog, newest, object)
                   .hasGrant(access.collectGroups(roleId, true), privilege, columns, needsOption);
     }
     return hasAny;
@@ -90,11 +94,14 @@ record PrivilegeInquiry(
   private int resolveRoleId(Object argument) {
     return argument instanceof Long oid
         ? oid.intValue()
-        : AccessControl.of(catalog).getRole((String) argument, settings).id();
+        : AccessControl.of(newest)
+            .findRole((String) argument, settings)
+            .orElseGet(() -> AccessControl.of(catalog).getRole((String) argument, settings))
+            .id();
   }
 
   private boolean hasRole(int roleId, int groupId, String name) {
-    AccessControl access = AccessControl.of(catalog);
+    AccessControl access = AccessControl.of(newest);
     if (name.matches("(usage|member)" + OPTION_SUFFIX)) {
       return access.hasAdminOption(roleId, groupId);
     }

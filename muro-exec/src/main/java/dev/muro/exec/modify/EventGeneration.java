@@ -19,19 +19,21 @@ final class EventGeneration {
   private final List<QueuedEvent> events = new ArrayList<>();
   private final IdentityHashMap<QueuedEvent, Long> eventIndexes = new IdentityHashMap<>(4);
 
-  /** Each entry's index in {@link #events}, and its two values. */
+  /** Each entry's index in {@link #events}, and its other components. */
   private final RowSpool entries;
 
   EventGeneration(TaskContext context) {
     this.entries = new RowSpool(context, RowChanges.GROUP_HEAP_BYTES);
   }
 
-  void addEntry(QueuedEvent event, @Nullable Object first, @Nullable Object second) {
+  void addEntry(QueuedEvent.Entry entry) {
+    QueuedEvent event = entry.event();
     long eventIndex = eventIndexes.computeIfAbsent(event, _ -> (long) events.size());
     if (eventIndex == events.size()) {
       events.add(event);
     }
-    entries.addRow(new @Nullable Object[] {eventIndex, first, second});
+    entries.addRow(
+        new @Nullable Object[] {eventIndex, entry.first(), entry.second(), entry.changeMask()});
   }
 
   /** Returns the distinct events, in the order of their first entries. */
@@ -47,7 +49,10 @@ final class EventGeneration {
               .map(
                   row ->
                       new QueuedEvent.Entry(
-                          events.get(((Long) requireNonNull(row[0])).intValue()), row[1], row[2]))
+                          events.get(((Long) requireNonNull(row[0])).intValue()),
+                          row[1],
+                          row[2],
+                          (Long) requireNonNull(row[3])))
               .toList());
     }
     entries.reset();
@@ -60,11 +65,7 @@ final class EventGeneration {
     IdentityHashMap<QueuedEvent, EventGeneration> parts = new IdentityHashMap<>();
     events.forEach(event -> parts.put(event, new EventGeneration(context)));
     drainGroups(
-        group ->
-            group.forEach(
-                entry ->
-                    requireNonNull(parts.get(entry.event()))
-                        .addEntry(entry.event(), entry.first(), entry.second())));
+        group -> group.forEach(entry -> requireNonNull(parts.get(entry.event())).addEntry(entry)));
     return events.stream()
         .sorted(
             Comparator.comparing(

@@ -1,6 +1,7 @@
 package dev.muro.exec.modify;
 
 import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
@@ -11,11 +12,13 @@ import dev.muro.table.write.ConstraintChecker;
 import dev.muro.table.write.ViolationFactory;
 import dev.muro.types.RowCodec;
 import dev.muro.types.SqlArray;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +43,11 @@ final class EventRunner {
   private final IdentityHashMap<QueuedEvent.KeyRemoval, CompiledActions> actionsByInstance =
       new IdentityHashMap<>(4);
 
+  /**
+   * While keys are exchanged, a row can reach a key before its parent. Its check then waits here.
+   */
+  private final EventGeneration finalChecks;
+
   /** Stays true if a write fails. */
   private boolean isWriting;
 
@@ -47,6 +55,7 @@ final class EventRunner {
     this.pipeline = pipeline;
     this.context = context;
     this.queue = queue;
+    this.finalChecks = new EventGeneration(context);
   }
 
   void runEvents() {
@@ -66,6 +75,7 @@ final class EventRunner {
           generation.drainGroups(this::runGroup);
         }
       }
+      finalChecks.drainGroups(this::runGroup);
     } catch (MuroException error) {
       if (!isWriting
           && (RowFailures.isCausedByRow(error) || error instanceof ConstraintViolationException)) {
@@ -113,18 +123,37 @@ final class EventRunner {
    * follows its own parent although the parents have taken each other's keys.
    */
   private void runSimultaneously(EventGeneration part) {
+    if (part.getEvents().getFirst() instanceof QueuedEvent.KeyCheck) {
+      part.drainGroups(entries -> entries.forEach(finalChecks::addEntry));
+      return;
+    }
     if (!(part.getEvents().getFirst() instanceof QueuedEvent.KeyRemoval event && isAction(event))) {
       part.drainGroups(this::runGroup);
       return;
     }
     // The events of a later run may concern the same rows, and so must be other instances.
     ReferentialActionRunner runner = getRunner(event, compileActions(event));
+    QueuedEvent.KeyCheck check = new QueuedEvent.KeyCheck(event.getSource(), event.getKey());
     part.drainGroups(
         entries -> {
           try (ReferenceLookups lookups =
               new ReferenceLookups(pipeline, context, entries, this::writePendingRows)) {
             for (int index = 0; index < entries.size(); index++) {
-              addMatches(runner, entries.get(index), lookups, index);
+              QueuedEvent.Entry entry = entries.get(index);
+              lookups.visitReferencingRows(
+                  index,
+                  row -> {
+                    // Otherwise the row means the equal key of another parent, which must then
+                    // exist.
+                    if (queue
+                            .getHistory()
+                            .computeChangeMask(check.source(), row, check.key().columns())
+                        == entry.changeMask()) {
+                      runner.addMatch(row, (SqlArray) entry.second());
+                    } else {
+                      finalChecks.addEntry(new QueuedEvent.Entry(check, entry.first(), null, 0));
+                    }
+                  });
             }
           }
         });
@@ -142,7 +171,8 @@ final class EventRunner {
             event,
             actionsByInstance.computeIfAbsent(
                 event, _ -> actionsByEvent.computeIfAbsent(event, this::compileActions)));
-    addMatches(runner, entry, lookups, entryIndex);
+    lookups.visitReferencingRows(
+        entryIndex, row -> runner.addMatch(row, (SqlArray) entry.second()));
     runner.runAction((oldRow, newRow) -> lookups.applyChange(event.getSource(), oldRow, newRow));
     if (runner.hasSnapshot()) {
       finishRunners();
@@ -151,15 +181,6 @@ final class EventRunner {
     if (event.reference().action() == ReferentialAction.SET_DEFAULT) {
       checkUnreferenced(event, entry, lookups, entryIndex);
     }
-  }
-
-  private static void addMatches(
-      ReferentialActionRunner runner,
-      QueuedEvent.Entry entry,
-      ReferenceLookups lookups,
-      int entryIndex) {
-    lookups.visitReferencingRows(
-        entryIndex, row -> runner.addMatch(row, (SqlArray) entry.second()));
   }
 
   private CompiledActions compileActions(QueuedEvent.KeyRemoval event) {
@@ -191,9 +212,7 @@ final class EventRunner {
       int entryIndex) {
     if ((pipeline.hasPostponedChecks()
             || queue.getHistory().hasRemovedKeysOf(event.key().referencedTableId()))
-        && !lookups.hasReferencedRow(entryIndex)
-        && lookups.hasReferencingRow(
-            entryIndex, row -> isCheckedRow(event.source(), row, entry.second()))) {
+        && isViolated(event, entry.second(), lookups, entryIndex)) {
       throw createViolations()
           .createMissingKeyViolation(
               event.source(),
@@ -201,6 +220,36 @@ final class EventRunner {
               ConstraintChecker.createKeyRow(
                   event.source(), event.key().columns(), entry.getKeyValues()));
     }
+  }
+
+  private boolean isViolated(
+      QueuedEvent.KeyCheck event,
+      @Nullable Object record,
+      ReferenceLookups lookups,
+      int entryIndex) {
+    Predicate<@Nullable Object[]> isChecked = row -> isCheckedRow(event.source(), row, record);
+    List<@Nullable Object[]> parents = new ArrayList<>(1);
+    lookups.visitReferencedRow(entryIndex, parents::add);
+    if (parents.isEmpty()) {
+      return lookups.hasReferencingRow(entryIndex, isChecked);
+    }
+    // A row that has missed a change of its parent's key has met another parent by chance.
+    ForeignKey key = event.key();
+    KeyHistory history = queue.getHistory();
+    long parentMask =
+        history.computeChangeMask(
+            pipeline.getCatalog().getTable(key.referencedTableId()),
+            parents.getFirst(),
+            key.referencedColumns());
+    return parentMask != 0
+        && record != null
+        && key.getRules().onUpdate() == ReferentialAction.CASCADE
+        && lookups.hasReferencingRow(
+            entryIndex,
+            isChecked.and(
+                row ->
+                    (parentMask & ~history.computeChangeMask(event.source(), row, key.columns()))
+                        != 0));
   }
 
   /**

@@ -1,6 +1,7 @@
 package dev.muro.exec.modify;
 
 import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.exec.operator.TaskContext;
@@ -12,7 +13,9 @@ import dev.muro.types.SqlArray;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** What one statement has done to the rows and keys that foreign keys connect. */
@@ -25,6 +28,7 @@ final class KeyHistory {
   private @Nullable SpillingKeySet keys;
 
   private long generationNumber;
+  private long runNumber;
   private boolean exchangesKeys;
 
   private enum Kind {
@@ -33,8 +37,12 @@ final class KeyHistory {
     WRITTEN_ROW,
     /** The values of a written row that an action has updated again. */
     SUPERSEDED_VERSION,
-    /** A row whose value of a foreign key the action of another one has changed. */
-    REDIRECTED_ROW
+    /** The n-th row that has been written with a primary key. */
+    OCCUPANT,
+    /** The same, with the number of the run that has written it. */
+    OCCUPANT_RUN,
+    /** The same, with a column whose value the statement has changed. */
+    CHANGED_COLUMN
   }
 
   KeyHistory(TaskContext context) {
@@ -103,20 +111,82 @@ final class KeyHistory {
     return Collections.singletonList(RowCodec.encode(record.getElements().toArray()));
   }
 
-  /** Records that the action of another foreign key has changed the columns of {@code key}. */
-  void recordRedirectedRow(TableDescriptor source, ForeignKey key, @Nullable Object[] row) {
-    addKey(
-        Kind.REDIRECTED_ROW,
-        List.of(source.id(), key.name(), generationNumber),
-        IndexKeys.selectValues(row, source.primaryKey()));
+  /** Called after each modification, whose rows all change at once. */
+  void finishRun() {
+    runNumber++;
   }
 
-  /** Returns whether {@link #recordRedirectedRow} was called for it in the present generation. */
-  boolean isRedirectedRow(TableDescriptor source, ForeignKey key, @Nullable Object[] row) {
-    return containsKey(
-        Kind.REDIRECTED_ROW,
-        List.of(source.id(), key.name(), generationNumber),
-        IndexKeys.selectValues(row, source.primaryKey()));
+  /**
+   * Records which key columns of {@code newRow} no longer have their value from before the
+   * statement. While keys are exchanged, that tells a new value from an equal old one.
+   */
+  void recordChangedColumns(
+      TableDescriptor table, @Nullable Object @Nullable [] oldRow, @Nullable Object[] newRow) {
+    // Until its own modifications have ended, the statement may yet exchange keys.
+    if (generationNumber > 0 && !exchangesKeys) {
+      return;
+    }
+    List<Integer> columns =
+        Stream.concat(
+                table.foreignKeys().stream().map(ForeignKey::columns),
+                table.indexes().stream()
+                    .filter(index -> index.unique() && index.isPlain())
+                    .map(IndexDescriptor::columns))
+            .flatMap(List::stream)
+            .distinct()
+            .toList();
+    List<Integer> earlierChanges =
+        oldRow == null ? columns : listChangedColumns(table, oldRow, columns);
+    List<@Nullable Object> primaryKey = IndexKeys.selectValues(newRow, table.primaryKey());
+    int occupant = countOccupants(table, primaryKey);
+    addKey(Kind.OCCUPANT, List.of(table.id(), occupant), primaryKey);
+    addKey(Kind.OCCUPANT_RUN, List.of(table.id(), occupant, runNumber), primaryKey);
+    for (int column : columns) {
+      if (oldRow == null
+          || earlierChanges.contains(column)
+          || !Objects.equals(oldRow[column], newRow[column])) {
+        addKey(Kind.CHANGED_COLUMN, List.of(table.id(), occupant, column), primaryKey);
+      }
+    }
+  }
+
+  /**
+   * Returns a bit for each of the key {@code columns}, which is set if an earlier run has changed
+   * its value in {@code row}. It is 0 unless keys are exchanged.
+   */
+  long computeChangeMask(TableDescriptor table, @Nullable Object[] row, List<Integer> columns) {
+    return (generationNumber > 0 && exchangesKeys)
+        ? listChangedColumns(table, row, columns).stream()
+            .mapToLong(column -> 1L << columns.indexOf(column))
+            .sum()
+        : 0;
+  }
+
+  private List<Integer> listChangedColumns(
+      TableDescriptor table, @Nullable Object[] row, List<Integer> columns) {
+    if (generationNumber == 0) {
+      return List.of();
+    }
+    List<@Nullable Object> primaryKey = IndexKeys.selectValues(row, table.primaryKey());
+    int last = countOccupants(table, primaryKey) - 1;
+    // Another row of the present run may have taken the key.
+    int occupant =
+        containsKey(Kind.OCCUPANT_RUN, List.of(table.id(), last, runNumber), primaryKey)
+            ? last - 1
+            : last;
+    return columns.stream()
+        .filter(
+            column ->
+                containsKey(Kind.CHANGED_COLUMN, List.of(table.id(), occupant, column), primaryKey))
+        .toList();
+  }
+
+  private int countOccupants(TableDescriptor table, List<@Nullable Object> primaryKey) {
+    int count = 0;
+    while (containsKey(Kind.OCCUPANT, List.of(table.id(), count), primaryKey)) {
+      count++;
+    }
+    return count;
   }
 
   private void addKey(Kind kind, List<Object> scope, List<@Nullable Object> values) {

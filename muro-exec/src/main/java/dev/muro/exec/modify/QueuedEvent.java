@@ -65,8 +65,13 @@ sealed interface QueuedEvent {
     }
   }
 
-  /** One entry of the queue. */
-  record Entry(QueuedEvent event, @Nullable Object first, @Nullable Object second) {
+  /**
+   * One entry of the queue.
+   *
+   * @param changeMask for a removed key, see {@link KeyHistory#computeChangeMask}
+   */
+  record Entry(
+      QueuedEvent event, @Nullable Object first, @Nullable Object second, long changeMask) {
     /** Returns the key of a {@link KeyEvent}, which has no NULL. */
     List<Object> getKeyValues() {
       return ((SqlArray) requireNonNull(first))

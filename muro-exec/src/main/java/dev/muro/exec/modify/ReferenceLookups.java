@@ -77,6 +77,10 @@ final class ReferenceLookups implements AutoCloseable {
     return hasRow(entryIndex, false, condition);
   }
 
+  void visitReferencedRow(int entryIndex, Consumer<@Nullable Object[]> visitor) {
+    visitRows(entryIndex, true, visitor);
+  }
+
   boolean hasReferencedRow(int entryIndex) {
     return hasRow(entryIndex, true, _ -> true);
   }

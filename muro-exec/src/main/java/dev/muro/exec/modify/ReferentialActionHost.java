@@ -2,6 +2,7 @@ package dev.muro.exec.modify;
 
 import dev.muro.common.Span;
 import dev.muro.txn.api.StatementSnapshot;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -12,8 +13,8 @@ public interface ReferentialActionHost {
   List<Span> getStableReadSpans();
 
   /**
-   * Returns the context of an action. Its expressions and routines run as the role {@code ownerId},
-   * one trigger level deeper, and the stable ones read {@code snapshot} unless that is null.
+   * Returns the context of an action. Its expressions and routines run as {@code owner}, one
+   * trigger level deeper, and the stable ones read {@code snapshot} unless that is null.
    */
-  EvaluationContext createActionEvaluation(int ownerId, @Nullable StatementSnapshot snapshot);
+  EvaluationContext createActionEvaluation(CurrentRole owner, @Nullable StatementSnapshot snapshot);
 }

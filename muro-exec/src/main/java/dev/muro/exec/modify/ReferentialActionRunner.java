@@ -2,18 +2,15 @@ package dev.muro.exec.modify;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
-import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggeredActions;
-import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.ObjectHistory;
 import dev.muro.catalog.access.Requirements;
-import dev.muro.catalog.access.SecuredObject;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.spill.RowSpool;
-import dev.muro.table.IndexKeys;
 import dev.muro.table.write.TableWriter;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.SqlArray;
@@ -76,7 +73,9 @@ final class ReferentialActionRunner implements AutoCloseable {
     this.context =
         statementContext.withEvaluation(
             host.createActionEvaluation(
-                AccessControl.getOwnerId(catalog, SecuredObject.ofTable(source.name())), snapshot));
+                ObjectHistory.findNewestOwner(
+                    catalog, source.name(), statementContext.evaluation()),
+                snapshot));
     this.writer = pipeline.openWriter(WriteStrategy.Shape.GENERAL, actions, context.evaluation());
     this.events = new RowEvents(actions, triggers, context.evaluation(), true, true);
     this.changes =
@@ -115,10 +114,6 @@ final class ReferentialActionRunner implements AutoCloseable {
 
   /** Adds a referencing row to the next run. After an update, {@code newKey} replaces its key. */
   void addMatch(@Nullable Object[] row, @Nullable SqlArray newKey) {
-    KeyHistory history = triggers.getHistory();
-    if (history.exchangesKeys() && history.isRedirectedRow(source, reference.key(), row)) {
-      return;
-    }
     @Nullable Object[] match =
         Arrays.copyOf(row, row.length + (newKey == null ? 0 : newKey.size()));
     for (int index = 0; newKey != null && index < newKey.size(); index++) {
@@ -145,7 +140,7 @@ final class ReferentialActionRunner implements AutoCloseable {
         if (result != null) {
           @Nullable Object[] newRow =
               values.getWidth() == 0 ? null : Arrays.copyOf(result, rowWidth);
-          recordRedirections(match, newRow);
+
           listener.accept(match, newRow);
         }
       }
@@ -170,21 +165,6 @@ final class ReferentialActionRunner implements AutoCloseable {
     pipeline.withdrawChanges(changes);
     if (snapshot != null) {
       snapshot.close();
-    }
-  }
-
-  /** A row that follows one foreign key must not follow another one with the same columns again. */
-  private void recordRedirections(@Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow) {
-    KeyHistory history = triggers.getHistory();
-    if (newRow == null || !history.exchangesKeys()) {
-      return;
-    }
-    for (ForeignKey key : source.foreignKeys()) {
-      if (!key.equals(reference.key())
-          && !IndexKeys.selectValues(oldRow, key.columns())
-              .equals(IndexKeys.selectValues(newRow, key.columns()))) {
-        history.recordRedirectedRow(source, key, newRow);
-      }
     }
   }
 

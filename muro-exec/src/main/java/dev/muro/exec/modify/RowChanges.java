@@ -280,8 +280,11 @@ public final class RowChanges {
     }
   }
 
-  boolean hasPendingRows() {
-    return checkedRows != null || !replacedRows.isEmpty() || !insertedRows.isEmpty();
+  public boolean hasPendingRows() {
+    return checkedRows != null
+        || !replacedRows.isEmpty()
+        || !insertedRows.isEmpty()
+        || (deletions != null && deletions.changes().hasPendingRows());
   }
 
   boolean mayChangeUniqueKey() {

@@ -113,7 +113,12 @@ final class RowEvents {
     List<@Nullable Object> newKey = newRow == null ? null : IndexKeys.selectValues(newRow, columns);
     if (!oldKey.contains(null) && !oldKey.equals(newKey)) {
       queue.getHistory().recordRemoval(removal, oldKey, newKey);
-      queue.addEntry(removal, SqlArray.of(oldKey), newKey == null ? null : SqlArray.of(newKey));
+      queue.addEntry(
+          new QueuedEvent.Entry(
+              removal,
+              SqlArray.of(oldKey),
+              newKey == null ? null : SqlArray.of(newKey),
+              queue.getHistory().computeChangeMask(removal.target(), oldRow, columns)));
     }
   }
 
@@ -138,6 +143,10 @@ final class RowEvents {
     }
     if (recordsWrittenRows) {
       history.recordWrittenRow(table, newRow);
+      // A new row gets a generated key only when it is written.
+      if (oldRow != null || !table.hasGeneratedKey()) {
+        history.recordChangedColumns(table, oldRow, newRow);
+      }
     }
   }
 }

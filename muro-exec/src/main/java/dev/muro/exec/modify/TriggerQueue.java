@@ -84,6 +84,7 @@ final class TriggerQueue implements AutoCloseable {
 
   /** Queues the AFTER STATEMENT triggers of a modification whose rows are complete. */
   void finishModification(RowEvents events) {
+    history.finishRun();
     long number =
         modificationCounts.merge(
             identifyModification(events.getActions().definition), 1L, Long::sum);
@@ -95,7 +96,11 @@ final class TriggerQueue implements AutoCloseable {
   }
 
   void addEntry(QueuedEvent event, @Nullable Object first, @Nullable Object second) {
-    generation.addEntry(event, first, second);
+    addEntry(new QueuedEvent.Entry(event, first, second, 0));
+  }
+
+  void addEntry(QueuedEvent.Entry entry) {
+    generation.addEntry(entry);
   }
 
   KeyHistory getHistory() {

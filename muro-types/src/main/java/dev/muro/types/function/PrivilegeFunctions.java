@@ -2,7 +2,6 @@ package dev.muro.types.function;
 
 import dev.muro.types.CatalogAccess;
 import dev.muro.types.CurrentRole;
-import dev.muro.types.SearchPath;
 import dev.muro.types.TypeKind;
 import java.util.ArrayList;
 import java.util.List;
@@ -49,7 +48,7 @@ public final class PrivilegeFunctions {
                               }
                               return context
                                   .getAttachment(CatalogAccess.class)
-                                  .hasPrivilege(name, arguments, SearchPath.of(context));
+                                  .hasPrivilege(name, arguments, context);
                             })));
       }
     }

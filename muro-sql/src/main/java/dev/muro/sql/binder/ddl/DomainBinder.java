@@ -148,6 +148,7 @@ record DomainBinder(BindContext context, SchemaBinder definitions) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "a domain cannot have parameters");
     }
     if (GatewayFunctions.callsGatewayFunction(expression)
+        || GatewayFunctions.callsRoutine(expression)
         || CatalogFunctions.needsCatalog(expression)) {
       throw SqlErrors.createUnsupported(
           "a user-defined function, a sequence or a catalog lookup in a domain");
