@@ -3,5 +3,6 @@
 - **Found by:** the tester of loads.
 - **Symptom:** while as many chunks computed as the node had cores, inserts with a `serial` key got 57P03 at other nodes.
 - **Cause:** chunks run on virtual threads, which are never preempted, and so held all carriers of the node's background tasks.
-- **Fix:** the cancellation check of a batch's statements yields every 10 ms, as that of a backfill does.
+- **Fix:** the cancellation check of a batch's statements parks its thread every 10 ms, as that of a backfill now does. `Thread.yield` did not help with 16 chunks on
+  four carriers: it rotates a carrier's own queue, and threads that the node loop wakes never get their turn.
 - **Test:** `BackgroundYieldTest`.

@@ -9,4 +9,5 @@
   cut off. Intents without ballots leave both nodes unremovable after a split vote.
 - **Also fixed:** a node is sent the member record before it is told to retire, since it may not have heard of its drain.
 - **Tests:** `RemovalAgreementTest`, and `MemberReplacementTest.onlyOneOfTwoConcurrentRemovalsTakesAVoterOfAGroup`.
-- **Cost:** a new operator request and a node record, from protocol 9 on; before that, the check is only repeated. A removal flushes each member's store twice more.
+- **Cost:** a new operator request, and a node record that the previous release ignores. Most members must run this release, and they refuse the previous release's command. A first fix
+  skipped the agreement until an upgrade was finalized, and a reviewer lost rows in that state. A removal flushes each member's store twice more.

@@ -8,4 +8,4 @@
 - **Fix:** a stage's version is committed together with the job's fence. Each clearing carries the version under which its spans were unused, and the group's leader rejects it below a
   higher fence. The clearing of dropped spans also reads, after it has chosen that version, whether it is still due. Placing groups and repairing a node check the ownership first.
 - **Test:** `FormerOwnerTest` pauses the owner, or delays its messages, at offsets across each kind of job.
-- **Cost:** the message `FencedClear` needs protocol 9. Until an upgrade is finalized, a clearing that is already on its way is not rejected. A restore makes six more catalog commits.
+- **Cost:** the message `FencedClear` needs protocol 9. A restore is refused until an upgrade is finalized; with only a warning, a reviewer lost a table in that state. A restore makes six more catalog commits.

@@ -174,6 +174,8 @@ public final class BackupService {
    */
   public Instant restoreBackup(
       BackupLocation location, @Nullable Instant time, Set<Bytes> fenceKeys) {
+    // Earlier versions cannot reject the clearing of a former owner.
+    node.catalogs().getTopology().requireActiveVersion(9, "a restore");
     BackupLocation source =
         encryptSecrets(time == null ? location.withOption(NEWEST_TIME_OPTION, "") : location);
     RestoreJob.Request request =

@@ -73,12 +73,16 @@ class MembershipCommandTest {
   void repeatedAddNodeStartsTheMemberThatAnInterruptedOneHasJoined() throws Exception {
     assertThat(runCommand("start --sites=1 --base-port=" + ClusterCommandTest.findBasePort()))
         .isZero();
-    // The command fails just after its join, when it writes the node's configuration.
-    Path obstacle =
-        Files.createDirectories(directory.resolve("nodes/north-1/config.json/obstacle"));
-    assertThat(runCommand("add-node --site=north")).isEqualTo(1);
-    Files.delete(obstacle);
-    Files.delete(obstacle.getParent());
+    // An earlier command has written only the node's key.
+    Files.writeString(directory.resolve("certificates/member-north-1.key"), "");
+    // One command fails just after its join, and one after it has changed the peers' files.
+    for (String file : List.of("nodes/north-1/config.json", "cluster.json.tmp")) {
+      Path obstacle = Files.createDirectories(directory.resolve(file).resolve("obstacle"));
+      assertThat(runCommand("add-node --site=north")).isEqualTo(1);
+      assertThat(errors.toString()).contains(file);
+      Files.delete(obstacle);
+      Files.delete(obstacle.getParent());
+    }
 
     assertThat(runCommand("add-node --site=north")).as(errors.toString()).isZero();
 

@@ -2,6 +2,7 @@ package dev.muro.jobs;
 
 import dev.muro.common.Clock;
 import java.time.Duration;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lets a computing virtual thread share its carrier, which a node's other background tasks need. A
@@ -9,6 +10,8 @@ import java.time.Duration;
  */
 public final class TimeSlice {
   private static final long DURATION_NANOS = Duration.ofMillis(10).toNanos();
+
+  private static final long PAUSE_NANOS = 50_000;
 
   private final Clock clock;
   private volatile long startNanos;
@@ -18,10 +21,10 @@ public final class TimeSlice {
     startNanos = clock.getMonotonicNanos();
   }
 
-  @SuppressWarnings("ThreadPriorityCheck") // Nothing else unmounts a computing virtual thread.
   public void yieldIfExpired() {
     if (clock.getMonotonicNanos() - startNanos > DURATION_NANOS) {
-      Thread.yield();
+      // Thread.yield only rotates the carrier's own queue, ahead of threads that others have woken.
+      LockSupport.parkNanos(PAUSE_NANOS);
       startNanos = clock.getMonotonicNanos();
     }
   }

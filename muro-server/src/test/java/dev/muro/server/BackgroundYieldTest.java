@@ -24,7 +24,7 @@ class BackgroundYieldTest {
     Settings settings = Settings.createDefaults(Map.of());
     List<Cancellation> cancellations =
         Stream.generate(() -> new BackgroundSession(settings, clock, new Object[0]))
-            .limit(Runtime.getRuntime().availableProcessors() + 1)
+            .limit(Runtime.getRuntime().availableProcessors() * 4L)
             .map(BackgroundSession::getCancellation)
             .toList();
     CountDownLatch started = new CountDownLatch(cancellations.size());
@@ -41,10 +41,18 @@ class BackgroundYieldTest {
       }
 
       boolean haveAllStarted = started.await(1, TimeUnit.MINUTES);
+      // Each probe arrives while every carrier has computing threads in its queue.
+      boolean haveProbesRun = true;
+      for (int count = 0; count < 10 && haveProbesRun; count++) {
+        CountDownLatch probe = new CountDownLatch(1);
+        executor.execute(probe::countDown);
+        haveProbesRun = probe.await(1, TimeUnit.MINUTES);
+      }
 
       MuroException end = new MuroException(SqlState.QUERY_CANCELED, "the test has ended");
       cancellations.forEach(cancellation -> cancellation.cancelPermanently(end));
       assertThat(haveAllStarted).isTrue();
+      assertThat(haveProbesRun).isTrue();
     }
   }
 }

@@ -3,8 +3,12 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.common.Codec;
+import dev.muro.common.Membership;
+import dev.muro.net.operator.Operation;
 import dev.muro.server.membership.ClusterJoin;
 import dev.muro.server.membership.MemberDeparture;
+import dev.muro.server.membership.MembershipProtocol;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -55,15 +59,30 @@ class MemberReplacementTest {
     }
   }
 
+  /** The upgrade is not finalized, which it cannot be while a member is dead. */
   @Test
   void onlyOneOfTwoConcurrentRemovalsTakesAVoterOfAGroup() throws Exception {
-    try (TestCluster cluster = new TestCluster(directory, 5);
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 5, 8);
         ExecutorService executor = Executors.newVirtualThreadPerTaskExecutor()) {
       cluster.executeWhenAvailable(
           0,
           "CALL muro.pause_allocator()",
           "CREATE TABLE accounts (id int PRIMARY KEY)",
           "CALL muro.place_rows('accounts', NULL, NULL, 's2', 's2,s3,s4')");
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .openSession()
+                      .call(
+                          "s0-1",
+                          new Operation<>(
+                              "store-membership",
+                              Codec.of(Membership.class),
+                              Codec.of(MembershipProtocol.NoContent.class)),
+                          MembershipProtocol.fetchMembership(cluster.openSession()),
+                          MembershipProtocol.WRITE_TIMEOUT))
+          .as("a revocation by the previous release's command")
+          .hasMessageContaining("does not serve");
       cluster.stopNode(3);
       cluster.stopNode(4);
       CyclicBarrier start = new CyclicBarrier(2);

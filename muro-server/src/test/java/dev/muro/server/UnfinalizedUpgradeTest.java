@@ -52,6 +52,27 @@ class UnfinalizedUpgradeTest {
   }
 
   @Test
+  void restoreNeedsFinalizedUpgrade() throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory.resolve("nodes"), 1, 8);
+        Connection connection = cluster.connect(0)) {
+      String arguments = "('" + directory.resolve("backup") + "')";
+      executeSql(
+          connection,
+          "CREATE TABLE payments AS SELECT 5 AS id",
+          "CALL muro.backup" + arguments,
+          "DROP TABLE payments");
+
+      assertThatExceptionOfType(SQLException.class)
+          .isThrownBy(() -> executeSql(connection, "CALL muro.restore" + arguments))
+          .withMessageContaining("--finalize");
+
+      MembershipProtocol.finalizeUpgrade(cluster.openSession());
+      assertThat(executeSql(connection, "CALL muro.restore" + arguments, "TABLE payments"))
+          .containsExactly("5");
+    }
+  }
+
+  @Test
   void domainNeedsFinalizedUpgrade() throws Exception {
     try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 8);
         Connection connection = cluster.connect(0)) {

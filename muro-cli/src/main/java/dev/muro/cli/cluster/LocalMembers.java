@@ -113,6 +113,10 @@ public final class LocalMembers {
         new NodeConfig.Member(name, siteName, node.host(), node.peerPort());
     NodeConfig config = createConfig(description, node, ownEntry);
     if (token != null) {
+      if (!Files.exists(config.tls().toFiles().certificate())) {
+        // An interrupted command has written only the key, with which nothing has joined.
+        Files.deleteIfExists(getKeyFile(name));
+      }
       // The routes have no emulator yet, so the join uses the token's seeds.
       ClusterJoin.joinCluster(config, token);
     }
@@ -124,7 +128,10 @@ public final class LocalMembers {
     // A wiped node finds its cluster through the nodes that its configuration lists.
     for (Node peer : description.listNodes()) {
       Path configFile = directory.getNodeProcess(peer.name()).getConfigFile();
-      JsonFiles.write(configFile, NodeConfig.read(configFile).withAddedNodes(List.of(ownEntry)));
+      NodeConfig peerConfig = NodeConfig.read(configFile);
+      if (!peerConfig.mapAddresses().containsKey(name)) {
+        JsonFiles.write(configFile, peerConfig.withAddedNodes(List.of(ownEntry)));
+      }
     }
     startEmulator(grown, routes);
     // Last, since a repeated command only starts a node that is listed.

@@ -15,11 +15,15 @@ final class DepartureProtocol {
   static final Operation<Query, Inspection> INSPECT =
       new Operation<>("inspect", Codec.of(Query.class), Codec.of(Inspection.class));
 
-  /** Merges a member record and flushes it. It needs no replica group. */
+  /**
+   * Merges a member record and flushes it. It needs no replica group. Up to protocol version 8 it
+   * had another name, so commands that revoke without an agreement are refused.
+   */
   static final Operation<Membership, NoContent> STORE =
-      new Operation<>("store-membership", Codec.of(Membership.class), Codec.of(NoContent.class));
+      new Operation<>(
+          "store-agreed-membership", Codec.of(Membership.class), Codec.of(NoContent.class));
 
-  /** One step of a {@link RemovalAgreement}, from protocol version 9 on. */
+  /** One step of a {@link RemovalAgreement}. */
   static final Operation<RemovalVote.Proposal, RemovalVote.Answer> PROPOSE =
       new Operation<>(
           "propose-removal",

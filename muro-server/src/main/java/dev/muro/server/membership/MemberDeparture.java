@@ -3,7 +3,6 @@ package dev.muro.server.membership;
 import static dev.muro.server.membership.MembershipProtocol.READ_TIMEOUT;
 import static dev.muro.server.membership.MembershipProtocol.WRITE_TIMEOUT;
 
-import dev.muro.common.ClusterTopology;
 import dev.muro.common.Member;
 import dev.muro.common.MemberState;
 import dev.muro.common.Membership;
@@ -119,20 +118,10 @@ public final class MemberDeparture {
   private void agreeOnRemoval(
       List<NodeId> nodes, Collection<String> memberNames, RemovalAgreement.Check check)
       throws IOException, InterruptedException {
-    if (!new ClusterTopology(membership).isVersionActive(9)) {
-      // An upgrade cannot be finalized before its dead members are removed.
-      check.checkRemoval(List.of());
-      return;
-    }
     RemovalAgreement agreement =
         new RemovalAgreement(
             membership.clusterId(),
-            proposal -> {
-              Replies<RemovalVote.Answer> replies =
-                  session.callAll(memberNames, DepartureProtocol.PROPOSE, proposal, WRITE_TIMEOUT);
-              requireMajority(replies);
-              return replies.responses().values();
-            },
+            proposal -> sendProposal(memberNames, proposal),
             this::isMajority);
     for (int attemptCount = 1; !agreement.tryAddNodes(nodes, check); attemptCount++) {
       if (attemptCount == MAX_AGREEMENT_ATTEMPT_COUNT) {
@@ -141,6 +130,21 @@ public final class MemberDeparture {
       }
       Thread.sleep(ThreadLocalRandom.current().nextLong(attemptCount * POLL_INTERVAL.toMillis()));
     }
+  }
+
+  private Collection<RemovalVote.Answer> sendProposal(
+      Collection<String> memberNames, RemovalVote.Proposal proposal) throws IOException {
+    Replies<RemovalVote.Answer> replies =
+        session.callAll(memberNames, DepartureProtocol.PROPOSE, proposal, WRITE_TIMEOUT);
+    if (!isMajority(replies.responses().size())) {
+      throw new IOException(
+          "most of the %d members must run this command's release and answer, but only %d do%s"
+              .formatted(
+                  membership.listCurrentMembers().size(),
+                  replies.responses().size(),
+                  replies.formatFailures()));
+    }
+    return replies.responses().values();
   }
 
   /**
@@ -155,8 +159,11 @@ public final class MemberDeparture {
     Set<String> answeringNames = new LinkedHashSet<>(waitUntilDrained());
     // One at a time, since a site can have half of the members.
     for (NodeId node : targetIds) {
-      boolean wasRunning = tryRetireNode(node);
       answeringNames.remove(membership.getMember(node).name());
+      // No node is retired unless the others can agree on its removal.
+      var _ =
+          sendProposal(answeringNames, RemovalVote.Proposal.createProbe(membership.clusterId()));
+      boolean wasRunning = tryRetireNode(node);
       // The drain may have been cancelled since, and the node may have got copies again.
       agreeOnRemoval(List.of(node), answeringNames, _ -> waitUntilDrained());
       completeRemoval(List.of(node), wasRunning ? DECOMMISSION_SILENCE : REMOVAL_SILENCE);
@@ -207,9 +214,10 @@ public final class MemberDeparture {
       wasRunning =
           session.call(name, MembershipProtocol.DESCRIBE, new NoContent(), READ_TIMEOUT).running();
       if (wasRunning) {
-        // The node may not have heard of its drain yet.
+        // The node may not have heard of its drain yet. Its failure shows in the next call.
         if (!membership.getMember(node).state().isRevoked()) {
-          session.call(name, DepartureProtocol.STORE, membership, WRITE_TIMEOUT);
+          var _ =
+              session.callAll(List.of(name), DepartureProtocol.STORE, membership, WRITE_TIMEOUT);
         }
         session.call(name, DepartureProtocol.RETIRE, new NoContent(), WRITE_TIMEOUT);
       }

@@ -36,10 +36,9 @@ record RemovalAgreement(long clusterId, Channel channel, LongPredicate isMajorit
    * @return false if another command has interfered, so that the call should be repeated
    */
   boolean tryAddNodes(List<NodeId> targets, Check check) throws IOException, InterruptedException {
-    // No member grants ballot 0.
     long ballot =
         1
-            + channel.sendProposal(new Proposal(clusterId, 0, null)).stream()
+            + channel.sendProposal(Proposal.createProbe(clusterId)).stream()
                 .mapToLong(answer -> answer.vote().promisedBallot())
                 .max()
                 .orElse(0);

@@ -15,7 +15,12 @@ record RemovalVote(long clusterId, long promisedBallot, long acceptedBallot, Lis
   static final Codec<RemovalVote> CODEC = Codec.ofStored(RemovalVote.class);
 
   /** Asks for a promise if {@code nodes} is null, and otherwise for their acceptance. */
-  record Proposal(long clusterId, long ballot, @Nullable List<NodeId> nodes) {}
+  record Proposal(long clusterId, long ballot, @Nullable List<NodeId> nodes) {
+    /** Returns a proposal that no member grants, and that only reads its vote. */
+    static Proposal createProbe(long clusterId) {
+      return new Proposal(clusterId, 0, null);
+    }
+  }
 
   /** {@code vote} is the member's state after a proposal. */
   record Answer(boolean isGranted, RemovalVote vote) {}
