@@ -29,6 +29,9 @@ final class TlsConnection implements ClientConnection {
   /** Encrypting needs room for a largest record, so connections share the output buffers. */
   private static final Queue<ByteBuffer> OUTPUT_BUFFERS = new ArrayBlockingQueue<>(32);
 
+  /** No further record is decrypted while this much plaintext is unread. */
+  private static final int MAX_READ_AHEAD_BYTES = 16 * 1024;
+
   private final ClientConnection socket;
   private final SSLEngine engine;
 
@@ -37,6 +40,8 @@ final class TlsConnection implements ClientConnection {
   private ByteBuffer plaintext = ByteBuffer.allocate(INITIAL_BUFFER_BYTES).flip();
 
   private boolean encrypted;
+  private boolean hasReceivedClose;
+  private Runnable disconnectListener = () -> {};
 
   TlsConnection(ClientConnection socket, SSLEngine engine) {
     this.socket = socket;
@@ -45,6 +50,7 @@ final class TlsConnection implements ClientConnection {
 
   void startTls() {
     encrypted = true;
+    socket.watchUnreadInput();
   }
 
   boolean isEncrypted() {
@@ -58,7 +64,10 @@ final class TlsConnection implements ClientConnection {
     }
     try {
       while (!plaintext.hasRemaining()) {
-        if (!decryptRecord() && !receiveCiphertext(timeoutMillis)) {
+        if (hasReceivedClose) {
+          throw new ConnectionClosedException();
+        }
+        if (!decryptRecords() && !receiveCiphertext(timeoutMillis)) {
           return 0;
         }
       }
@@ -70,6 +79,26 @@ final class TlsConnection implements ClientConnection {
     return count;
   }
 
+  /** Decrypts ahead, since a close_notify can follow. Returns whether it has used a record. */
+  private boolean decryptRecords() throws SSLException {
+    boolean hasProgress = false;
+    while (canDecryptAhead() && decryptRecord()) {
+      hasProgress = true;
+    }
+    return hasProgress;
+  }
+
+  private boolean canDecryptAhead() {
+    return !hasReceivedClose && plaintext.remaining() < MAX_READ_AHEAD_BYTES;
+  }
+
+  /** A client may wait for the answer to its close_notify before it closes the socket. */
+  private void handleClose() {
+    hasReceivedClose = true;
+    disconnectListener.run();
+    socket.shutdownInput();
+  }
+
   /** Returns false if no whole record is buffered. */
   private boolean decryptRecord() throws SSLException {
     if (!ciphertext.hasRemaining()) {
@@ -77,15 +106,16 @@ final class TlsConnection implements ClientConnection {
     }
     SSLEngineResult.Status status;
     try {
-      status = engine.unwrap(ciphertext, plaintext.clear()).getStatus();
+      status = engine.unwrap(ciphertext, plaintext.compact()).getStatus();
     } finally {
       plaintext.flip();
     }
     switch (status) {
       case OK -> advanceHandshake();
-      case BUFFER_OVERFLOW -> plaintext = ByteBuffer.allocate(2 * plaintext.capacity()).flip();
+      case BUFFER_OVERFLOW ->
+          plaintext = ByteBuffer.allocate(2 * plaintext.capacity()).put(plaintext).flip();
       case BUFFER_UNDERFLOW -> {}
-      case CLOSED -> throw new ConnectionClosedException();
+      case CLOSED -> handleClose();
     }
     return status != SSLEngineResult.Status.BUFFER_UNDERFLOW;
   }
@@ -174,6 +204,7 @@ final class TlsConnection implements ClientConnection {
 
   @Override
   public void setDisconnectListener(Runnable listener) {
+    disconnectListener = listener;
     socket.setDisconnectListener(listener);
   }
 
@@ -189,7 +220,27 @@ final class TlsConnection implements ClientConnection {
 
   @Override
   public boolean pollDisconnect() {
-    return socket.pollDisconnect();
+    boolean isKnown = socket.pollDisconnect();
+    try {
+      boolean hasProgress = encrypted;
+      while (hasProgress && canDecryptAhead()) {
+        hasProgress =
+            decryptRecords() || (socket.hasBufferedInput() && receiveCiphertext(NO_TIMEOUT));
+      }
+    } catch (SSLException | ConnectionClosedException _) {
+      handleClose();
+    }
+    return isKnown;
+  }
+
+  @Override
+  public void watchUnreadInput() {
+    socket.watchUnreadInput();
+  }
+
+  @Override
+  public boolean hasBufferedInput() {
+    return encrypted ? plaintext.hasRemaining() : socket.hasBufferedInput();
   }
 
   @Override

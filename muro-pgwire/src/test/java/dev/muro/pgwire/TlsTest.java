@@ -38,6 +38,7 @@ import org.postgresql.ssl.NonValidatingFactory;
 class TlsTest {
   private static final int SSL_REQUEST_CODE = 80_877_103;
 
+  private final InMemoryEngine engine = new InMemoryEngine();
   private TlsFiles files;
   private Supplier<SSLEngine> engineFactory;
   @AutoClose private PgServer server;
@@ -47,7 +48,7 @@ class TlsTest {
     ClusterCertificates.generate(directory, List.of(new NodeId(0)));
     files = TlsFiles.resolve(directory, new NodeId(0));
     engineFactory = files.readCertifiedKey().createSqlPortEngineFactory();
-    server = ServerFixture.startServer(new InMemoryEngine(), _ -> engineFactory.get());
+    server = ServerFixture.startServer(engine, _ -> engineFactory.get());
   }
 
   @Test
@@ -136,6 +137,28 @@ class TlsTest {
           .addMessage('Q', "SELECT repeat('x', 30000)")
           .flush();
       assertThat(tls.getInputStream().read(new byte[30_000])).isEqualTo(8192);
+    }
+  }
+
+  /** The socket stays open, as with a client that waits for the server's close_notify. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void closeNotifyCancelsTheRunningStatement(boolean waitsForStart) throws Exception {
+    try (Socket socket = sendSslRequest(0)) {
+      assertThat(socket.getInputStream().read()).isEqualTo('S');
+      Socket tls =
+          new NonValidatingFactory(null).createSocket(socket, "localhost", socket.getPort(), false);
+      WireClient client = WireClient.connect(tls, ServerFixture.PASSWORD);
+      client.runQuery("BEGIN; INSERT INTO items VALUES (1, 'a')");
+      client.addMessage('Q', "SELECT * FROM blocked").addMessage('Q', "COMMIT").flush();
+      if (waitsForStart) {
+        engine.blockedStatements.acquire();
+      }
+
+      tls.shutdownOutput();
+
+      assertThat(engine.rollbacks.tryAcquire(1, TimeUnit.MINUTES)).isTrue();
+      assertThat(engine.committedRows).isEmpty();
     }
   }
 

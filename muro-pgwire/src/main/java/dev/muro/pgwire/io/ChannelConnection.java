@@ -54,6 +54,7 @@ final class ChannelConnection implements ClientConnection {
   private volatile Runnable disconnectListener = () -> {};
   private volatile Runnable backlogListener = () -> {};
   private final AtomicBoolean isBacklogWatched = new AtomicBoolean();
+  private volatile boolean watchesUnreadInput;
   private boolean mayHaveInput;
 
   /** Set while no thread serves the connection. Whoever takes it queues it. */
@@ -191,6 +192,16 @@ final class ChannelConnection implements ClientConnection {
   }
 
   @Override
+  public void watchUnreadInput() {
+    watchesUnreadInput = true;
+  }
+
+  @Override
+  public boolean hasBufferedInput() {
+    return input.hasBufferedBytes();
+  }
+
+  @Override
   public void setHoldsLocks(boolean holdsLocks) {
     keepAlive.setHoldsLocks(holdsLocks);
   }
@@ -212,9 +223,11 @@ final class ChannelConnection implements ClientConnection {
     }
   }
 
-  /** Calls the backlog listener periodically, for as long as the loop does not watch the socket. */
+  /**
+   * Calls the backlog listener periodically, for as long as the loop could miss a disconnection.
+   */
   private void watchBacklog() {
-    if (registeredInterest == 0
+    if ((registeredInterest == 0 || (watchesUnreadInput && input.hasBufferedBytes()))
         && !input.hasEnded()
         && isBacklogWatched.compareAndSet(false, true)) {
       BACKLOG_TIMER.execute(

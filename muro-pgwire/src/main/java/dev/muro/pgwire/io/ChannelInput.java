@@ -45,6 +45,10 @@ final class ChannelInput {
     return bufferedBytes > 0 || ended;
   }
 
+  boolean hasBufferedBytes() {
+    return bufferedBytes > 0;
+  }
+
   boolean hasEnded() {
     return ended;
   }

@@ -41,6 +41,12 @@ public interface ClientConnection extends ClientOutput {
    */
   boolean pollDisconnect();
 
+  /** Makes all unread input a backlog, since the client can end the connection within it. */
+  void watchUnreadInput();
+
+  /** Returns whether {@link #read} returns bytes without waiting. */
+  boolean hasBufferedInput();
+
   /** Declares whether the session may hold locks, so that a silent host is disconnected sooner. */
   void setHoldsLocks(boolean holdsLocks);
 
