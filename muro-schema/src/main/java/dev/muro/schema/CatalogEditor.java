@@ -30,7 +30,9 @@ import dev.muro.types.SearchPath;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
@@ -142,6 +144,23 @@ record CatalogEditor(
     return (numbersForeignKeys && result.findTable(tableName).isPresent())
         ? Constraints.numberNewForeignKeys(catalog, result, tableName)
         : result;
+  }
+
+  /** Returns own keys for the tables that {@code change} keeps while it removes their parent. */
+  List<LayoutChange.Recluster> listDetachments(BoundStatement.SchemaChange change) {
+    if (!(change instanceof BoundStatement.DropTable
+        || change instanceof BoundStatement.DropSchemas
+        || change instanceof BoundStatement.Truncate)) {
+      return List.of();
+    }
+    Set<Integer> keptIds = editCatalog(change).tables().keySet();
+    return catalog.tables().values().stream()
+        .filter(table -> table.parentKey() != null && keptIds.contains(table.id()))
+        .filter(
+            table ->
+                !keptIds.contains(Objects.requireNonNull(table.parentKey()).referencedTableId()))
+        .map(table -> new LayoutChange.Recluster(table.name(), null, List.of()))
+        .toList();
   }
 
   /** Returns the change that drops {@code tableNames} with CASCADE. */

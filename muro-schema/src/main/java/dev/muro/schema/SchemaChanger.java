@@ -2,6 +2,7 @@ package dev.muro.schema;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
@@ -92,13 +93,56 @@ public final class SchemaChanger {
       // The online rewrite decides under the catalog's lock.
       return false;
     }
-    List<Span> spans =
-        Rewrites.listChangedTables(catalog, target).stream()
-            .flatMap(table -> table.listSpans().stream())
-            .toList();
-    if (spans.isEmpty()) {
+    List<Span> spans = listChangedSpans(catalog, target);
+    return !spans.isEmpty() && areSmall(spans) && !rewrites.hasOpenTransactions(spans);
+  }
+
+  /**
+   * Returns whether {@code change} removes the parent of tables that are better copied by {@link
+   * #detachChildrenOnline} than within its transaction. Blocks.
+   */
+  public boolean detachesLargeChildren(BoundStatement.SchemaChange change, Catalog catalog) {
+    Catalog target;
+    try {
+      target = catalog.applyLayoutChange(createDetachment(change, catalog));
+    } catch (MuroException _) {
+      // The transaction decides under the catalog's lock.
       return false;
     }
+    List<Span> spans = target.equals(catalog) ? List.of() : listChangedSpans(catalog, target);
+    return !spans.isEmpty() && !areSmall(spans);
+  }
+
+  /** As {@link #changeOnline}, for only the new paths that the change of {@code binder} needs. */
+  public void detachChildrenOnline(
+      Function<StoredCatalog, BoundStatement.SchemaChange> binder,
+      String commandTag,
+      StatementContext context) {
+    changeOnline(
+        stored -> {
+          LayoutChange.ReclusterTables detachment =
+              createDetachment(binder.apply(stored), stored.catalog());
+          return detachment.changes().isEmpty()
+              ? new BoundStatement.ObjectChange(commandTag, List.of())
+              : new BoundStatement.SetLayout(detachment, /* isComplete= */ false);
+        },
+        commandTag,
+        context);
+  }
+
+  private LayoutChange.ReclusterTables createDetachment(
+      BoundStatement.SchemaChange change, Catalog catalog) {
+    return new LayoutChange.ReclusterTables(
+        new CatalogEditor(catalog, tableSizes, _ -> {}, false).listDetachments(change));
+  }
+
+  private static List<Span> listChangedSpans(Catalog catalog, Catalog target) {
+    return Rewrites.listChangedTables(catalog, target).stream()
+        .flatMap(table -> table.listSpans().stream())
+        .toList();
+  }
+
+  private boolean areSmall(List<Span> spans) {
     List<ReadRequest> scans =
         spans.stream()
             .<ReadRequest>map(
@@ -107,8 +151,7 @@ public final class SchemaChanger {
     try (KvSnapshot snapshot =
         Futures.await(store.getClient().beginFixedSnapshot(KvClient.ANY_SCHEMA_VERSION, spans))) {
       return Futures.await(snapshot.read(scans)).stream()
-              .allMatch(result -> result.resumeSpan() == null)
-          && !rewrites.hasOpenTransactions(spans);
+          .allMatch(result -> result.resumeSpan() == null);
     }
   }
 

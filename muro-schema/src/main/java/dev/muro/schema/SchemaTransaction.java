@@ -217,27 +217,9 @@ public final class SchemaTransaction {
    * their parent. {@link #applyChange} includes this step.
    */
   public void detachChildren(BoundStatement.SchemaChange change, StatementContext context) {
-    if (!(change instanceof BoundStatement.DropTable
-        || change instanceof BoundStatement.DropSchemas
-        || change instanceof BoundStatement.Truncate)) {
-      return;
-    }
     Catalog catalog = current.catalog();
-    Set<Integer> keptIds =
-        new CatalogEditor(catalog, tableSizes, _ -> {}, false)
-            .applyChange(change)
-            .catalog()
-            .tables()
-            .keySet();
     List<LayoutChange.Recluster> changes =
-        catalog.tables().values().stream()
-            .filter(table -> table.parentKey() != null && keptIds.contains(table.id()))
-            .filter(
-                table ->
-                    !keptIds.contains(
-                        Objects.requireNonNull(table.parentKey()).referencedTableId()))
-            .map(table -> new LayoutChange.Recluster(table.name(), null, List.of()))
-            .toList();
+        new CatalogEditor(catalog, tableSizes, _ -> {}, false).listDetachments(change);
     if (!changes.isEmpty()) {
       rewriteTables(
           RewriteTarget.of(catalog.applyLayoutChange(new LayoutChange.ReclusterTables(changes))),

@@ -71,14 +71,13 @@ class TemporaryObjectTest extends ClusterTestBase {
 
   @Test
   void droppedRoutinesAndTypesAbortNoOtherTransaction() throws SQLException {
-    executeAsGuest(
-        "CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1",
-        "CREATE TYPE pg_temp.pair AS (a int, b int); CREATE DOMAIN pg_temp.amount AS int");
     executeSql("BEGIN", UPDATE_ROW);
 
     executeAsGuest(
+        "CREATE FUNCTION pg_temp.get_one() RETURNS int RETURN 1",
+        "CREATE TYPE pg_temp.pair AS (a int, b int); CREATE DOMAIN pg_temp.amount AS int",
         "CREATE FUNCTION pg_temp.get_one(int) RETURNS int RETURN 1",
-        "DROP FUNCTION pg_temp.get_one()",
+        "DROP FUNCTION pg_temp.get_one(), pg_temp.get_one(int)",
         "DROP TYPE pg_temp.pair; DROP DOMAIN pg_temp.amount");
 
     assertThat(executeSql("COMMIT", "SELECT balance FROM accounts")).containsExactly("1");

@@ -41,6 +41,15 @@ record SchemaChangeExecutor(
           && SchemaChanger.canRunOnline(change)
           && prefersOnlineRewrite(change)) {
         services.schemaChanger().changeOnline(this::bindChange, change.getCommandTag(), context);
+      } else if (isSingleStatement
+          && services
+              .schemaChanger()
+              .detachesLargeChildren(change, statement.getSchema().catalog())) {
+        owner.catalog.unpinCatalog();
+        services
+            .schemaChanger()
+            .detachChildrenOnline(this::bindChange, change.getCommandTag(), context);
+        throw new RetryTransactionException("tables were stored with the removed ones");
       } else {
         OptionalLong rowCount =
             new NestedAccess(owner, transactionSource.get(), context).applyChange(this::bindChange);

@@ -6,12 +6,43 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.txn.api.StagingLimits;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class OversizedStatementTest {
   private static final int MAX_TRANSACTION_BYTES = 100_000;
 
   private final SqlCluster cluster =
       new SqlCluster(1, new StagingLimits(50_000, 512, 16_384, MAX_TRANSACTION_BYTES));
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "DROP TABLE staging.owners",
+        "TRUNCATE TABLE staging.owners",
+        "DROP SCHEMA staging CASCADE"
+      })
+  void largeChildOfARemovedParentIsCopiedOutsideItsTransaction(String removal) {
+    cluster.runStatement(0, "CREATE SCHEMA staging");
+    cluster.runStatement(0, "CREATE TABLE staging.owners (id int PRIMARY KEY)");
+    cluster.runStatement(0, "CREATE TABLE notes (id int PRIMARY KEY, owner_id int, body text)");
+    cluster.runStatement(
+        0, "ALTER TABLE notes SET (clustering_path = 'owner_id REFERENCES staging.owners')");
+    for (int first = 0; first < 1500; first += 500) {
+      cluster.runStatement(
+          0,
+          "INSERT INTO notes SELECT n, n / 10, md5(n::text) || md5('a' || n) || md5('b' || n) FROM generate_series(%d, %d) n"
+              .formatted(first, first + 499));
+    }
+
+    cluster.runStatement(0, removal);
+
+    assertThat(cluster.runStatement(0, "SELECT count(*) FROM notes").rows())
+        .containsExactly(new Object[] {1500L});
+    assertThat(cluster.getFirstNode().getCatalog().getTable("notes").parentKey()).isNull();
+    assertThat(cluster.getFirstNode().getData().rewrites().listRewrites())
+        .anyMatch(job -> job.isFinished() && removal.startsWith(job.reason()));
+  }
 
   @Test
   void statementThatCannotFitFailsBeforeItLocks() {
