@@ -75,8 +75,8 @@ class MembershipCommandTest {
         .isZero();
     // An earlier command has written only the node's key.
     Files.writeString(directory.resolve("certificates/member-north-1.key"), "");
-    // One command fails just after its join, and one after it has changed the peers' files.
-    for (String file : List.of("nodes/north-1/config.json", "cluster.json.tmp")) {
+    // Commands fail after the join, at the start of the new emulator, and at the last step.
+    for (String file : List.of("nodes/north-1/config.json", "wan/1/wan.log", "cluster.json.tmp")) {
       Path obstacle = Files.createDirectories(directory.resolve(file).resolve("obstacle"));
       assertThat(runCommand("add-node --site=north")).isEqualTo(1);
       assertThat(errors.toString()).contains(file);

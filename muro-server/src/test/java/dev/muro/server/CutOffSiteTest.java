@@ -17,6 +17,7 @@ import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.sql.SQLWarning;
 import java.sql.Statement;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
@@ -29,6 +30,7 @@ import org.postgresql.util.PSQLWarning;
 /** Site 3 stores branch 1 with its accounts, and no global index. All other sites are stopped. */
 class CutOffSiteTest {
   private static final int SITE = 3;
+  private static final Duration MAX_LEASE_DURATION = Duration.ofSeconds(2);
   private static final String BY_ID = "SELECT balance FROM accounts WHERE account_id = 11";
   private static final String BY_IBAN = "SELECT balance FROM accounts WHERE iban = 'B'";
   private static final String ENTRIES = "SELECT amount FROM entries WHERE account_id = 12";
@@ -58,6 +60,9 @@ class CutOffSiteTest {
     for (int node = 0; node < SITE; node++) {
       cluster.getNode(node).close();
     }
+    // The stopping nodes can hand the branch's group to the site. Until its lease has expired, its
+    // fresh reads are right, and are not refused.
+    Thread.sleep(MAX_LEASE_DURATION);
   }
 
   @AfterEach

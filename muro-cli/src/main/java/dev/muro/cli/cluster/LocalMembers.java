@@ -77,6 +77,7 @@ public final class LocalMembers {
       throw new IOException(
           "the cluster has nodes on other machines; use 'muro cluster token' and 'muro node --join'");
     }
+    startInterruptedEmulator();
     if (!cluster.listCutLinks().isEmpty()) {
       throw new IOException(
           "a new node would bypass the partition; run 'muro cluster fault heal' first");
@@ -137,6 +138,19 @@ public final class LocalMembers {
     // Last, since a repeated command only starts a node that is listed.
     JsonFiles.write(directory.getDescriptionFile(), grown);
     return node;
+  }
+
+  /**
+   * Starts the emulator process that an interrupted command has configured for a running cluster.
+   */
+  private void startInterruptedEmulator() throws IOException, InterruptedException {
+    List<ManagedProcess> emulators = directory.listEmulatorProcesses();
+    if (!emulators.isEmpty()
+        && emulators.getFirst().getState() == ProcessState.RUNNING
+        && emulators.getLast().getState() == ProcessState.STOPPED) {
+      new LocalEmulator(directory)
+          .startProcess(emulators.getLast(), /* detached= */ true, Deadline.after(START_TIMEOUT));
+    }
   }
 
   /** Returns the member of {@code siteName} that an earlier command has joined, but not started. */

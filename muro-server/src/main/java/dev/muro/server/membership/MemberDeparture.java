@@ -45,8 +45,11 @@ public final class MemberDeparture {
    */
   public static final Duration REMOVAL_SILENCE = Duration.ofSeconds(135);
 
-  /** A drained node holds no tokens, so only its leases have to expire. */
-  private static final Duration DECOMMISSION_SILENCE = Duration.ofSeconds(3);
+  /**
+   * A drained node holds no tokens, so only its leases have to expire, in case it was cut off
+   * instead of retired. The longest is that of a sequence's block, with 10 s.
+   */
+  private static final Duration DECOMMISSION_SILENCE = Duration.ofSeconds(11);
 
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
