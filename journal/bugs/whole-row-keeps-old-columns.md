@@ -7,4 +7,4 @@
 - **Fix:** a whole row has the present columns (`TableRowBinder`), while fields and stars keep those of the definition. A dump gives added columns unused aliases,
   spells out the stars beside them, and writes renamed fields anew. `StoredRows` adapts checks and conditions with their table. As in PostgreSQL, that validates no row.
 - **Test:** `CompositeValueTest`, `DumpRoundTripTest`.
-- **Also:** a constructor or literal of the row type in a view follows the columns too (`AddedFields`). A stored trigger of the previous release is adapted when its catalog is read.
+- **Also:** a constructor or literal of the row type in a view follows the columns too (`AddedFields`). So does one in a default, or in another table's check or trigger. A stored trigger of the previous release is adapted when its catalog is read.

@@ -77,6 +77,9 @@ final class RelationLiterals {
     return expression != null
         && Expressions.containsNode(
             expression,
-            node -> CatalogFunctions.findLiteralRelation(node).filter(names::contains).isPresent());
+            node ->
+                CatalogFunctions.findLiteralRelation(node).filter(names::contains).isPresent()
+                    || (node.type().rowType() != null
+                        && names.contains(node.type().getUserTypeName())));
   }
 }

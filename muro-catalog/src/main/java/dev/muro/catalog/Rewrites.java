@@ -262,6 +262,7 @@ public final class Rewrites {
     Map<Integer, TableDescriptor> tables = new LinkedHashMap<>();
     Catalog renamed = catalog;
     Map<String, String> newNames = new LinkedHashMap<>();
+    List<Map.Entry<TableDescriptor, TableDescriptor>> newForms = new ArrayList<>();
     for (TableDescriptor table : catalog.tables().values()) {
       TableDescriptor mapped =
           isMember(table, rewriteId)
@@ -269,6 +270,7 @@ public final class Rewrites {
               : table.redirectForeignKeys(newIds);
       tables.put(mapped.id(), mapped);
       if (isMember(table, rewriteId) && !mapped.hasSameNames(table)) {
+        newForms.add(Map.entry(table, mapped));
         renamed =
             RowTypes.updateResults(
                 Views.preserveNames(renamed, table, mapped.name()), table, mapped);
@@ -285,6 +287,9 @@ public final class Rewrites {
             Collections.unmodifiableMap(tables),
             renamed.views(),
             renamed.objects());
+    for (Map.Entry<TableDescriptor, TableDescriptor> forms : newForms) {
+      result = StoredRows.adaptTables(result, forms.getKey(), forms.getValue());
+    }
     for (Map.Entry<String, String> entry : newNames.entrySet()) {
       result = RelationLiterals.renameRelation(result, entry.getKey(), entry.getValue());
     }

@@ -182,6 +182,25 @@ public record RoutineDescriptor(
         .anyMatch(value -> value != null && Expressions.containsNode(value, condition));
   }
 
+  RoutineDescriptor mapDefaults(UnaryOperator<Expression> mapper) {
+    return withInterface(
+        parameters.stream()
+            .map(
+                old ->
+                    old.defaultValue() == null
+                        ? old
+                        : new Parameter(
+                            old.name(),
+                            old.type(),
+                            old.isInput(),
+                            old.isOutput(),
+                            mapper.apply(old.defaultValue()),
+                            old.isVariadic()))
+            .toList(),
+        resultColumns,
+        strict);
+  }
+
   RoutineDescriptor mapTypes(UnaryOperator<SqlType> mapper) {
     return withInterface(
         parameters.stream()

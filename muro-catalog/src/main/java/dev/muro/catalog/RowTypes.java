@@ -59,10 +59,14 @@ public final class RowTypes {
             switch (object) {
               case RoutineDescriptor routine ->
                   (routines.contains(routine) ? routine.withResultTable(newForm) : routine)
+                      .mapDefaults(value -> StoredRows.adaptValue(value, table, newForm))
                       .mapTypes(mapper);
               case TriggerDescriptor trigger when trigger.tableName().equals(table.name()) ->
                   trigger.mapCondition(
                       condition -> StoredRows.adaptCondition(condition, table, newForm));
+              case TriggerDescriptor trigger ->
+                  trigger.mapCondition(
+                      condition -> StoredRows.adaptValue(condition, table, newForm));
               default -> object;
             });
   }

@@ -11,13 +11,17 @@ import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps the whole-row values in checks and in triggers' conditions in step with their table. A
- * check has a constructor over all columns, and a trigger a reference to OLD or NEW.
+ * Keeps the whole-row values in checks, defaults and triggers' conditions in step with their table.
+ * A check has a constructor over all columns, and a trigger a reference to OLD or NEW.
  */
 public final class StoredRows {
   private StoredRows() {}
@@ -70,19 +74,22 @@ public final class StoredRows {
             TriggerDescriptor.getConditionColumn(column, isNew), type);
       }
       int position = listVisibleColumns(newForm).indexOf(column);
-      return position < 0
-          ? Expression.Constant.of(null, type)
-          : PlanFunctions.getField(row, position, type);
+      return convertField(
+          position < 0
+              ? Expression.Constant.of(null, type)
+              : PlanFunctions.getField(row, position, type),
+          condition.type());
     }
     if (hasRowType(condition, table) && !condition.type().equals(newType)) {
       List<Expression> fields = listFields(condition);
       if (fields != null) {
         List<Expression> values = new ArrayList<>();
         for (int position : mapFieldPositions(listFieldColumns(condition.type(), table), newForm)) {
+          SqlType type = newType.getFields().get(values.size()).type();
           values.add(
               position < 0
-                  ? Expression.Constant.of(null, newType.getFields().get(values.size()).type())
-                  : adaptCondition(fields.get(position), table, newForm));
+                  ? Expression.Constant.of(null, type)
+                  : convertField(adaptCondition(fields.get(position), table, newForm), type));
         }
         return Composites.construct(requireNonNull(newType.rowType()), values);
       }
@@ -93,6 +100,64 @@ public final class StoredRows {
         ? Expressions.withType(
             adapted, condition.type().withRowType(requireNonNull(newType.rowType())))
         : adapted;
+  }
+
+  /**
+   * Gives {@code value} the {@code type} that it had, or needs, beside a change of its column's
+   * type.
+   */
+  private static Expression convertField(Expression value, SqlType type) {
+    if (value.type().getOid() == type.getOid()) {
+      return value;
+    }
+    return new Expression.Cast(
+        new Expression.Cast(value, SqlType.TEXT, true), type.toBaseType(), true);
+  }
+
+  /**
+   * Adapts the values of the row type of {@code table} in all defaults, and in other tables'
+   * checks.
+   */
+  static Catalog adaptTables(Catalog catalog, TableDescriptor table, TableDescriptor newForm) {
+    Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
+    tables.replaceAll(
+        (_, user) -> adaptTable(user, user.name().equals(newForm.name()), table, newForm));
+    return catalog.withTables(Collections.unmodifiableMap(tables));
+  }
+
+  private static TableDescriptor adaptTable(
+      TableDescriptor user, boolean isOwn, TableDescriptor table, TableDescriptor newForm) {
+    // An index keeps its rows, from which its entries were computed.
+    TableDescriptor mapped =
+        user.mapDefinitions(UnaryOperator.identity(), value -> adaptValue(value, table, newForm))
+            .withIndexes(user.indexes());
+    Shadow shadow = user.shadow();
+    TableDescriptor result =
+        (isOwn ? mapped.withConstraints(user.foreignKeys(), user.checks()) : mapped)
+            .withShadow(
+                shadow == null
+                    ? null
+                    : shadow.withTable(adaptTable(shadow.table(), isOwn, table, newForm)));
+    return result.equals(user) ? user : result;
+  }
+
+  /**
+   * As {@link #adaptCondition}, for an expression whose columns are not OLD or NEW of {@code
+   * table}.
+   */
+  static Expression adaptValue(Expression value, TableDescriptor table, TableDescriptor newForm) {
+    RowType newRow = RowTypes.describeRow(newForm);
+    if (!Expressions.containsNode(
+        value,
+        node ->
+            node.type().getUserTypeName().equals(table.name())
+                && !newRow.equals(node.type().rowType()))) {
+      return value;
+    }
+    int offset = TriggerDescriptor.getConditionColumn(0, false);
+    return Expressions.remapColumns(
+        adaptCondition(Expressions.remapColumns(value, index -> index + offset), table, newForm),
+        index -> index - offset);
   }
 
   /**
@@ -188,6 +253,7 @@ public final class StoredRows {
         ? columns
         : IntStream.range(0, table.columns().size())
             .filter(index -> table.columns().get(index).hasColumnNumber())
+            .limit(names.size())
             .boxed()
             .toList();
   }

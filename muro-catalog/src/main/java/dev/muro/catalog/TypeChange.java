@@ -60,6 +60,7 @@ public record TypeChange(
                 conversions.isEmpty()
                     ? retyped
                     : new TableFactory(catalog).assignNewKeySpaces(retyped));
+    result = StoredRows.adaptTables(result, table, retyped);
     for (TableDescriptor source : result.tables().values()) {
       for (ForeignKey key : source.foreignKeys()) {
         for (int index = 0; index < key.columns().size(); index++) {

@@ -71,7 +71,15 @@ ALTER TABLE rates DROP legacy, ADD note int
 CREATE FUNCTION get_fee(VARIADIC numeric[]) RETURNS text RETURN 'variadic'; CREATE VIEW quoted AS SELECT get_fee(1.5) AS a, get_fee(1, 2) AS b
 CREATE FUNCTION get_quote() RETURNS text RETURN get_fee(1.5)
 CREATE FUNCTION get_fee(numeric) RETURNS text RETURN 'single'
+# Defaults, and the checks of other tables, follow a row type.
+CREATE TABLE tariffs (legacy int, id int, label text)
+CREATE TABLE quotes (id int CHECK (id <> (ROW(0, 7, 'a')::tariffs).id), tariff text DEFAULT to_json(ROW(0, 1, 'a')::tariffs), literal text DEFAULT to_json('(0,2,b)'::tariffs))
+CREATE FUNCTION format_tariff(tariff text = to_json(ROW(0, 3, 'c')::tariffs)) RETURNS text RETURN tariff
+ALTER TABLE tariffs DROP legacy, ADD note text; ALTER TABLE tariffs RENAME label TO title; ALTER TABLE tariffs RENAME TO z_tariffs
+DROP TABLE z_tariffs
 # Probes
+INSERT INTO quotes VALUES (1) RETURNING *, format_tariff()
+INSERT INTO quotes VALUES (7)
 SELECT *, get_quote() FROM base_rates, quoted
 SELECT * FROM outputs, constructors, list_fees() WITH ORDINALITY
 SELECT relacl::text FROM pg_class WHERE relname = 'cards'
