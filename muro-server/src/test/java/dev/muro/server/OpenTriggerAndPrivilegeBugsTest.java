@@ -1,0 +1,40 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.testing.ExpectedFailure;
+import java.sql.Connection;
+import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
+
+/** Each test expects what PostgreSQL does. */
+class OpenTriggerAndPrivilegeBugsTest extends ClusterTestBase {
+  @Test
+  @ExpectedFailure(
+      bug = "missing-usage-hides-no-names",
+      message = "permission denied for schema payroll")
+  void searchPathSkipsASchemaWithoutUsage() throws SQLException {
+    executeSql(
+        """
+        CREATE ROLE clerk; CREATE SCHEMA payroll; CREATE TABLE payroll.rates (rate int);
+        CREATE TABLE rates AS SELECT 1 AS rate; GRANT SELECT ON rates TO clerk""");
+    try (Connection session = cluster.connect(2)) {
+      assertThat(
+              TestCluster.executeSql(
+                  session, "SET ROLE clerk", "SET search_path = payroll, public", "TABLE rates"))
+          .containsExactly("1");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "disabled-triggers-keep-foreign-keys", message = "rows of cards")
+  void disablingAllTriggersSuspendsACascade() throws SQLException {
+    executeSql(
+        """
+        CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE cards (account int REFERENCES accounts ON DELETE CASCADE);
+        INSERT INTO accounts VALUES (1); INSERT INTO cards VALUES (1)""",
+        "ALTER TABLE accounts DISABLE TRIGGER ALL",
+        "DELETE FROM accounts");
+    assertThat(executeSql("TABLE cards")).as("rows of cards").containsExactly("1");
+  }
+}
