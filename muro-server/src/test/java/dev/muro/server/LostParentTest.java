@@ -32,9 +32,10 @@ class LostParentTest {
     try (TestCluster cluster = new TestCluster(directory.resolve("cluster"), 3)) {
       try (Connection connection = cluster.connect(1)) {
         executeSql(connection, "CALL muro.restore('" + directory.resolve("backup") + "')");
-        while (!Schemas.listTemporaryNames(cluster.getNode(1).getCatalog()).isEmpty()) {
+        // The first queries also bring the restored catalog to this node.
+        do {
           checkRows(connection, /* mayRefuseLookups= */ true);
-        }
+        } while (!Schemas.listTemporaryNames(cluster.getNode(1).getCatalog()).isEmpty());
         checkRows(connection, /* mayRefuseLookups= */ false);
       }
       assertThat(CatalogValidator.collectViolations(cluster.getNode(1).getCatalog())).isEmpty();
