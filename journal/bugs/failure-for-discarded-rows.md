@@ -15,6 +15,7 @@
 - **Still open:** A subquery that becomes a join runs for all outer rows before the first is output
   (`PostgresDifferenceTest.runsNoSubqueryBeyondTheLimit`, an expected failure). Running it per row would take a round trip for each. A volatile condition guards only a subquery with side effects,
   since computing it ahead would reorder the calls of the select list.
+  A `FOR` loop likewise computes all rows before its first iteration (`OpenDifferenceTest.loopComputesNoRowFarBeyondItsExit`).
 - **First attempt:** Each restriction copied the earlier ones, so the tester of this change got 54001 for ten
   subqueries. Those against overflow now copy only the plain input, and at most 100 operators per statement
   (`PlanGrowthTest`).

@@ -6,6 +6,6 @@
 - **Cause:** All groups share the log. An entry that is not applied keeps its segment, and every later one, from being deleted.
 - **Fix:** Once such entries are older than the retained log, they are copied to its end. An ordinary entry record replaces all later
   entries, so a crash in the middle of a copy would lose them. Copies therefore have a record of their own, and take effect with the last one.
-- **Limit:** A group with over 48 MiB of unapplied entries is not copied, since a copy is held in memory.
+- **Limit:** A group with over 48 MiB of unapplied entries is not copied, since a copy is held in memory. `logStaysBoundedBesideLargeUnappliedEntries` shows that as an expected failure.
 - **Cost:** One copy per 2 GiB of log, and a new kind of record in log format 3.
 - **Tests:** `LeaderlessLogTest`, `SharedLogTest.crashDuringACopyKeepsEverySyncedEntry`.

@@ -5,4 +5,4 @@
   them.
 - **Fix:** It merges only fences below its collection threshold, where no snapshot is. A reader still fails after 1,024 fences of
   one group, since the list is in memory and needs a bound.
-- **Test:** `OpenSnapshotTest.snapshotOutlastsManyFencesAfterADropOfOtherKeys`.
+- **Test:** `OpenSnapshotTest.snapshotOutlastsManyFencesAfterADropOfOtherKeys`. `snapshotOutlastsAnyNumberOfFences` is an expected failure.

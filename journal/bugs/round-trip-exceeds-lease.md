@@ -16,6 +16,6 @@ before the first voter could recover from the leaseholder. A leader of five now 
 No failover is possible then anyway.
 
 Requests over such links get longer timeouts too. On three real nodes with emulated round trips of 1 s, an update took 1.5 s at the leader's site and 2.1 s at another.
-No lease covers round trips above 1.5 s, since a cut-off site must stop serving within 2 s.
+No lease covers round trips above 1.5 s, since a cut-off site must stop serving within 2 s. `SlowLinkTest.groupCommitsAtRoundTripsOfTwoSeconds` shows that as an expected failure.
 
 **Tests.** `SlowLinkTest`, `BlockedMajorityTest.roundTripsTakeOneSecond` and `RaftSimulationTest.staysSafeAndResumesOnSlowLinks`.

@@ -20,4 +20,4 @@
 - **asyncpg** describes each array type before its first use, with a recursive query that `TypeLookup` cannot analyze, so `$1::int[]` got 57P03.
   That exact text now counts as constant if its parameter has only built-in types.
 - **Test:** `ConnectionQueriesTest`, `CutOffCatalogTest`. pgjdbc, psycopg 2 and 3 and asyncpg connected at a partitioned site of a running cluster.
-  Of postgres.js, Sequelize and R2DBC only the queries were run there.
+  Of postgres.js, Sequelize and R2DBC only the queries were run there. `OpenOutageBugsTest.driverListsTheArrayTypes` is an expected failure.

@@ -154,12 +154,40 @@ async function runLargeClusterScenario() {
   await waitForText(".alert", "the system group is unavailable");
 }
 
+/** Shortens the page's timers to 10 ms, so that 2 s are enough for many refreshes. */
+async function runSelectionScenario() {
+  const isLiveAndStopped = await page.evaluate(async () => {
+    const setRealTimeout = window.setTimeout.bind(window);
+    const fetchReply = window.fetch.bind(window);
+    let requestCount = 0;
+    Object.assign(window, {
+      setTimeout: (/** @type {() => void} */ handler) => setRealTimeout(handler, 10),
+      fetch: (/** @type {string} */ path, /** @type {RequestInit} */ options) => {
+        requestCount++;
+        return fetchReply(path, options);
+      },
+    });
+    window.dispatchEvent(new HashChangeEvent("hashchange"));
+    getSelection()?.selectAllChildren(document.querySelector(".brand") ?? document.body);
+    await new Promise((resolve) => setRealTimeout(resolve, 2000));
+    return requestCount < 5 && document.querySelector(".toolbar :checked") !== null;
+  });
+  assert.ok(!isLiveAndStopped, "a live page with a selection does not refresh");
+}
+
+/** @type {Record<string, () => Promise<void>>} */
+const SCENARIOS = {
+  "small-cluster": runSmallClusterScenario,
+  "large-cluster": runLargeClusterScenario,
+  selection: runSelectionScenario,
+};
+
 try {
   mkdirSync(OUTPUT_DIRECTORY, { recursive: true });
   await page.setViewport({ width: 1280, height: 900 });
   await logIn();
   await findDeadNode();
-  await (scenario === "large-cluster" ? runLargeClusterScenario() : runSmallClusterScenario());
+  await SCENARIOS[scenario]();
   assert.deepEqual(failures, [], "uncaught errors, or requests to other hosts");
 } finally {
   await browser.close();

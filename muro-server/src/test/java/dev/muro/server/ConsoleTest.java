@@ -12,8 +12,8 @@ import dev.muro.server.console.ConsoleLogins;
 import dev.muro.server.http.HttpListener;
 import dev.muro.server.http.HttpPort;
 import dev.muro.server.status.AdminService;
+import dev.muro.testing.ExpectedFailure;
 import java.net.InetSocketAddress;
-import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
@@ -43,28 +43,30 @@ class ConsoleTest extends ClusterTestBase {
   private static final List<String> SUPERUSER_REQUESTS =
       List.of("overview", "nodes", "tables", "fragments", "moves", "statements", "jobs");
 
+  private final ConsoleClient console = new ConsoleClient(cluster.getHttpPort(0));
+
   @Test
   void requestsNeedALogin() throws Exception {
-    String token = logIn("muro", "secret");
+    String token = console.logIn("muro", "secret");
     for (String name : SUPERUSER_REQUESTS) {
-      assertThat(sendRequest("", name, "{}").statusCode()).as(name).isEqualTo(401);
-      assertThat(sendRequest(token, name, "{}").statusCode()).as(name).isEqualTo(200);
+      assertThat(console.sendRequest("", name, "{}").statusCode()).as(name).isEqualTo(401);
+      assertThat(console.sendRequest(token, name, "{}").statusCode()).as(name).isEqualTo(200);
     }
     for (Map<String, String> login :
         List.of(
             Map.of("user", "muro", "password", "wrong"),
             Map.of("user", "muro"),
             Map.of("user", "nobody", "password", "secret"))) {
-      assertThat(sendRequest("", "login", MAPPER.writeValueAsString(login)).statusCode())
+      assertThat(console.sendRequest("", "login", MAPPER.writeValueAsString(login)).statusCode())
           .isEqualTo(401);
     }
-    sendRequest(token, "logout", "{}");
-    assertThat(sendRequest(token, "sessions", "{}").statusCode()).isEqualTo(401);
+    console.sendRequest(token, "logout", "{}");
+    assertThat(console.sendRequest(token, "sessions", "{}").statusCode()).isEqualTo(401);
   }
 
   @Test
   void invalidRequestsGetClientErrors() throws Exception {
-    String token = logIn("muro", "secret");
+    String token = console.logIn("muro", "secret");
     for (String body :
         List.of(
             "",
@@ -73,14 +75,14 @@ class ConsoleTest extends ClusterTestBase {
             "{\"offset\": -1}",
             "{\"other\": 1}",
             "{" + " ".repeat(20_000) + "}")) {
-      assertThat(sendRequest(token, "moves", body).statusCode()).isEqualTo(400);
+      assertThat(console.sendRequest(token, "moves", body).statusCode()).isEqualTo(400);
     }
-    assertThat(sendRequest(token, "plan", "{}").statusCode()).isEqualTo(400);
-    assertThat(sendRequest(token, "other", "{}").statusCode()).isEqualTo(404);
+    assertThat(console.sendRequest(token, "plan", "{}").statusCode()).isEqualTo(400);
+    assertThat(console.sendRequest(token, "other", "{}").statusCode()).isEqualTo(404);
     assertThat(
             CLIENT
                 .send(
-                    HttpRequest.newBuilder(createUri("ConsoleFiles.class")).build(),
+                    HttpRequest.newBuilder(console.createUri("ConsoleFiles.class")).build(),
                     HttpResponse.BodyHandlers.discarding())
                 .statusCode())
         .isEqualTo(404);
@@ -89,27 +91,31 @@ class ConsoleTest extends ClusterTestBase {
   @Test
   void roleHasTheRightsOfItsSqlSessions() throws Exception {
     executeSql("CREATE USER clerk PASSWORD 'first'");
-    String token = logIn("clerk", "first");
+    String token = console.logIn("clerk", "first");
     for (String name : SUPERUSER_REQUESTS) {
-      assertThat(sendRequest(token, name, "{}").statusCode()).as(name).isEqualTo(403);
+      assertThat(console.sendRequest(token, name, "{}").statusCode()).as(name).isEqualTo(403);
     }
     String processId = executeSql("SELECT pg_backend_pid() AS confidential").getFirst();
-    assertThat(sendRequest(token, "sessions", "{\"includesIdle\": true}").body())
+    assertThat(console.sendRequest(token, "sessions", "{\"includesIdle\": true}").body())
         .contains(processId)
         .doesNotContain("confidential", "127.0.0.1");
     assertThat(
-            sendRequest(token, "sessions", "{\"includesIdle\": true, \"filter\": \"confidential\"}")
+            console
+                .sendRequest(
+                    token, "sessions", "{\"includesIdle\": true, \"filter\": \"confidential\"}")
                 .body())
         .contains("\"totalCount\":0");
     assertThat(
-            sendRequest(token, "signal", "{\"terminates\": true, \"processId\": " + processId + "}")
+            console
+                .sendRequest(
+                    token, "signal", "{\"terminates\": true, \"processId\": " + processId + "}")
                 .statusCode())
         .isEqualTo(403);
 
     executeSql("ALTER ROLE clerk SUPERUSER");
-    assertThat(sendRequest(token, "overview", "{}").statusCode()).isEqualTo(200);
+    assertThat(console.sendRequest(token, "overview", "{}").statusCode()).isEqualTo(200);
     executeSql("ALTER ROLE clerk NOSUPERUSER");
-    assertThat(sendRequest(token, "overview", "{}").statusCode()).isEqualTo(403);
+    assertThat(console.sendRequest(token, "overview", "{}").statusCode()).isEqualTo(403);
   }
 
   @ParameterizedTest
@@ -123,9 +129,9 @@ class ConsoleTest extends ClusterTestBase {
       })
   void changedCredentialsEndTheLogin(String change) throws Exception {
     executeSql("DROP ROLE IF EXISTS temp", "CREATE USER temp PASSWORD 'first'");
-    String token = logIn("temp", "first");
+    String token = console.logIn("temp", "first");
     executeSql(change);
-    assertThat(sendRequest(token, "sessions", "{}").statusCode()).isEqualTo(401);
+    assertThat(console.sendRequest(token, "sessions", "{}").statusCode()).isEqualTo(401);
   }
 
   @Test
@@ -151,7 +157,8 @@ class ConsoleTest extends ClusterTestBase {
               () ->
                   TestCluster.executeSql(
                       waiter, "DELETE FROM %s WHERE id = 11 RETURNING id".formatted(table)));
-      runBrowserScenario("small-cluster", createUri("").toString(), cluster.createConfig(3).name());
+      runBrowserScenario(
+          "small-cluster", console.createUri("").toString(), cluster.createConfig(3).name());
       assertThat(deletion.get()).containsExactly("11");
     } finally {
       cluster.startNode(3, () -> {});
@@ -162,6 +169,19 @@ class ConsoleTest extends ClusterTestBase {
   @Test
   @EnabledIfEnvironmentVariable(named = "MURO_BROWSER", matches = ".+")
   void pagesStaySmallWithAThousandNodes() throws Exception {
+    runSyntheticScenario("large-cluster");
+  }
+
+  @Test
+  @EnabledIfEnvironmentVariable(named = "MURO_BROWSER", matches = ".+")
+  @ExpectedFailure(
+      bug = "console-stops-refreshing",
+      message = "AssertionError[^\\n]*: a live page with a selection does not refresh")
+  void selectionDoesNotStopALivePage() throws Exception {
+    runSyntheticScenario("selection");
+  }
+
+  private static void runSyntheticScenario(String scenario) throws Exception {
     AdminService admin = new SyntheticAdminService();
     try (HttpListener server =
         new HttpListener(
@@ -174,7 +194,7 @@ class ConsoleTest extends ClusterTestBase {
                 "s0-1",
                 new SystemClock()))) {
       runBrowserScenario(
-          "large-cluster",
+          scenario,
           "http://127.0.0.1:" + server.getAddress().getPort() + "/",
           admin.getTopology().getNode(SyntheticAdminService.DEAD_NODE).name(),
           admin.getTopology().getSiteName(SyntheticAdminService.HOT_SITE));
@@ -183,17 +203,20 @@ class ConsoleTest extends ClusterTestBase {
 
   @Test
   void signalSparesAnotherSessionWithTheSameNumber() throws Exception {
-    String token = logIn("muro", "secret");
+    String token = console.logIn("muro", "secret");
     String query =
         "SELECT pid, (extract(epoch FROM backend_start) * 1000000)::bigint FROM pg_stat_activity WHERE pid = pg_backend_pid()";
     String[] session = executeSql(query).getFirst().split("\\|");
     long startMicros = Long.parseLong(session[1]);
     String body = "{\"terminates\": true, \"processId\": %s, \"startMicros\": %d}";
 
-    assertThat(sendRequest(token, "signal", body.formatted(session[0], startMicros - 1)).body())
+    assertThat(
+            console
+                .sendRequest(token, "signal", body.formatted(session[0], startMicros - 1))
+                .body())
         .contains("\"result\":false");
     assertThat(executeSql("SELECT 1")).containsExactly("1");
-    assertThat(sendRequest(token, "signal", body.formatted(session[0], startMicros)).body())
+    assertThat(console.sendRequest(token, "signal", body.formatted(session[0], startMicros)).body())
         .contains("\"result\":true");
   }
 
@@ -203,27 +226,5 @@ class ConsoleTest extends ClusterTestBase {
     Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
-  }
-
-  private static String logIn(String user, String password) throws Exception {
-    HttpResponse<String> response =
-        sendRequest(
-            "", "login", MAPPER.writeValueAsString(Map.of("user", user, "password", password)));
-    assertThat(response.statusCode()).as(response.body()).isEqualTo(200);
-    return MAPPER.readTree(response.body()).get("result").asText();
-  }
-
-  private static HttpResponse<String> sendRequest(String token, String name, String body)
-      throws Exception {
-    return CLIENT.send(
-        HttpRequest.newBuilder(createUri("api/" + name))
-            .header("Authorization", "Bearer " + token)
-            .POST(HttpRequest.BodyPublishers.ofString(body))
-            .build(),
-        HttpResponse.BodyHandlers.ofString());
-  }
-
-  private static URI createUri(String path) {
-    return URI.create("http://127.0.0.1:" + cluster.getHttpPort(0) + "/" + path);
   }
 }

@@ -13,7 +13,9 @@ import org.junit.jupiter.api.Test;
 class DistantHotRowTest {
   /** A tenth of the transfers of {@code chainedPreparesSurviveFaults}, in a tenth of its time. */
   @Test
-  @ExpectedFailure(bug = "distant-hot-row-backlog", message = "committed transfers")
+  @ExpectedFailure(
+      bug = "distant-hot-row-backlog",
+      message = "committed transfers.*AtomicInteger\\([5-8]\\d\\)")
   void backlogOfLockingTransfersEnds() {
     BankFixture fixture = new BankFixture(1);
     AtomicInteger commitCount = new AtomicInteger();

@@ -8,6 +8,7 @@ import static dev.muro.sim.bank.BankKeys.encodeAccountKey;
 import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
 import static dev.muro.sim.bank.BankKeys.getAccountSpan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.Bytes;
@@ -175,6 +176,23 @@ class OpenSnapshotTest {
   }
 
   @Test
+  @ExpectedFailure(
+      bug = "merged-fences-fail-readers",
+      message = "read after the fences.*StaleSchemaException")
+  void snapshotOutlastsAnyNumberOfFences() {
+    KvSnapshot snapshot = beginFreshSnapshot(HOME_LEADER);
+    KvClient client = cluster.getClient(HOME_LEADER);
+    cluster.await(client.fence(List.of(getAccountSpan(0, 1)), 2));
+    for (int version = 3; version < 1100; version++) {
+      cluster.await(client.fenceLaterTimestamps(List.of(UPPER_HALF), version));
+    }
+
+    assertThatCode(() -> assertReadsFirstValue(snapshot))
+        .as("read after the fences")
+        .doesNotThrowAnyException();
+  }
+
+  @Test
   void cutOffSiteServesStaleReadsAfterItsWallClockWasCorrected() {
     cluster.getNetwork().partition(listSiteNodes(0));
     for (int stepMinutes : new int[] {10, -10}) {
@@ -190,14 +208,18 @@ class OpenSnapshotTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "rebooted-site-refuses-stale-reads", message = "cannot reach a majority")
+  @ExpectedFailure(
+      bug = "rebooted-site-refuses-stale-reads",
+      message = "stale read after the reboot.*cannot reach a majority")
   void cutOffSiteServesStaleReadsAfterAllItsMachinesRebooted() {
     cluster.getNetwork().partition(listSiteNodes(0));
     listSiteNodes(0).forEach(cluster::crashNode);
     listSiteNodes(0).forEach(cluster::startNode);
     cluster.runFor(Duration.ofSeconds(5));
 
-    assertReadsFirstValue(beginStaleSnapshot(HOME_LEADER));
+    assertThatCode(() -> assertReadsFirstValue(beginStaleSnapshot(HOME_LEADER)))
+        .as("stale read after the reboot")
+        .doesNotThrowAnyException();
   }
 
   @Test

@@ -102,7 +102,9 @@ class RefusalCauseTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "refusal-after-long-lock-wait", message = "time until the refusal")
+  @ExpectedFailure(
+      bug = "refusal-after-long-lock-wait",
+      message = "time until the refusal.*actual:\\s+6\\.\\d+S")
   void lockWaiterIsRefusedWithinFiveSecondsOfItsStart() {
     cluster.setDetectionDelay(Duration.ofSeconds(2));
     beginLockHolder();
@@ -118,7 +120,9 @@ class RefusalCauseTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "refusal-after-long-lock-wait", message = "time until the refusal")
+  @ExpectedFailure(
+      bug = "refusal-after-long-lock-wait",
+      message = "time until the refusal.*actual:\\s+(4\\.[7-9]|5\\.[0-3])\\d*S")
   void lockWaiterAtItsCutOffLeaderIsRefusedWithTimeToDeliverTheError() {
     cluster.setDetectionDelay(Duration.ofSeconds(2));
     beginLockHolder();

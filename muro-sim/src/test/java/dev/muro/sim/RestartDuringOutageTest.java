@@ -6,6 +6,7 @@ import static dev.muro.sim.KvCluster.listSiteNodes;
 import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
 import static dev.muro.sim.bank.BankKeys.getAccountSpan;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.NodeId;
@@ -76,7 +77,9 @@ class RestartDuringOutageTest {
 
   /** The group may have moved to those sites, and the restart blocks the system group too. */
   @Test
-  @ExpectedFailure(bug = "restart-waits-for-witness", message = "cannot reach a majority")
+  @ExpectedFailure(
+      bug = "restart-waits-for-witness",
+      message = "service after the restart.*cannot reach a majority")
   void allVotersRestartWhileTwoOtherSitesAreDown() {
     restartAllVotersWithout(List.of(0, 1));
   }
@@ -104,7 +107,9 @@ class RestartDuringOutageTest {
     voters.forEach(cluster::crashNode);
     voters.forEach(cluster::startNode);
 
-    assertServiceResumes(key);
+    assertThatCode(() -> assertServiceResumes(key))
+        .as("service after the restart")
+        .doesNotThrowAnyException();
   }
 
   private void assertServiceResumes(Bytes key) {

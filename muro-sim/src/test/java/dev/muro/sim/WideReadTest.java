@@ -4,6 +4,7 @@ import static dev.muro.sim.BankFixture.FAR_ACCOUNT;
 import static dev.muro.sim.BankFixture.FAR_LEADER;
 import static dev.muro.sim.BankFixture.NEAR_LEADER;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.muro.common.Bytes;
 import dev.muro.sim.bank.BankKeys;
@@ -33,7 +34,9 @@ class WideReadTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "wide-reads-get-57p03", message = "cannot reach a majority")
+  @ExpectedFailure(
+      bug = "wide-reads-get-57p03",
+      message = "concurrent reads.*cannot reach a majority")
   void responsesThatAFullQueueDroppedAreRequestedAgain() {
     readConcurrently(24);
   }
@@ -62,6 +65,9 @@ class WideReadTest {
             .limit(clientCount)
             .map(reader -> reader.read(List.of(new ReadRequest.Get(key))))
             .toList();
+    assertThatCode(() -> reads.forEach(cluster::await))
+        .as("concurrent reads")
+        .doesNotThrowAnyException();
     reads.forEach(read -> assertThat(cluster.await(read).getFirst().getValue()).isEqualTo(VALUE));
   }
 

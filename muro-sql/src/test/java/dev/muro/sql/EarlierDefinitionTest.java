@@ -17,6 +17,7 @@ import dev.muro.sql.binder.ddl.ReturnBodyBinder;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
@@ -84,6 +85,20 @@ class EarlierDefinitionTest {
     BoundStatement query =
         Binder.bind(SqlParser.parse("TABLE ratings").getFirst(), catalog, List.of(), List.of());
     assertThat(query.resultColumns().getFirst().type().getUserTypeName()).isEqualTo("rating");
+  }
+
+  /** An unbound body reads the literal in the zone of its caller, as PostgreSQL does. */
+  @Test
+  @ExpectedFailure(bug = "upgrade-binds-string-body", message = "bound body.*expected: null")
+  void stringBodyWithATimeLiteralStaysUnbound() {
+    RoutineDescriptor function =
+        createFunction("get_start", "SELECT (timestamptz '2027-01-01')::text");
+    Catalog catalog =
+        ReturnBodyBinder.bindStoredBodies(
+            SchemaObjects.replaceObjects(Catalog.EMPTY, _ -> false, List.of(function)));
+    assertThat(catalog.findRoutine(function.getSignature()).orElseThrow().boundBody())
+        .as("bound body")
+        .isNull();
   }
 
   private static RoutineDescriptor createFunction(String name, String body) {

@@ -69,7 +69,7 @@ class VanishedClientTest {
   @Test
   @ExpectedFailure(
       bug = "vanished-client-keeps-locks",
-      message = "seconds until a silent host is disconnected.*4")
+      message = "seconds until a silent host is disconnected.*actual:\\s+4L?\\s+to be less")
   void silentHostIsDisconnectedWithinOneSecond() throws IOException {
     try (SocketChannel channel = SocketChannel.open()) {
       holdLocks(channel);

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.NodeId;
 import dev.muro.raft.RaftGroup;
 import dev.muro.simenv.SimulatedNode;
+import dev.muro.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -41,6 +42,30 @@ final class GrayFailureTest {
   void starvedLeaderHandsOver(int pauseMillis) {
     getNode(LEADER).starveProcess(ofMillis(pauseMillis), 200);
     assertOneHandover();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "slow-leader-is-not-detected",
+      message = "leader after 30 s.*not to be equal")
+  void leaderWithManyShortStallsHandsOver() {
+    getNode(LEADER).starveProcess(ofMillis(120), 1000);
+    writeForSeconds(30);
+    assertThat(cluster.findLeaseHolder(ROOT)).as("leader after 30 s").isNotEqualTo(LEADER);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "slow-leader-is-not-detected",
+      message = "leader after 30 s.*not to be equal")
+  void leaderWithSomeSlowSyncsHandsOver() {
+    for (int period = 0; period < 10; period++) {
+      getNode(LEADER).setOffloadTime(ofMillis(600));
+      writeForSeconds(2);
+      getNode(LEADER).setMaxOffloadTime(ofMillis(2));
+      writeForSeconds(1);
+    }
+    assertThat(cluster.findLeaseHolder(ROOT)).as("leader after 30 s").isNotEqualTo(LEADER);
   }
 
   @Test

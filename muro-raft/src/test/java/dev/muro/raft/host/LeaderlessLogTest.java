@@ -7,9 +7,11 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
+import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 final class LeaderlessLogTest {
@@ -19,6 +21,18 @@ final class LeaderlessLogTest {
 
   @Test
   void logStaysBoundedWhileAnotherGroupHasNoMajority() throws IOException {
+    assertLogStaysBounded(1, 0);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "leaderless-group-retains-log",
+      message = "log file count.*to be less than")
+  void logStaysBoundedBesideLargeUnappliedEntries() throws IOException {
+    assertLogStaysBounded(7, 7 << 20);
+  }
+
+  private static void assertLogStaysBounded(int entryCount, int entryBytes) throws IOException {
     TestCluster cluster = new TestCluster(1, 5, 3, TestCluster.SMALL_LOG);
     cluster.commitWrite(ROOT, TIMEOUT);
     RaftGroup root = cluster.findGroup(LEADER, ROOT);
@@ -32,9 +46,12 @@ final class LeaderlessLogTest {
     root.changeVoters(rootVoters);
     cluster.runFor(TIMEOUT);
 
-    // CHILD loses its majority, and keeps one entry that it cannot commit.
+    // CHILD loses its majority, and keeps entries that it cannot commit.
     List.of(new NodeId(2), new NodeId(3)).forEach(cluster::crashNode);
-    cluster.await(cluster.proposeWrite(cluster.findGroup(LEADER, CHILD), 0), TIMEOUT);
+    Stream.generate(() -> cluster.proposeWrite(cluster.findGroup(LEADER, CHILD), entryBytes))
+        .limit(entryCount)
+        .toList()
+        .forEach(proposal -> cluster.await(proposal, TIMEOUT));
     for (int count = 0; count < 100; count++) {
       assertThat(cluster.await(cluster.proposeWrite(root, 4 << 10), TIMEOUT))
           .isEqualTo(ProposalOutcome.APPLIED);

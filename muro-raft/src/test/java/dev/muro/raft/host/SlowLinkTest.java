@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.NodeId;
 import dev.muro.raft.core.Leader;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -40,6 +41,16 @@ final class SlowLinkTest {
 
     cluster.runUntil(() -> !leader.equals(cluster.findLeaseHolder(ROOT)), ofSeconds(2));
     cluster.commitWrite(ROOT, TIMEOUT.multipliedBy(3));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "round-trip-exceeds-lease", message = "lease holder.*not to be null")
+  void groupCommitsAtRoundTripsOfTwoSeconds() {
+    setRoundTrip(2000);
+    cluster.runFor(ofSeconds(60));
+
+    assertThat(cluster.findLeaseHolder(ROOT)).as("lease holder").isNotNull();
+    cluster.commitWrite(ROOT, TIMEOUT);
   }
 
   @Test

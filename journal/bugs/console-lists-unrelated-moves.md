@@ -1,0 +1,7 @@
+# "Why here?" lists other fragments' moves (open)
+
+- **Found by:** an operator's trial of the console.
+- **Symptom:** For a fragment of group 2, it lists every move whose text has a 2. For one that was split off, it can list none.
+- **Cause:** The link is a text filter with the number of the fragment's present group.
+- **Fix:** Not attempted.
+- **Test:** `OpenConsoleBugsTest.movesOfAFragmentOmitOtherTables`.

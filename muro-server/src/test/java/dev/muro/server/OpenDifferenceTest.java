@@ -1,0 +1,204 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.server.differential.SqlClient;
+import dev.muro.testing.ExpectedFailure;
+import dev.muro.testpg.PostgresServer;
+import java.sql.SQLException;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * Open bugs in which an answer differs from that of a live PostgreSQL. Each expected failure pins
+ * Muro's answer.
+ */
+@Timeout(120)
+class OpenDifferenceTest extends ClusterTestBase {
+  private static final String ANSWER = "Muro's answer.*but was: \"[^\"]*";
+  private static final String LONG_LOCK_TIMEOUT = "SET lock_timeout = '30s'";
+
+  private static PostgresServer server;
+
+  @AutoClose private SessionPair first;
+  @AutoClose private SessionPair second;
+
+  /** One session at each server. */
+  private record SessionPair(SqlClient muro, SqlClient postgres) implements AutoCloseable {
+    static SessionPair openSessions() throws SQLException {
+      return new SessionPair(cluster.connectClient(0), new SqlClient(server.getPort(), ""));
+    }
+
+    void runSetup(String... requests) {
+      for (String request : requests) {
+        assertThat(postgres.runRequest(request)).as(request).doesNotContain("error ");
+        assertThat(muro.runRequest(request)).as(request).doesNotContain("error ");
+      }
+    }
+
+    void assertSameAnswer(String request) {
+      assertThat(muro.runRequest(request))
+          .as("Muro's answer")
+          .isEqualTo(postgres.runRequest(request));
+    }
+
+    /** Rolls back first, so that the next test finds no lock. */
+    @Override
+    public void close() throws SQLException {
+      try (muro;
+          postgres) {
+        runSetup("ROLLBACK");
+      }
+    }
+  }
+
+  @BeforeAll
+  static void startPostgres() throws Exception {
+    server = PostgresServer.start();
+  }
+
+  @AfterAll
+  static void stopPostgres() throws Exception {
+    server.close();
+  }
+
+  @BeforeEach
+  void createAccounts() throws SQLException {
+    executeSql("CALL muro.pause_allocator()");
+    first = SessionPair.openSessions();
+    second = SessionPair.openSessions();
+    first.runSetup(
+        "DROP TABLE IF EXISTS cards, accounts",
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+        "CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts)",
+        "INSERT INTO accounts VALUES (1, 100), (2, 100)");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "routine-rereads-time-literal", message = ANSWER + "-32400")
+  void routineKeepsTheTimeLiteralOfItsFirstCall() {
+    first.runSetup(
+        "CREATE FUNCTION get_epoch() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN extract(epoch FROM timestamptz '1970-01-01'); END $$",
+        "SELECT get_epoch()",
+        "SET TimeZone = 'Asia/Tokyo'");
+    first.assertSameAnswer("SELECT get_epoch()");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "failure-for-discarded-rows", message = ANSWER + "error 22012")
+  void loopComputesNoRowFarBeyondItsExit() {
+    first.assertSameAnswer(
+        "DO $$ DECLARE r record; BEGIN FOR r IN SELECT 1 / (1000 - g) FROM generate_series(1, 1000) g LOOP EXIT; END LOOP; END $$");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "rolled-back-alter-keeps-setval", message = ANSWER + "\\[51]")
+  void rollbackOfAlterSequenceUndoesALaterSetval() {
+    first.runSetup(
+        "CREATE SEQUENCE numbers",
+        "BEGIN; ALTER SEQUENCE numbers INCREMENT 2; SELECT setval('numbers', 50); ROLLBACK");
+    first.assertSameAnswer("SELECT nextval('numbers')");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "interval-loses-field-restriction", message = ANSWER + "1 day 02:00:00")
+  void columnKeepsTheFieldRestrictionOfAnInterval() {
+    first.runSetup("CREATE TABLE terms AS SELECT interval '1' day AS term");
+    first.assertSameAnswer("INSERT INTO terms VALUES ('1 day 2 hours') RETURNING term::text");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "pg_class WHERE relname = 'pg_class'",
+        "pg_proc WHERE proname = 'now'",
+        "pg_index WHERE indrelid = 'accounts'::regclass AND indclass[0] <> 0"
+      })
+  @ExpectedFailure(bug = "catalog-omits-built-in-objects", message = ANSWER + "\\[0]")
+  void catalogListsBuiltInObjects(String source) {
+    first.assertSameAnswer("SELECT count(*) FROM " + source);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "catalog-omits-built-in-objects", message = ANSWER + "\\[t]")
+  void recreatedSequenceGetsANewOid() {
+    first.runSetup(
+        "CREATE SEQUENCE tickets",
+        "CREATE TABLE old_oids AS SELECT 'tickets'::regclass::oid::bigint AS old_oid",
+        "DROP SEQUENCE tickets",
+        "CREATE SEQUENCE tickets");
+    first.assertSameAnswer("SELECT old_oid = 'tickets'::regclass::oid::bigint FROM old_oids");
+  }
+
+  /** PostgreSQL refuses the exchange of keys in either row order. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "UPDATE accounts SET id = 3 - id",
+        "CREATE FUNCTION get_name() RETURNS text LANGUAGE sql AS 'SELECT name FROM accounts'",
+        "CREATE INDEX ON documents (body)"
+      })
+  @ExpectedFailure(
+      bug = "invalid-statements-are-accepted",
+      message = "Muro's answer.*but was: \"(UPDATE 2|CREATE FUNCTION|CREATE INDEX)\"")
+  void invalidStatementIsRefused(String sql) {
+    first.runSetup("CREATE TABLE IF NOT EXISTS documents (body json)");
+    first.assertSameAnswer(sql);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "copy-reports-foreign-key-first", message = ANSWER + "error 23503")
+  void copyReportsADuplicateKeyBeforeAMissingParent() {
+    first.runSetup("INSERT INTO cards VALUES (1, 1)");
+    first.assertSameAnswer("COPY cards FROM STDIN <<< 1<TAB>1<LF>2<TAB>7<LF>");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "large-undo-aborts-transaction", message = ANSWER + "error 54000")
+  void rollbackToASavepointUndoesLargeWrites() {
+    first.runSetup(
+        "CREATE TABLE scans (id int PRIMARY KEY, body text)",
+        "BEGIN; SAVEPOINT attempt",
+        "INSERT INTO scans SELECT g, repeat('x', 100000) FROM generate_series(1, 200) g",
+        "ROLLBACK TO attempt");
+    first.assertSameAnswer("SELECT count(*) FROM scans");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "explicit-locks-are-lost", message = ANSWER + "UPDATE 1")
+  void tableLockOfAReadOnlyTransactionBlocksAWriter() {
+    first.runSetup("BEGIN READ ONLY", "LOCK accounts IN SHARE MODE");
+    second.runSetup(LONG_LOCK_TIMEOUT);
+    second.postgres().runRequest("SET lock_timeout = 100");
+    second.assertSameAnswer("UPDATE accounts SET balance = 0 WHERE id = 1");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "explicit-locks-are-lost", message = ANSWER + "\\[100]")
+  void rowLockBlocksAnOlderTransaction() {
+    String lock = "SELECT balance FROM accounts WHERE id = %d FOR UPDATE";
+    first.runSetup(LONG_LOCK_TIMEOUT, "BEGIN", lock.formatted(1));
+    first.postgres().runRequest("SET lock_timeout = 100");
+    second.runSetup("BEGIN", lock.formatted(2));
+    first.assertSameAnswer(lock.formatted(2));
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "INSERT INTO cards SELECT id, NULL FROM accounts",
+        "INSERT INTO cards SELECT g, 1 FROM generate_series(1, 1000) g"
+      })
+  @ExpectedFailure(bug = "insert-blocks-writers-of-read-rows", message = ANSWER + "error 55P03")
+  void insertBlocksNoUpdateOfItsSourceOrParent(String sql) {
+    first.runSetup("BEGIN", sql);
+    second.runSetup("SET lock_timeout = 200");
+    second.assertSameAnswer("UPDATE accounts SET balance = 0 WHERE id = 1");
+  }
+}

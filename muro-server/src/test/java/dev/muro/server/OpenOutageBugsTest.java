@@ -1,0 +1,75 @@
+package dev.muro.server;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowableOfType;
+
+import dev.muro.testing.ExpectedFailure;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Open bugs while the system group has no majority, and the group of a table has one. */
+@Timeout(120)
+class OpenOutageBugsTest extends ClusterTestBase {
+  private static final String REFUSAL = "SQLSTATE of the query.*but was: \"57P03\"";
+  private static final String QUERY = "SELECT balance FROM accounts WHERE id = 1";
+
+  /** Longer than a lease of the system group, or of its catalog. */
+  private static final long LEASE_EXPIRY_MILLIS = 3000;
+
+  @BeforeAll
+  static void stopMostVotersOfTheSystemGroup() throws Exception {
+    cluster.executeWhenAvailable(
+        3,
+        "CALL muro.pause_allocator()",
+        "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+        "INSERT INTO accounts VALUES (1, 5)",
+        "CREATE USER clerk PASSWORD 'x'",
+        "GRANT SELECT ON accounts TO clerk",
+        "CALL muro.place_rows('accounts', NULL, NULL, 's3', 's1,s2,s3')",
+        QUERY);
+    cluster.stopNode(0);
+    cluster.stopNode(1);
+    Thread.sleep(LEASE_EXPIRY_MILLIS);
+    cluster.executeWhenAvailable(3, QUERY);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "roles-need-system-group", message = REFUSAL)
+  void roleReadsAnAvailableFragment() throws SQLException {
+    try (Connection clerk =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(3) + "/muro", "clerk", "x")) {
+      assertQuerySucceeds(clerk, QUERY);
+    }
+  }
+
+  /** postgres.js sends such a query when it connects. */
+  @Test
+  @ExpectedFailure(bug = "type-lookup-at-cut-off-site", message = REFUSAL)
+  void driverListsTheArrayTypes() {
+    assertQuerySucceeds(
+        connection,
+        "SELECT b.oid, b.typarray FROM pg_type a LEFT JOIN pg_type b ON b.oid = a.typelem WHERE a.typcategory = 'A'");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "console-hides-missing-nodes", message = "page of sessions.*to contain")
+  void consoleNamesTheNodesWhoseSessionsAreMissing() throws Exception {
+    ConsoleClient console = new ConsoleClient(cluster.getHttpPort(3));
+
+    String sessions =
+        console.fetchResult(console.logIn("muro", "secret"), "sessions", "{}").toString();
+
+    assertThat(sessions).as("page of sessions").contains(cluster.createConfig(0).name());
+  }
+
+  private static void assertQuerySucceeds(Connection session, String query) {
+    SQLException error =
+        catchThrowableOfType(SQLException.class, () -> TestCluster.executeSql(session, query));
+    assertThat(error == null ? null : error.getSQLState()).as("SQLSTATE of the query").isNull();
+  }
+}

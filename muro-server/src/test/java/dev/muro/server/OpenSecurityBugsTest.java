@@ -1,0 +1,164 @@
+package dev.muro.server;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import com.sun.management.ThreadMXBean;
+import dev.muro.server.membership.MemberDeparture;
+import dev.muro.testing.ExpectedFailure;
+import java.io.File;
+import java.io.IOException;
+import java.io.InputStream;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
+import org.junit.jupiter.api.Timeout;
+
+/** Open bugs in credentials, placement constraints and the isolation of roles. */
+@Timeout(180)
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
+class OpenSecurityBugsTest extends ClusterTestBase {
+  private static final String CUSTOMER_NAME = "Q7wZ-confidential-K3pX";
+  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(60);
+
+  @BeforeAll
+  static void createTableOutsideTheFirstSite() throws SQLException {
+    cluster.executeWhenAvailable(
+        3,
+        "CALL muro.pause_allocator()",
+        "CREATE TABLE customers (id serial PRIMARY KEY, name text)",
+        "CALL muro.set_constraint('customers', 3, 's1,s2,s3')",
+        "CALL muro.place_rows('customers', NULL, NULL, 's1', 's1,s2,s3')",
+        "INSERT INTO customers (name) VALUES ('%s')".formatted(CUSTOMER_NAME));
+  }
+
+  @Test
+  @ExpectedFailure(bug = "batch-chunks-ignore-constraint", message = "s0 stores the batch's row")
+  void batchStoresNoRowAtAForbiddenSite() throws Exception {
+    File directory = new File(cluster.createConfig(0).dataDirectory());
+    assertThat(containsCustomerName(directory)).as("s0 stores the table's row").isFalse();
+
+    executeSql(
+        "CALL muro.run_batch('names', 'SELECT id, name FROM customers', 'UPDATE customers SET name = due.name FROM unnest($1, $2) due (id, name) WHERE customers.id = due.id')");
+
+    Instant deadline = Instant.now().plus(REPLICATION_TIMEOUT);
+    while (Instant.now().isBefore(deadline)) {
+      assertThat(containsCustomerName(directory)).as("s0 stores the batch's row").isFalse();
+      Thread.sleep(100);
+    }
+  }
+
+  @Test
+  @ExpectedFailure(bug = "node-keys-cannot-be-revoked", message = "end of validity.*9999-12-31")
+  void nodeCertificateExpires() throws Exception {
+    try (InputStream file =
+        Files.newInputStream(Path.of(cluster.createConfig(0).tls().certificate()))) {
+      X509Certificate certificate =
+          (X509Certificate) CertificateFactory.getInstance("X.509").generateCertificate(file);
+
+      assertThat(certificate.getNotAfter().toInstant())
+          .as("end of validity")
+          .isBefore(Instant.now().plus(Duration.ofDays(3650)));
+    }
+  }
+
+  /** Allocated bytes stand for the work, since they do not depend on the machine's speed. */
+  @Test
+  @ExpectedFailure(bug = "filter-validation-blocks-node", message = "bytes allocated on node loops")
+  void commitMultipliesNoLargeNumbersOnANodeLoop() throws SQLException {
+    executeSql(
+        "CREATE TABLE samples (id int PRIMARY KEY, n numeric)",
+        "CREATE TABLE results (id int PRIMARY KEY)",
+        "INSERT INTO samples SELECT g, 2 FROM generate_series(1, 600) g",
+        "BEGIN",
+        "SELECT count(*) FROM samples WHERE " + "n * n > 1 AND ".repeat(29) + "n * n < 1");
+    cluster.executeWhenAvailable(
+        3, "UPDATE samples SET n = repeat('9', 60000)::numeric WHERE id = 1");
+    long initialBytes = sumLoopAllocations();
+
+    executeSql("INSERT INTO results VALUES (1)", "COMMIT");
+
+    assertThat(sumLoopAllocations() - initialBytes)
+        .as("bytes allocated on node loops")
+        .isLessThan(8 << 20);
+  }
+
+  /** Runs last, since it removes the node that the other tests connect to. */
+  @Test
+  @Order(Integer.MAX_VALUE)
+  @ExpectedFailure(
+      bug = "removed-node-keeps-password",
+      message = "error of the login.*not to be null")
+  void removedNodeHasNoValidPassword() throws Exception {
+    NodeConfig removed = cluster.createConfig(3);
+    cluster.executeWhenAvailable(
+        0,
+        "CALL muro.drop_constraint('customers')",
+        "CALL muro.place_rows('customers', NULL, NULL, 's1', 's0,s1,s2')");
+    cluster.stopNode(3);
+    removeStoppedSite("s3");
+
+    String url = "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(0) + "/muro";
+    Throwable error =
+        catchThrowable(
+            () -> DriverManager.getConnection(url, removed.user(), removed.password()).close());
+
+    assertThat(error).as("error of the login").hasFieldOrPropertyWithValue("SQLState", "28P01");
+  }
+
+  private static void removeStoppedSite(String site) throws Exception {
+    while (true) {
+      try {
+        new MemberDeparture(cluster.openSession(), site, _ -> {}).removeMembers(Duration.ZERO);
+        return;
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("still reaches it");
+        Thread.sleep(100);
+      }
+    }
+  }
+
+  private static long sumLoopAllocations() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    return IntStream.range(0, 4)
+        .mapToLong(
+            index ->
+                CompletableFuture.supplyAsync(
+                        threads::getCurrentThreadAllocatedBytes, cluster.getNode(index).getLoop())
+                    .join())
+        .sum();
+  }
+
+  /** A file that the running node deletes meanwhile counts as empty. */
+  private static boolean containsCustomerName(File file) throws IOException {
+    File[] children = file.listFiles();
+    if (children == null) {
+      try {
+        return Files.readString(file.toPath(), ISO_8859_1).contains(CUSTOMER_NAME);
+      } catch (NoSuchFileException _) {
+        return false;
+      }
+    }
+    for (File child : children) {
+      if (containsCustomerName(child)) {
+        return true;
+      }
+    }
+    return false;
+  }
+}
