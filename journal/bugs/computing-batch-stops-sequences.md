@@ -5,4 +5,5 @@
 - **Cause:** chunks run on virtual threads, which are never preempted, and so held all carriers of the node's background tasks.
 - **Fix:** the cancellation check of a batch's statements parks its thread every 10 ms, as that of a backfill now does. `Thread.yield` did not help with 16 chunks on
   four carriers: it rotates a carrier's own queue, and threads that the node loop wakes never get their turn.
+  The simulated clock does not park: with the JDK's timer, 10 of 497 simulation runs failed, and none of four of those failed again.
 - **Test:** `BackgroundYieldTest`.

@@ -1,5 +1,7 @@
 package dev.muro.common;
 
+import java.util.concurrent.locks.LockSupport;
+
 /** A node's clocks. Thread-safe. */
 public interface Clock {
   /**
@@ -24,6 +26,11 @@ public interface Clock {
    * does.
    */
   long getUptimeNanos();
+
+  /** Suspends the calling thread for about {@code nanos}, so that other threads get to compute. */
+  default void parkThread(long nanos) {
+    LockSupport.parkNanos(nanos);
+  }
 
   /** Nanoseconds since the epoch. It can jump in either direction. */
   long getWallNanos();

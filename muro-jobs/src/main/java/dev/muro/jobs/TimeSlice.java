@@ -2,7 +2,6 @@ package dev.muro.jobs;
 
 import dev.muro.common.Clock;
 import java.time.Duration;
-import java.util.concurrent.locks.LockSupport;
 
 /**
  * Lets a computing virtual thread share its carrier, which a node's other background tasks need. A
@@ -24,7 +23,7 @@ public final class TimeSlice {
   public void yieldIfExpired() {
     if (clock.getMonotonicNanos() - startNanos > DURATION_NANOS) {
       // Thread.yield only rotates the carrier's own queue, ahead of threads that others have woken.
-      LockSupport.parkNanos(PAUSE_NANOS);
+      clock.parkThread(PAUSE_NANOS);
       startNanos = clock.getMonotonicNanos();
     }
   }

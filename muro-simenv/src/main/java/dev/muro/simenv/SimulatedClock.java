@@ -44,6 +44,10 @@ public final class SimulatedClock implements Clock {
     return suspensions.getMonotonicUpperBoundNanos(sinceNanos);
   }
 
+  /** Computing takes no virtual time, and a real timer would resume the thread outside the seed. */
+  @Override
+  public void parkThread(long nanos) {}
+
   @Override
   public long getWallNanos() {
     return scheduler.getNowNanos() + wallOffsetNanos;
