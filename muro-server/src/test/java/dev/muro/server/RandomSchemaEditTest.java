@@ -151,6 +151,21 @@ class RandomSchemaEditTest extends ClusterTestBase {
     executeSql("DROP SCHEMA bank CASCADE");
   }
 
+  @Test
+  void lockingCursorOfAChildOmitsRowsThatAreUpdatedAfterItsParentIsDropped() throws SQLException {
+    executeSql(
+        "CREATE TABLE branches " + COLUMNS,
+        "CREATE TABLE tills " + COLUMNS + "; INSERT INTO tills " + ROWS,
+        "ALTER TABLE tills SET (clustering_path = 'parent_id REFERENCES branches')",
+        "BEGIN; DECLARE unchanged CURSOR FOR SELECT id FROM tills ORDER BY id FOR UPDATE",
+        "DROP TABLE branches",
+        "UPDATE tills SET parent_id = 9 WHERE id > 2");
+    List<String> ids = executeSql("FETCH ALL unchanged");
+    executeSql("COMMIT", "DROP TABLE tills");
+
+    assertThat(ids).containsExactly("1", "2");
+  }
+
   private String createTableIfAbsent(Random random) throws SQLException {
     String schema = SCHEMAS.get(random.nextInt(SCHEMAS.size()));
     String table = schema + ".table_" + random.nextInt(2);

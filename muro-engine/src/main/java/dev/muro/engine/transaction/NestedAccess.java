@@ -63,8 +63,10 @@ record NestedAccess(
     SchemaTransaction changes = owner.catalog.lockCatalog(transaction);
     BoundStatement.SchemaChange change = binder.apply(changes.getSchema());
     // A child's new path is not the client's change, and its pending triggers do not depend on it.
+    Catalog attached = changes.getSchema().catalog();
     changes.detachChildren(change, context);
     Catalog before = changes.getSchema().catalog();
+    owner.getReplacedRowTracker().followRewrites(attached, before);
     TransactionTriggers triggers = owner.getTriggers();
     if (change instanceof BoundStatement.Truncate truncate) {
       triggers.truncateTables(this, truncate, changes, () -> changes.applyChange(change, context));

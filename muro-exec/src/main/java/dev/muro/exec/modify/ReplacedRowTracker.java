@@ -1,5 +1,6 @@
 package dev.muro.exec.modify;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.exec.operator.memory.MemoryAccount;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -70,6 +72,21 @@ public final class ReplacedRowTracker {
     subscriptions.forEach(subscription -> subscription.addRow(table.id(), primaryKey));
   }
 
+  /**
+   * Follows the tables of {@code before} that have the same rows under new keys in {@code after}.
+   */
+  public void followRewrites(Catalog before, Catalog after) {
+    for (Subscription subscription : subscriptions) {
+      Map.copyOf(subscription.subscribedIds)
+          .forEach(
+              (tableId, subscribedId) ->
+                  Optional.ofNullable(before.tables().get(tableId))
+                      .flatMap(table -> after.findTable(table.name()))
+                      .ifPresent(
+                          table -> subscription.subscribedIds.put(table.id(), subscribedId)));
+    }
+  }
+
   /** Returns an action that forgets the replacements from now on, and can run repeatedly. */
   public Runnable createUndoAction() {
     Map<Subscription, Integer> counts = new HashMap<>();
@@ -82,7 +99,9 @@ public final class ReplacedRowTracker {
 
   /** The replaced rows for one query. */
   public final class Subscription implements ReplacedRowAccess, AutoCloseable {
-    private final Set<Integer> tableIds;
+    /** The identifier by which the query knows a table, for each that the table has had since. */
+    private final Map<Integer, Integer> subscribedIds = new HashMap<>();
+
     private final MemoryAccount memory;
     private final Runnable afterReads;
 
@@ -94,7 +113,7 @@ public final class ReplacedRowTracker {
     private @Nullable MuroException shortage;
 
     private Subscription(Set<Integer> tableIds, MemoryAccount memory, Runnable afterReads) {
-      this.tableIds = tableIds;
+      tableIds.forEach(tableId -> subscribedIds.put(tableId, tableId));
       this.memory = memory;
       this.afterReads = afterReads;
     }
@@ -119,10 +138,11 @@ public final class ReplacedRowTracker {
     }
 
     private void addRow(int tableId, @Nullable Object[] primaryKey) {
-      if (shortage != null || !tableIds.contains(tableId)) {
+      Integer subscribedId = subscribedIds.get(tableId);
+      if (shortage != null || subscribedId == null) {
         return;
       }
-      rows.addKey(ModifiedRows.encodeIdentity(tableId, primaryKey));
+      rows.addKey(ModifiedRows.encodeIdentity(subscribedId, primaryKey));
       long growthBytes = Math.max(0, rows.estimateHeapBytes() - allocatedBytes);
       allocatedBytes += growthBytes;
       try {
