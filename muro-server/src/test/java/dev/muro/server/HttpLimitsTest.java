@@ -31,6 +31,14 @@ class HttpLimitsTest extends ClusterTestBase {
     assertThat(sendRequest(0, request.formatted("a".repeat(40_000)))).isEmpty();
   }
 
+  /** Each refusal would otherwise wait in memory for a client that does not read. */
+  @Test
+  void oversizedBodyClosesTheConnectionWithoutResponse() throws IOException {
+    String request = "POST /api/login HTTP/1.1\r\nContent-Length: 40000\r\n%s\r\n";
+    assertThat(sendRequest(0, request.formatted(""))).isEmpty();
+    assertThat(sendRequest(0, request.formatted("Expect: 100-continue\r\n"))).isEmpty();
+  }
+
   @Test
   void unfinishedRequestTimesOut() throws IOException {
     assertThat(sendRequest(1, REQUEST_START)).isEmpty();

@@ -2,15 +2,19 @@ package dev.muro.server.http;
 
 import dev.muro.common.resource.DescriptorShare;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.handler.codec.http.HttpDecoderConfig;
+import io.netty.handler.codec.http.HttpMessage;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpServerCodec;
+import io.netty.handler.codec.http.TooLongHttpContentException;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.Closeable;
@@ -29,6 +33,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLEngine;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Serves an HTTP port. It needs no login, so no client can block its thread, hold much memory or
@@ -38,6 +43,24 @@ public final class HttpListener implements Closeable {
   private static final int MAX_CONNECTION_COUNT = DescriptorShare.MAX_HTTP_CONNECTION_COUNT;
   private static final int MAX_HEADER_BYTES = 32 << 10;
   private static final int MAX_BODY_BYTES = 32 << 10;
+
+  /** Sends no responses of its own, which would pile up for a client that does not read. */
+  private static final class SilentAggregator extends HttpObjectAggregator {
+    SilentAggregator() {
+      super(MAX_BODY_BYTES);
+    }
+
+    @Override
+    protected @Nullable Object newContinueResponse(
+        HttpMessage start, int maxContentLength, ChannelPipeline pipeline) {
+      return null;
+    }
+
+    @Override
+    protected void handleOversizedMessage(ChannelHandlerContext context, HttpMessage oversized) {
+      throw new TooLongHttpContentException("the body exceeds " + MAX_BODY_BYTES + " bytes");
+    }
+  }
 
   private final EventLoopGroup loop =
       new MultiThreadIoEventLoopGroup(
@@ -97,7 +120,7 @@ public final class HttpListener implements Closeable {
         .pipeline()
         .addLast(
             new HttpServerCodec(new HttpDecoderConfig().setMaxHeaderSize(MAX_HEADER_BYTES)),
-            new HttpObjectAggregator(MAX_BODY_BYTES),
+            new SilentAggregator(),
             connection);
     connectionsByClient.computeIfAbsent(client, _ -> new LinkedHashSet<>()).add(connection);
     var _ = channel.closeFuture().addListener(_ -> removeConnection(client, connection));
