@@ -53,6 +53,12 @@ class DomainSizeTest extends ClusterTestBase {
     assertSqlState("54000", "CREATE TYPE pair13 AS (a pair12, b pair12)");
   }
 
+  @Test
+  void definitionCannotCopyTheRowTypeOfATable() throws SQLException {
+    executeSql("CREATE TABLE rates (id int)");
+    assertSqlState("0A000", "CREATE DOMAIN label AS text DEFAULT ROW(1)::rates::text");
+  }
+
   private int measureCatalogBytes() throws SQLException {
     // The query makes the gateway load the new catalog.
     executeSql("SELECT count(*) FROM pg_type");

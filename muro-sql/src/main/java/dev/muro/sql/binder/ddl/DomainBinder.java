@@ -3,7 +3,6 @@ package dev.muro.sql.binder.ddl;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.GeneratedNames;
-import dev.muro.catalog.UserTypes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -12,6 +11,7 @@ import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.TableAction;
 import dev.muro.sql.ast.TableConstraint;
 import dev.muro.sql.binder.BindContext;
+import dev.muro.sql.binder.expression.CompositeBinder;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.DomainType;
 import dev.muro.types.SqlType;
@@ -58,8 +58,7 @@ record DomainBinder(BindContext context, SchemaBinder definitions) {
       domain = addCheck(domain, bindCheck(domain, constraint));
     }
     DomainDescriptor descriptor = new DomainDescriptor(domain);
-    return ObjectBinder.createChange(
-        "CREATE DOMAIN", (catalog, _) -> UserTypes.addType(catalog, descriptor));
+    return new ObjectBinder(context).createType("CREATE DOMAIN", descriptor);
   }
 
   private BoundStatement.SchemaChange bindAction(DomainType domain, TableAction action) {
@@ -143,7 +142,7 @@ record DomainBinder(BindContext context, SchemaBinder definitions) {
   }
 
   /** Any node evaluates the expressions of a domain, without a catalog or parameters. */
-  private static Expression requireSelfContained(Expression expression) {
+  private Expression requireSelfContained(Expression expression) {
     if (Expressions.containsNode(expression, Expression.Parameter.class::isInstance)) {
       throw new MuroException(SqlState.UNDEFINED_PARAMETER, "a domain cannot have parameters");
     }
@@ -152,6 +151,11 @@ record DomainBinder(BindContext context, SchemaBinder definitions) {
         || CatalogFunctions.needsCatalog(expression)) {
       throw SqlErrors.createUnsupported(
           "a user-defined function, a sequence or a catalog lookup in a domain");
+    }
+    // The copies of the domain would not follow that table's columns.
+    if (Expressions.containsNode(
+        expression, node -> CompositeBinder.findRowTable(context, node.type()) != null)) {
+      throw SqlErrors.createUnsupported("the row type of a table in a domain");
     }
     return expression;
   }
