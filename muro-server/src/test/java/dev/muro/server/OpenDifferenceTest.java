@@ -5,7 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.server.differential.SqlClient;
 import dev.muro.testing.ExpectedFailure;
 import dev.muro.testpg.PostgresServer;
+import java.sql.PreparedStatement;
+import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -61,6 +64,12 @@ class OpenDifferenceTest extends ClusterTestBase {
   @BeforeAll
   static void startPostgres() throws Exception {
     server = PostgresServer.start();
+    cluster.executeWhenAvailable(0, "CALL muro.pause_allocator()");
+    try (SessionPair sessions = SessionPair.openSessions()) {
+      sessions.runSetup(
+          "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
+          "CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts)");
+    }
   }
 
   @AfterAll
@@ -69,14 +78,11 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @BeforeEach
-  void createAccounts() throws SQLException {
-    executeSql("CALL muro.pause_allocator()");
+  void resetAccounts() throws SQLException {
     first = SessionPair.openSessions();
     second = SessionPair.openSessions();
     first.runSetup(
-        "DROP TABLE IF EXISTS cards, accounts",
-        "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
-        "CREATE TABLE cards (id int PRIMARY KEY, account_id int REFERENCES accounts)",
+        "DELETE FROM cards; DELETE FROM accounts",
         "INSERT INTO accounts VALUES (1, 100), (2, 100)");
   }
 
@@ -150,6 +156,49 @@ class OpenDifferenceTest extends ClusterTestBase {
   void invalidStatementIsRefused(String sql) {
     first.runSetup("CREATE TABLE IF NOT EXISTS documents (body json)");
     first.assertSameAnswer(sql);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "catalog-misreports-constraints", message = ANSWER + "\\[2]")
+  void repeatedUniqueClauseMakesOneConstraint() {
+    first.runSetup("CREATE TABLE logins (name text UNIQUE, UNIQUE (name))");
+    first.assertSameAnswer(
+        "SELECT count(*) FROM pg_constraint WHERE conrelid = 'logins'::regclass");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "catalog-misreports-constraints",
+      message = ANSWER + "FOREIGN KEY \\(a, b\\)")
+  void foreignKeyListsItsColumnsAsDeclared() {
+    first.runSetup(
+        "CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b))",
+        "CREATE TABLE links (a int, b int, FOREIGN KEY (b, a) REFERENCES pairs (b, a))");
+    first.assertSameAnswer(
+        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'links'::regclass");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "undone-change-keeps-catalog-lock", message = ANSWER + "error 55P03")
+  void undoneSchemaChangeBlocksNoOther() {
+    first.runSetup(
+        "BEGIN", "SAVEPOINT attempt", "CREATE TABLE drafts (id int)", "ROLLBACK TO attempt");
+    second.runSetup("SET lock_timeout = 200");
+    second.assertSameAnswer("CREATE TABLE letters (id int)");
+  }
+
+  /** "Aa" and "BB" have one hash. */
+  @Test
+  @ExpectedFailure(bug = "type-oids-collide", message = "described types.*Aa\", \"Aa")
+  void resultHasItsOwnCompositeType() throws SQLException {
+    executeSql("CREATE TYPE \"Aa\" AS (x int)", "CREATE TYPE \"BB\" AS (y text)");
+    try (PreparedStatement query =
+        connection.prepareStatement("SELECT NULL::\"Aa\", NULL::\"BB\"")) {
+      ResultSetMetaData columns = query.getMetaData();
+      assertThat(List.of(columns.getColumnTypeName(1), columns.getColumnTypeName(2)))
+          .as("described types")
+          .containsExactly("Aa", "BB");
+    }
   }
 
   @Test
