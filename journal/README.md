@@ -17,6 +17,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Running a cluster from a checkout](local-cluster.md)
 - [Payday on 41 sites](payday-on-41-sites.md)
 - [The full bank on 41 sites](full-bank-on-41-sites.md)
+- [Leads that nobody has run](untested-leads.md)
 - [Planted protocol bugs](planted-bugs.md)
 - [Checking the promises against real processes](promise-check.md)
 - [Simulating blocking SQL code, and what the seeds found](schema-simulation.md)

@@ -300,7 +300,7 @@ unknown outcome. After the faults, each group's leader moves to every site in tu
 19. **A client that connected while a node restarted itself never got an answer.** The node marked its descriptors close-on-exec, and then
     prepared `execv` while other threads still accepted connections. The new process inherited such a socket and never read it. `close_range`
     now also unshares the descriptor table. `ProcessRestarterTest` inherited 158 descriptors without that.
-20. **Open: [a copied data directory can block the cluster](bugs/copied-directory-waits.md).**
+20. **Open: [a copied data directory can block the cluster](bugs/copied-directory-blocks-restart.md).**
 
 Three runs of short reads at ef7718fa made under 6,000 reads, against 350,000 at 3b5b58b2. In a fourth, just after the load and its `ANALYZE`, a join by key had a
 distributed plan for an estimated 1.4 million rows, and took 14 ms. A run that began 15 s after the third made 162,000 reads in 15 s. Why the estimate was outdated, and whether that is new, is not known.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.common.CorruptDataException;
 import dev.muro.server.membership.ClusterCreation;
-import dev.muro.testing.ExpectedFailure;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -98,7 +97,6 @@ class OnlyCopyTest {
 
   /** Node 0 has every commit, but node 2 gets no replica until the new group has a leader. */
   @Test
-  @ExpectedFailure(bug = "copied-directory-waits", message = "quarantine of a redundant copy")
   void copiedDirectoryIsReplacedBesideAVoterThatMissedASplit() throws Exception {
     try (TestCluster cluster = new TestCluster(directory, 3)) {
       cluster.executeWhenAvailable(0, "CREATE TABLE IF NOT EXISTS accounts (id int PRIMARY KEY)");

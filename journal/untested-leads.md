@@ -1,0 +1,20 @@
+# Leads that nobody has run
+
+Testers and developers noted these while reading the code. Each needs a reproduction before a fix. Delete a row once it is fixed or refuted.
+
+| Area | Lead |
+|---|---|
+| Locks | After 40003, an advisory lock is released while the transaction's prepare may still be in flight. `setval` is not fenced by the lock's lease. |
+| Transactions | `FilterValidator` may miss the intermediate versions of queued deltas. No test checks the row counts of a transaction that loses its reservation under admission intervals. |
+| Grants | The catalog's cache is written up to 1 s late. A kill in that time, and a restart during a cut, could use revoked grants or refuse stale reads. |
+| Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. Many sessions can each stay below the per-session exemptions. |
+| Storage | A disk that fills between `RunIngester`'s check and its undo record. A rewrite past its switch may still block `DROP TABLE` on full disks. |
+| Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |
+| Schema changes | Two clients that keep changing schemas seemed to starve a third. Slice changes have not run beside writers and crashes. |
+| Upgrade | The checksums of a `SliceChange` differ between the builds, so a leader change between its passes may give a false XX001. A rolling upgrade twice cancelled a rewrite whose session's node stopped. |
+| Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. A view of the last release over a scalar function's alias keeps its old column type in `information_schema`. |
+| Membership | A `joining` member that never starts counts in majorities. A group does not check the job's fence for a restore's splits and moves. |
+| Clean stop | One-way link faults and clock steps during the transfer of leaders. |
+| Dumps | A default of the last release whose row type changed before the upgrade is not adapted, so its dump may fail. |
+| SQL, seen once | Duplicate `UNIQUE` clauses in one `CREATE TABLE` make two constraints. A composite foreign key's columns are listed in the index's order. A suspended portal of `FETCH` gets 34000 after `CLOSE`. `UPDATE SET (a, b) = ROW(t.*)` gets 42601. A domain's OID is refused as a parameter type. |
+| TLS | A certificate's renewal under open sessions, and key updates. |
