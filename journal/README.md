@@ -18,6 +18,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [Payday on 41 sites](payday-on-41-sites.md)
 - [The full bank on 41 sites](full-bank-on-41-sites.md)
 - [Leads that nobody has run](untested-leads.md)
+- [What the fixes after 0c2ac4b6 cost payday](cost-of-fixes.md)
 - [Planted protocol bugs](planted-bugs.md)
 - [Checking the promises against real processes](promise-check.md)
 - [Simulating blocking SQL code, and what the seeds found](schema-simulation.md)
