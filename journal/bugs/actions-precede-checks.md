@@ -7,7 +7,8 @@
 - **Fix:** `TriggerQueue` is that queue, and spills. `EventRunner` runs it entry by entry. The writers still check foreign keys as before, which shows when
   no entry can fail, so an insertion with an `AFTER` trigger reads nothing more. Their last retry keeps a skipped row of an action from dangling.
 - **Sharing rounds:** A round per parent row would take hours across sites. `KeyedRowCache` reads the rows of later entries ahead, follows the actions' changes,
-  and is dropped when a routine writes its table. An action's writes wait until something reads them.
+  and is dropped when a routine writes its table. An action's writes wait until something reads them. A row's second change joins a later stage of those writes:
+  writing at once took over 12 s for 1,000 parents with two keys from one table, across three sites.
 - **Keys that are exchanged:** `SET id = id + 1` has no order of rows that is valid, since Muro checks unique keys at the end. `KeyHistory` notices it, and then
   each action reads all its rows first. A value that the statement has changed never matches an equal one that it has not, as if the new keys were unused ones.
   The first version only skipped rows that another key had moved in the same generation, and a tester moved a loan twice through keys of different depths.

@@ -39,6 +39,19 @@ DELETE FROM owners
 ALTER TABLE wallets DROP CONSTRAINT b, ADD CONSTRAINT b FOREIGN KEY (owner) REFERENCES owners ON DELETE CASCADE
 DELETE FROM owners
 DROP TABLE owners, cards, wallets, payments
+# Two keys change the same rows in turn, while a trigger sometimes reads them.
+CREATE TABLE nodes (id int PRIMARY KEY); INSERT INTO nodes SELECT generate_series(0, 199);
+  CREATE TABLE edges (id int PRIMARY KEY, source int NOT NULL REFERENCES nodes ON UPDATE CASCADE ON DELETE CASCADE,
+  target int DEFAULT 1001 REFERENCES nodes ON UPDATE CASCADE ON DELETE SET DEFAULT, seen bigint);
+  INSERT INTO edges SELECT i, i % 200, CASE WHEN i < 200 THEN (i + 1) % 200 ELSE i * 7 % 200 END FROM generate_series(0, 599) i;
+  CREATE FUNCTION count_moved() RETURNS trigger LANGUAGE plpgsql AS $$
+  BEGIN IF NEW.id % 50 = 0 THEN NEW.seen := (SELECT count(*) FROM edges WHERE source >= 1000 AND source < NEW.source); END IF; RETURN NEW; END $$;
+  CREATE TRIGGER count_moved BEFORE UPDATE OF source ON edges FOR EACH ROW EXECUTE FUNCTION count_moved()
+UPDATE nodes SET id = id + 1000
+SELECT md5(string_agg(edges::text, ' ' ORDER BY id)) FROM edges
+DELETE FROM nodes WHERE id % 3 = 0
+SELECT md5(string_agg(edges::text, ' ' ORDER BY id)) FROM edges
+DROP TABLE nodes, edges; DROP FUNCTION count_moved
 # Two foreign keys that share a column move a row once.
 CREATE TABLE branches (id int PRIMARY KEY, name text);
   CREATE TABLE borrowers (branch int REFERENCES branches ON UPDATE CASCADE, id int, PRIMARY KEY (branch, id));

@@ -13,6 +13,7 @@ import dev.muro.table.write.ViolationFactory;
 import dev.muro.types.RowCodec;
 import dev.muro.types.SqlArray;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
@@ -29,12 +30,28 @@ final class EventRunner {
   /** Keys that exchange their values can cascade around a cycle of foreign keys without end. */
   private static final int MAX_UPDATE_CASCADE_COUNT = 100_000;
 
+  private static final int MAX_PENDING_STAGE_COUNT = 16;
+
+  /**
+   * A row's second change must be written after its first, and so belongs to a later stage. All
+   * changes of one stage share their rounds.
+   *
+   * @param actions what the runner sets off
+   * @param stageOffset its stage, from {@link #firstStage}
+   */
+  private record RunnerKey(CompiledActions actions, long stageOffset) {}
+
   private final WritePipeline pipeline;
   private final TaskContext context;
   private final TriggerQueue queue;
 
-  /** The runners with unwritten changes, by what they set off. */
-  private final Map<CompiledActions, ReferentialActionRunner> runners = new LinkedHashMap<>();
+  /** The first stage that is not yet written, and the first one without a change. */
+  private long firstStage;
+
+  private long endStage;
+
+  /** The runners with unwritten changes. */
+  private final Map<RunnerKey, ReferentialActionRunner> runners = new LinkedHashMap<>();
 
   /** Equal events share an instance, so that their entries share reads and writes. */
   private final Map<QueuedEvent.KeyRemoval, CompiledActions> actionsByEvent = new HashMap<>();
@@ -132,7 +149,7 @@ final class EventRunner {
       return;
     }
     // The events of a later run may concern the same rows, and so must be other instances.
-    ReferentialActionRunner runner = getRunner(event, compileActions(event));
+    ReferentialActionRunner runner = getRunner(event, new RunnerKey(compileActions(event), 0));
     QueuedEvent.KeyCheck check = new QueuedEvent.KeyCheck(event.getSource(), event.getKey());
     part.drainGroups(
         entries -> {
@@ -166,14 +183,23 @@ final class EventRunner {
       QueuedEvent.Entry entry,
       ReferenceLookups lookups,
       int entryIndex) {
-    ReferentialActionRunner runner =
-        getRunner(
-            event,
-            actionsByInstance.computeIfAbsent(
-                event, _ -> actionsByEvent.computeIfAbsent(event, this::compileActions)));
+    if (lookups.getNextStage(entryIndex) - firstStage >= MAX_PENDING_STAGE_COUNT) {
+      writePendingRows();
+    }
+    long stageOffset = Math.max(0, lookups.getNextStage(entryIndex) - firstStage);
+    CompiledActions actions =
+        actionsByInstance.computeIfAbsent(
+            event, _ -> actionsByEvent.computeIfAbsent(event, this::compileActions));
+    ReferentialActionRunner runner = getRunner(event, new RunnerKey(actions, stageOffset));
     lookups.visitReferencingRows(
         entryIndex, row -> runner.addMatch(row, (SqlArray) entry.second()));
-    runner.runAction((oldRow, newRow) -> lookups.applyChange(event.getSource(), oldRow, newRow));
+    runner.runAction(
+        (oldRow, newRow) -> {
+          // A trigger may have made the earlier stages be written.
+          long stage = firstStage + stageOffset;
+          endStage = Math.max(endStage, stage + 1);
+          lookups.applyChange(event.getSource(), oldRow, newRow, stage);
+        });
     if (runner.hasSnapshot()) {
       finishRunners();
     }
@@ -188,12 +214,13 @@ final class EventRunner {
         pipeline.getCatalog(), event.reference().findActions(pipeline.getCatalog()));
   }
 
-  private ReferentialActionRunner getRunner(QueuedEvent.KeyRemoval event, CompiledActions actions) {
-    ReferentialActionRunner runner = runners.get(actions);
+  private ReferentialActionRunner getRunner(QueuedEvent.KeyRemoval event, RunnerKey key) {
+    ReferentialActionRunner runner = runners.get(key);
     if (runner == null) {
       runner =
-          new ReferentialActionRunner(pipeline, context, event, actions, this::writePendingRows);
-      runners.put(actions, runner);
+          new ReferentialActionRunner(
+              pipeline, context, event, key.actions(), this::writePendingRows);
+      runners.put(key, runner);
       runner.checkPrivileges();
     }
     for (ReferentialActionRunner other : runners.values()) {
@@ -302,7 +329,12 @@ final class EventRunner {
 
   private void writePendingRows() {
     isWriting = true;
-    runners.values().forEach(ReferentialActionRunner::writePendingRows);
+    queue.writeUnwatched(
+        () ->
+            runners.entrySet().stream()
+                .sorted(Comparator.comparingLong(entry -> entry.getKey().stageOffset()))
+                .forEach(entry -> entry.getValue().writePendingRows()));
+    firstStage = endStage;
     isWriting = false;
   }
 

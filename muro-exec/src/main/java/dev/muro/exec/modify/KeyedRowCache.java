@@ -8,12 +8,10 @@ import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.table.write.ConstraintChecker;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedMap;
-import java.util.Set;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +34,9 @@ final class KeyedRowCache implements AutoCloseable {
   private static final class Bucket {
     final Map<Bytes, @Nullable Object[]> rows = new LinkedHashMap<>(2);
     long heapBytes;
+
+    /** The first stage that is written after all changes of these rows. */
+    long nextStage;
   }
 
   private final TableDescriptor table;
@@ -45,9 +46,6 @@ final class KeyedRowCache implements AutoCloseable {
   private final Runnable pendingRowWriter;
   private final MemoryAccount memory;
   private final SequencedMap<Bytes, Bucket> buckets = new LinkedHashMap<>();
-
-  /** Those that may have a row whose change is not yet written. */
-  private final Set<Bucket> changedBuckets = new HashSet<>(0);
 
   private long heapBytes;
 
@@ -78,8 +76,7 @@ final class KeyedRowCache implements AutoCloseable {
   }
 
   /**
-   * Passes the rows of the key at {@code keyIndex} to {@code visitor}, which must not write. None
-   * of them has an unwritten change.
+   * Passes the rows of the key at {@code keyIndex} to {@code visitor}, which must not write.
    *
    * @param newNestedWriteCount changes whenever a routine writes the table
    */
@@ -97,15 +94,20 @@ final class KeyedRowCache implements AutoCloseable {
       loadBuckets(keyIndex, key, visitor);
       return;
     }
-    if (changedBuckets.contains(bucket)) {
-      pendingRowWriter.run();
-      changedBuckets.clear();
-    }
     bucket.rows.values().forEach(visitor);
   }
 
-  /** Follows an update of the table, or a deletion if there is no {@code newRow}. */
-  void applyChange(@Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow) {
+  /** Returns the first stage in which the rows of the key at {@code keyIndex} can change again. */
+  long getNextStage(int keyIndex) {
+    Bucket bucket = buckets.get(KeyCodec.encode(keys.get(keyIndex).toArray()));
+    return bucket == null ? 0 : bucket.nextStage;
+  }
+
+  /**
+   * Follows an update that is written in {@code stage}, or a deletion if there is no {@code
+   * newRow}.
+   */
+  void applyChange(@Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow, long stage) {
     Bucket oldBucket = buckets.get(ConstraintChecker.encodeKey(oldRow, columns));
     if (oldBucket != null) {
       oldBucket.rows.remove(ConstraintChecker.encodeKey(oldRow, table.primaryKey()));
@@ -113,7 +115,7 @@ final class KeyedRowCache implements AutoCloseable {
     Bucket newBucket =
         newRow == null ? null : buckets.get(ConstraintChecker.encodeKey(newRow, columns));
     if (newRow != null && newBucket != null) {
-      changedBuckets.add(newBucket);
+      newBucket.nextStage = Math.max(newBucket.nextStage, stage + 1);
       addRow(newBucket, newRow);
     }
   }
@@ -121,7 +123,7 @@ final class KeyedRowCache implements AutoCloseable {
   @Override
   public void close() {
     buckets.clear();
-    changedBuckets.clear();
+
     memory.free(heapBytes);
     heapBytes = 0;
   }

@@ -85,12 +85,24 @@ final class ReferenceLookups implements AutoCloseable {
     return hasRow(entryIndex, true, _ -> true);
   }
 
-  /** Follows an update of {@code table}, or a deletion if there is no {@code newRow}. */
+  /** As {@link KeyedRowCache#getNextStage}, for the rows that reference the key of an entry. */
+  long getNextStage(int entryIndex) {
+    KeyedRowCache cache =
+        caches.get(
+            new CacheKey(
+                Subject.of((QueuedEvent.KeyEvent) entries.get(entryIndex).event()), false));
+    return cache == null ? 0 : cache.getNextStage(keyIndexes[entryIndex]);
+  }
+
+  /** As {@link KeyedRowCache#applyChange}, for all rows of {@code table}. */
   void applyChange(
-      TableDescriptor table, @Nullable Object[] oldRow, @Nullable Object @Nullable [] newRow) {
+      TableDescriptor table,
+      @Nullable Object[] oldRow,
+      @Nullable Object @Nullable [] newRow,
+      long stage) {
     for (KeyedRowCache cache : caches.values()) {
       if (cache.getTable().id() == table.id()) {
-        cache.applyChange(oldRow, newRow);
+        cache.applyChange(oldRow, newRow, stage);
       }
     }
   }

@@ -18,8 +18,10 @@ import dev.muro.types.expr.DomainChecker;
 import dev.muro.types.expr.Expression;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.BiConsumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +42,9 @@ final class ReferentialActionRunner implements AutoCloseable {
   private final RowEvents events;
   private final RowChanges changes;
   private final RowProjector values;
+
+  /** Whether the action assigns a unique column, or one of its triggers has. */
+  private boolean changesUniqueKeys;
 
   /** Each referencing row of the next run, followed by the new key that it references, if any. */
   private final RowSpool matches;
@@ -89,6 +94,9 @@ final class ReferentialActionRunner implements AutoCloseable {
             events);
     this.values =
         new RowProjector(reference.assignedColumns().stream().map(this::buildNewValue).toList());
+    this.changesUniqueKeys =
+        values.getWidth() > 0
+            && RowChanges.mayChangeUniqueKey(source, Rows.toIntArray(reference.assignedColumns()));
     this.matches = new RowSpool(context, RowChanges.GROUP_HEAP_BYTES);
     pipeline.publishChanges(changes, writer, pendingRowWriter);
   }
@@ -109,7 +117,7 @@ final class ReferentialActionRunner implements AutoCloseable {
   boolean conflictsWith(ReferentialActionRunner other) {
     return !equals(other)
         && source.id() == other.source.id()
-        && (changes.mayChangeUniqueKey() || other.changes.mayChangeUniqueKey());
+        && (changesUniqueKeys || other.changesUniqueKeys);
   }
 
   /** Adds a referencing row to the next run. After an update, {@code newKey} replaces its key. */
@@ -141,6 +149,14 @@ final class ReferentialActionRunner implements AutoCloseable {
           @Nullable Object[] newRow =
               values.getWidth() == 0 ? null : Arrays.copyOf(result, rowWidth);
 
+          if (newRow != null && callsRoutines && !changesUniqueKeys) {
+            changesUniqueKeys =
+                RowChanges.mayChangeUniqueKey(
+                    source,
+                    IntStream.range(0, source.columns().size())
+                        .filter(column -> !Objects.equals(match[column], newRow[column]))
+                        .toArray());
+          }
           listener.accept(match, newRow);
         }
       }

@@ -108,6 +108,7 @@ public final class ReplacedRowTracker {
     private PackedKeySet rows = new PackedKeySet();
     private long allocatedBytes;
     private boolean includesNewRows;
+    private boolean isPaused;
 
     /** A lack of memory fails the query's next row, and not the writing statement. */
     private @Nullable MuroException shortage;
@@ -116,6 +117,11 @@ public final class ReplacedRowTracker {
       tableIds.forEach(tableId -> subscribedIds.put(tableId, tableId));
       this.memory = memory;
       this.afterReads = afterReads;
+    }
+
+    /** While {@code paused}, it ignores all writes. */
+    void setPaused(boolean paused) {
+      isPaused = paused;
     }
 
     @Override
@@ -139,7 +145,7 @@ public final class ReplacedRowTracker {
 
     private void addRow(int tableId, @Nullable Object[] primaryKey) {
       Integer subscribedId = subscribedIds.get(tableId);
-      if (shortage != null || subscribedId == null) {
+      if (isPaused || shortage != null || subscribedId == null) {
         return;
       }
       rows.addKey(ModifiedRows.encodeIdentity(subscribedId, primaryKey));

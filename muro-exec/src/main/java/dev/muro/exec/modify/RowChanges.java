@@ -287,10 +287,6 @@ public final class RowChanges {
         || (deletions != null && deletions.changes().hasPendingRows());
   }
 
-  boolean mayChangeUniqueKey() {
-    return assignedColumns.length > 0 && mayChangeUniqueKey(table, assignedColumns);
-  }
-
   static boolean mayChangeUniqueKey(TableDescriptor table, int[] assignedColumns) {
     return table.indexes().stream()
         .anyMatch(

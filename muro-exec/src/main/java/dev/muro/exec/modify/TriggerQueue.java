@@ -51,6 +51,21 @@ final class TriggerQueue implements AutoCloseable {
             .subscribeToAllWrites(tableIds, context.memory().createSibling());
   }
 
+  /** Runs {@code writer}, whose rows are the statement's own and so do not count as written. */
+  void writeUnwatched(Runnable writer) {
+    ReplacedRowTracker.Subscription watched = replacedRows;
+    if (watched == null) {
+      writer.run();
+      return;
+    }
+    watched.setPaused(true);
+    try {
+      writer.run();
+    } finally {
+      watched.setPaused(false);
+    }
+  }
+
   /** Returns whether {@code row} of {@code table} was written after {@link #watchRows}. */
   boolean isWritten(TableDescriptor table, @Nullable Object[] row) {
     return replacedRows != null
