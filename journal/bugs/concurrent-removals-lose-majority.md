@@ -9,5 +9,6 @@
   cut off. Intents without ballots leave both nodes unremovable after a split vote.
 - **Also fixed:** a node is sent the member record before it is told to retire, since it may not have heard of its drain.
 - **Tests:** `RemovalAgreementTest`, and `MemberReplacementTest.onlyOneOfTwoConcurrentRemovalsTakesAVoterOfAGroup`.
-- **Cost:** a new operator request, and a node record that the previous release ignores. Most members must run this release, and they refuse the previous release's command. A first fix
+- **Cost:** a new operator request, and a node record that the previous release ignores. Once an upgrade is finalized, nodes refuse the previous release's command.
+  While upgraded nodes are a minority they decide alone, since demanding a majority of them left a node that died during an upgrade unremovable. A first fix
   skipped the agreement until an upgrade was finalized, and a reviewer lost rows in that state. A removal flushes each member's store twice more.

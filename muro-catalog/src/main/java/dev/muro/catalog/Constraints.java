@@ -18,6 +18,20 @@ public final class Constraints {
         table.checks().stream().filter(check -> !check.isNotValid()).toList());
   }
 
+  /**
+   * Returns {@code form} without the NOT NULL constraints that {@code table} already has, outside
+   * the primary key. Recovered rows can violate them, which must not fail the rebuild of an index.
+   */
+  public static TableDescriptor removeNotNullOf(TableDescriptor form, TableDescriptor table) {
+    List<ColumnDescriptor> columns = new ArrayList<>(form.columns());
+    for (int index = 0; index < Math.min(columns.size(), table.columns().size()); index++) {
+      if (table.columns().get(index).notNull() && !form.primaryKey().contains(index)) {
+        columns.set(index, columns.get(index).withNotNull(false));
+      }
+    }
+    return form.withColumns(form.name(), columns);
+  }
+
   /** Returns {@code table} without the foreign keys that do not derive its path. */
   public static TableDescriptor removeOtherForeignKeys(TableDescriptor table) {
     return table.withConstraints(

@@ -38,6 +38,20 @@ class MemberReplacementTest {
       cluster.executeWhenAvailable(
           0, "CREATE TABLE accounts (id int PRIMARY KEY)", "INSERT INTO accounts VALUES (1)");
       assertThatThrownBy(() -> removeSite(cluster, "s2")).hasMessageContaining("still reaches it");
+      assertThatThrownBy(
+              () ->
+                  cluster
+                      .openSession()
+                      .call(
+                          "s0-1",
+                          new Operation<>(
+                              "store-membership",
+                              Codec.of(Membership.class),
+                              Codec.of(MembershipProtocol.NoContent.class)),
+                          MembershipProtocol.fetchMembership(cluster.openSession()),
+                          MembershipProtocol.WRITE_TIMEOUT))
+          .as("a revocation by the previous release's command")
+          .hasMessageContaining("the upgrade is finalized");
       cluster.getNode(2).closeAbruptly();
       cluster.getNode(1).closeAbruptly();
       cluster.getNode(0).closeAbruptly();
@@ -69,20 +83,6 @@ class MemberReplacementTest {
           "CALL muro.pause_allocator()",
           "CREATE TABLE accounts (id int PRIMARY KEY)",
           "CALL muro.place_rows('accounts', NULL, NULL, 's2', 's2,s3,s4')");
-      assertThatThrownBy(
-              () ->
-                  cluster
-                      .openSession()
-                      .call(
-                          "s0-1",
-                          new Operation<>(
-                              "store-membership",
-                              Codec.of(Membership.class),
-                              Codec.of(MembershipProtocol.NoContent.class)),
-                          MembershipProtocol.fetchMembership(cluster.openSession()),
-                          MembershipProtocol.WRITE_TIMEOUT))
-          .as("a revocation by the previous release's command")
-          .hasMessageContaining("does not serve");
       cluster.stopNode(3);
       cluster.stopNode(4);
       CyclicBarrier start = new CyclicBarrier(2);

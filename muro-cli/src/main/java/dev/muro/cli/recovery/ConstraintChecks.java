@@ -32,8 +32,7 @@ record ConstraintChecks(
       return;
     }
     List<String> nullCounts =
-        client.runQueryAs(
-            queryOwner(),
+        client.runStatement(
             "SELECT n FROM (SELECT ARRAY[%s] counts FROM %s t) s, pg_catalog.unnest(counts) WITH ORDINALITY u (n, i) ORDER BY i"
                 .formatted(
                     names.stream()
@@ -42,16 +41,33 @@ record ConstraintChecks(
                     tableSql));
     for (int index = 0; index < names.size(); index++) {
       if (!nullCounts.get(index).equals("0")) {
-        String name = names.get(index);
-        findings.accept(
-            "NOT NULL of %s is violated by %s rows, and becomes a check that is not valid"
-                .formatted(describeColumn(name), nullCounts.get(index)));
-        if (queryAttribute("attnotnull::text", name).equals(List.of("true"))) {
-          client.runStatement(
-              "ALTER TABLE %1$s ALTER COLUMN %2$s DROP NOT NULL, ADD CHECK (%2$s IS DISTINCT FROM NULL) NOT VALID"
-                  .formatted(tableSql, quoteIfNeeded(name)));
-        }
+        replaceNotNull(names.get(index), nullCounts.get(index));
       }
+    }
+  }
+
+  private void replaceNotNull(String columnName, String nullCount)
+      throws SQLException, InterruptedException {
+    String violation =
+        "NOT NULL of %s is violated by %s rows".formatted(describeColumn(columnName), nullCount);
+    String alteration =
+        "ALTER TABLE %s ALTER COLUMN %s".formatted(tableSql, quoteIfNeeded(columnName));
+    try {
+      if (queryAttribute("(attidentity <> '')::text", columnName).equals(List.of("true"))) {
+        client.runStatement(alteration + " DROP IDENTITY");
+        violation += ", so it is no longer an identity column";
+      }
+      if (queryAttribute("attnotnull::text", columnName).equals(List.of("true"))) {
+        client.runStatement(
+            "%s DROP NOT NULL, ADD CHECK (%s IS DISTINCT FROM NULL) NOT VALID"
+                .formatted(alteration, quoteIfNeeded(columnName)));
+      }
+      findings.accept(violation + ", and becomes a check that is not valid");
+    } catch (SQLException e) {
+      if (RecoveryClient.isUnavailable(e)) {
+        throw e;
+      }
+      findings.accept(violation + ", and cannot be dropped: " + e.getMessage());
     }
   }
 

@@ -39,12 +39,11 @@ record RecoveryClient(ClusterDescription cluster, ClusterDescription.Node node) 
         });
   }
 
-  void runStatement(String sql) throws SQLException, InterruptedException {
-    runWithRetries(
+  List<String> runStatement(String sql) throws SQLException, InterruptedException {
+    return runWithRetries(
         connection -> {
           try (Statement statement = connection.createStatement()) {
-            statement.execute(sql);
-            return List.of();
+            return statement.execute(sql) ? readValues(statement) : List.of();
           }
         });
   }

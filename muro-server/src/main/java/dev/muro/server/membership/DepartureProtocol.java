@@ -15,13 +15,17 @@ final class DepartureProtocol {
   static final Operation<Query, Inspection> INSPECT =
       new Operation<>("inspect", Codec.of(Query.class), Codec.of(Inspection.class));
 
-  /**
-   * Merges a member record and flushes it. It needs no replica group. Up to protocol version 8 it
-   * had another name, so commands that revoke without an agreement are refused.
-   */
+  /** Merges a member record and flushes it. It needs no replica group. */
   static final Operation<Membership, NoContent> STORE =
       new Operation<>(
           "store-agreed-membership", Codec.of(Membership.class), Codec.of(NoContent.class));
+
+  /**
+   * {@link #STORE} until protocol version 9 is active. From then on, nodes refuse the commands of
+   * earlier releases, which revoke a member without an agreement.
+   */
+  static final Operation<Membership, NoContent> STORE_BEFORE_VERSION_9 =
+      new Operation<>("store-membership", Codec.of(Membership.class), Codec.of(NoContent.class));
 
   /** One step of a {@link RemovalAgreement}. */
   static final Operation<RemovalVote.Proposal, RemovalVote.Answer> PROPOSE =

@@ -3,6 +3,7 @@ package dev.muro.server.membership;
 import static dev.muro.server.membership.MembershipProtocol.READ_TIMEOUT;
 import static dev.muro.server.membership.MembershipProtocol.WRITE_TIMEOUT;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Member;
 import dev.muro.common.MemberState;
 import dev.muro.common.Membership;
@@ -121,11 +122,22 @@ public final class MemberDeparture {
   private void agreeOnRemoval(
       List<NodeId> nodes, Collection<String> memberNames, RemovalAgreement.Check check)
       throws IOException, InterruptedException {
+    Replies<RemovalVote.Answer> probe =
+        sendProposal(memberNames, RemovalVote.Proposal.createProbe(membership.clusterId()), 0);
+    long refusalCount =
+        probe.failures().values().stream()
+            .filter(OperationRefusedException.class::isInstance)
+            .count();
+    int quorum =
+        RemovalAgreement.computeQuorum(
+            membership.listCurrentMembers().size(),
+            probe.responses().size(),
+            isFinalized() ? 0 : (int) refusalCount);
     RemovalAgreement agreement =
         new RemovalAgreement(
             membership.clusterId(),
-            proposal -> sendProposal(memberNames, proposal),
-            this::isMajority);
+            proposal -> sendProposal(memberNames, proposal, quorum).responses().values(),
+            quorum);
     for (int attemptCount = 1; !agreement.tryAddNodes(nodes, check); attemptCount++) {
       if (attemptCount == MAX_AGREEMENT_ATTEMPT_COUNT) {
         throw new IOException(
@@ -135,19 +147,30 @@ public final class MemberDeparture {
     }
   }
 
-  private Collection<RemovalVote.Answer> sendProposal(
-      Collection<String> memberNames, RemovalVote.Proposal proposal) throws IOException {
+  private Replies<RemovalVote.Answer> sendProposal(
+      Collection<String> memberNames, RemovalVote.Proposal proposal, int quorum)
+      throws IOException {
     Replies<RemovalVote.Answer> replies =
         session.callAll(memberNames, DepartureProtocol.PROPOSE, proposal, WRITE_TIMEOUT);
-    if (!isMajority(replies.responses().size())) {
+    if (replies.responses().size() < quorum) {
       throw new IOException(
-          "most of the %d members must run this command's release and answer, but only %d do%s"
-              .formatted(
-                  membership.listCurrentMembers().size(),
-                  replies.responses().size(),
-                  replies.formatFailures()));
+          "%d members must agree on the removal, but only %d answer; repeat the command%s"
+              .formatted(quorum, replies.responses().size(), replies.formatFailures()));
     }
-    return replies.responses().values();
+    return replies;
+  }
+
+  /** Returns whether all members run a release that has the agreement. */
+  private boolean isFinalized() {
+    return new ClusterTopology(membership).isVersionActive(9);
+  }
+
+  private Replies<NoContent> storeMembership(Collection<String> memberNames) {
+    return session.callAll(
+        memberNames,
+        isFinalized() ? DepartureProtocol.STORE : DepartureProtocol.STORE_BEFORE_VERSION_9,
+        membership,
+        WRITE_TIMEOUT);
   }
 
   /**
@@ -163,9 +186,6 @@ public final class MemberDeparture {
     // One at a time, since a site can have half of the members.
     for (NodeId node : targetIds) {
       answeringNames.remove(membership.getMember(node).name());
-      // No node is retired unless the others can agree on its removal.
-      var _ =
-          sendProposal(answeringNames, RemovalVote.Proposal.createProbe(membership.clusterId()));
       boolean wasRunning = tryRetireNode(node);
       // The drain may have been cancelled since, and the node may have got copies again.
       agreeOnRemoval(List.of(node), answeringNames, _ -> waitUntilDrained());
@@ -219,8 +239,7 @@ public final class MemberDeparture {
       if (wasRunning) {
         // The node may not have heard of its drain yet. Its failure shows in the next call.
         if (!membership.getMember(node).state().isRevoked()) {
-          var _ =
-              session.callAll(List.of(name), DepartureProtocol.STORE, membership, WRITE_TIMEOUT);
+          var _ = storeMembership(List.of(name));
         }
         session.call(name, DepartureProtocol.RETIRE, new NoContent(), WRITE_TIMEOUT);
       }
@@ -258,7 +277,7 @@ public final class MemberDeparture {
 
   private Replies<NoContent> storeState(List<NodeId> nodes, MemberState state) {
     nodes.forEach(node -> membership = membership.withState(node, state));
-    return session.callAll(listAdmittedNames(), DepartureProtocol.STORE, membership, WRITE_TIMEOUT);
+    return storeMembership(listAdmittedNames());
   }
 
   private Replies<Inspection> inspectTargets(

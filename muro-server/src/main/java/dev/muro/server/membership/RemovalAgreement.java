@@ -7,7 +7,6 @@ import java.io.IOException;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
-import java.util.function.LongPredicate;
 import java.util.stream.Stream;
 
 /**
@@ -15,10 +14,10 @@ import java.util.stream.Stream;
  * may be revoked, as a register that changes by Paxos. A revocation spreads from any one member and
  * is final, so it must follow this agreement.
  *
- * @param isMajority tells whether that many members are more than half
+ * @param quorum see {@link #computeQuorum}
  */
-record RemovalAgreement(long clusterId, Channel channel, LongPredicate isMajority) {
-  /** Sends a proposal to the members, and returns the answers of most of them. */
+record RemovalAgreement(long clusterId, Channel channel, int quorum) {
+  /** Sends a proposal to the members, and returns the answers of a quorum. */
   @FunctionalInterface
   interface Channel {
     Collection<Answer> sendProposal(Proposal proposal) throws IOException;
@@ -28,6 +27,16 @@ record RemovalAgreement(long clusterId, Channel channel, LongPredicate isMajorit
   @FunctionalInterface
   interface Check {
     void checkRemoval(List<NodeId> earlierNodes) throws IOException, InterruptedException;
+  }
+
+  /**
+   * Returns how many grants a step needs. That is a majority, unless members of a release without
+   * the agreement make one impossible. All {@code voterCount} other members must then grant it,
+   * which orders the commands that reach a common one.
+   */
+  static int computeQuorum(int memberCount, int voterCount, int earlierReleaseCount) {
+    int majority = memberCount / 2 + 1;
+    return voterCount + earlierReleaseCount >= majority ? Math.min(majority, voterCount) : majority;
   }
 
   /**
@@ -43,17 +52,17 @@ record RemovalAgreement(long clusterId, Channel channel, LongPredicate isMajorit
                 .max()
                 .orElse(0);
     List<RemovalVote> promises = collectGrants(new Proposal(clusterId, ballot, null));
-    if (!isMajority.test(promises.size())) {
+    if (promises.size() < quorum) {
       return false;
     }
     List<NodeId> earlierNodes =
         promises.stream()
             .max(Comparator.comparingLong(RemovalVote::acceptedBallot))
-            .orElseThrow()
-            .nodes();
+            .map(RemovalVote::nodes)
+            .orElse(List.of());
     check.checkRemoval(earlierNodes);
     List<NodeId> nodes = Stream.concat(earlierNodes.stream(), targets.stream()).distinct().toList();
-    return isMajority.test(collectGrants(new Proposal(clusterId, ballot, nodes)).size());
+    return collectGrants(new Proposal(clusterId, ballot, nodes)).size() >= quorum;
   }
 
   private List<RemovalVote> collectGrants(Proposal proposal) throws IOException {

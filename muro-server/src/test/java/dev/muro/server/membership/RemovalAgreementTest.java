@@ -34,7 +34,7 @@ class RemovalAgreementTest {
       remainingCommandCount--;
       NodeId target = new NodeId(random.nextInt(1, 4));
       try {
-        if (new RemovalAgreement(1, this::sendProposal, count -> 2 * count > MEMBER_COUNT)
+        if (new RemovalAgreement(1, this::sendProposal, MEMBER_COUNT / 2 + 1)
             .tryAddNodes(
                 List.of(target),
                 earlierNodes -> {
@@ -80,6 +80,15 @@ class RemovalAgreementTest {
       votes.set(member, answer.vote());
       return answer;
     }
+  }
+
+  @Test
+  void onlyMembersOfAnEarlierReleaseLowerTheQuorum() {
+    assertThat(RemovalAgreement.computeQuorum(4, 3, 0)).isEqualTo(3);
+    assertThat(RemovalAgreement.computeQuorum(4, 2, 0)).isEqualTo(3);
+    assertThat(RemovalAgreement.computeQuorum(5, 3, 1)).isEqualTo(3);
+    assertThat(RemovalAgreement.computeQuorum(4, 1, 2)).isEqualTo(1);
+    assertThat(RemovalAgreement.computeQuorum(4, 1, 1)).isEqualTo(3);
   }
 
   @Test

@@ -206,7 +206,9 @@ public final class ShadowWriter {
     boolean allowsNulls = wasChecked || shadow.mode() == Shadow.Mode.SUPERSEDED;
     TableDescriptor form =
         (allowsNulls ? shadow.allowHiddenNulls(table) : shadow.table()).withoutChecksOf(table);
-    checker.checkValues(isBackfill ? Constraints.removeUnvalidated(form) : form, rows);
+    checker.checkValues(
+        isBackfill ? Constraints.removeNotNullOf(Constraints.removeUnvalidated(form), table) : form,
+        rows);
     checker.listShadowForeignKeys(table).stream()
         .filter(key -> !isBackfill || !key.getRules().isNotValid())
         .forEach(key -> checker.resolveReferences(table, key, rows));
