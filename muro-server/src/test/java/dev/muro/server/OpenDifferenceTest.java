@@ -187,6 +187,19 @@ class OpenDifferenceTest extends ClusterTestBase {
     second.assertSameAnswer("CREATE TABLE letters (id int)");
   }
 
+  @Test
+  @ExpectedFailure(bug = "dependent-json-column-is-refused", message = ANSWER + "error 42883")
+  void groupByAPrimaryKeyAllowsAJsonColumn() {
+    first.runSetup("CREATE TABLE messages (id int PRIMARY KEY, body json)");
+    first.assertSameAnswer("SELECT body FROM messages GROUP BY id");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "common-type-of-char-and-name", message = ANSWER + "\\[character]")
+  void commonTypeOfCharAndNameIsName() {
+    first.assertSameAnswer("SELECT pg_typeof(coalesce('a'::char(3), 'b'::name))::text");
+  }
+
   /** "Aa" and "BB" have one hash. */
   @Test
   @ExpectedFailure(bug = "type-oids-collide", message = "described types.*Aa\", \"Aa")
