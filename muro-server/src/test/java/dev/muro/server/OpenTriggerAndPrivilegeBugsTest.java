@@ -37,4 +37,37 @@ class OpenTriggerAndPrivilegeBugsTest extends ClusterTestBase {
         "DELETE FROM accounts");
     assertThat(executeSql("TABLE cards")).as("rows of cards").containsExactly("1");
   }
+
+  @Test
+  @ExpectedFailure(
+      bug = "view-lock-reaches-named-table",
+      message = "permission denied for table secrets")
+  void lockOfAViewSparesATableThatItOnlyNames() throws SQLException {
+    executeSql("CREATE ROLE auditor; CREATE TABLE secrets (id int)");
+    try (Connection session = cluster.connect(2)) {
+      TestCluster.executeSql(
+          session,
+          "SET ROLE auditor",
+          "CREATE TEMP VIEW names AS SELECT 'secrets'::regclass::text AS name");
+
+      assertThat(TestCluster.executeSql(session, "BEGIN", "LOCK names", "TABLE names"))
+          .containsExactly("secrets");
+    }
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "namesake-counts-as-writer",
+      message = "a function that writes rows inside")
+  void writingFunctionOfAnotherSchemaBlocksNoUpdate() throws SQLException {
+    executeSql(
+        """
+        CREATE SCHEMA east; CREATE SCHEMA west; CREATE TABLE east.balances AS SELECT 100 AS amount;
+        CREATE FUNCTION east.fee() RETURNS int LANGUAGE sql AS 'SELECT 1';
+        CREATE FUNCTION east.net(int) RETURNS int LANGUAGE sql AS 'SELECT $1 - east.fee()';
+        CREATE FUNCTION west.fee() RETURNS void LANGUAGE sql AS 'DELETE FROM east.balances'""");
+
+    assertThat(executeSql("UPDATE east.balances SET amount = east.net(amount) RETURNING amount"))
+        .containsExactly("99");
+  }
 }
