@@ -70,4 +70,19 @@ class OpenTriggerAndPrivilegeBugsTest extends ClusterTestBase {
     assertThat(executeSql("UPDATE east.balances SET amount = east.net(amount) RETURNING amount"))
         .containsExactly("99");
   }
+
+  @Test
+  @ExpectedFailure(
+      bug = "trigger-condition-has-no-dependencies",
+      message = "Expecting code to raise a throwable")
+  void triggerConditionKeepsItsSequence() throws SQLException {
+    executeSql(
+        """
+        CREATE TABLE postings (id int); CREATE SEQUENCE samples;
+        CREATE FUNCTION sample_posting() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER sample AFTER INSERT ON postings FOR EACH ROW
+          WHEN (nextval('samples') % 100 = 0) EXECUTE FUNCTION sample_posting()""");
+
+    assertSqlState("2BP01", "DROP SEQUENCE samples");
+  }
 }
