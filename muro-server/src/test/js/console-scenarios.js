@@ -138,48 +138,63 @@ async function runLargeClusterScenario() {
   await clickText("nav a", "Tables");
   await clickText("td a", "accounts");
   await waitForText(".pager", "of 5,000");
+  await waitForText(".alert", "may be outdated");
   await checkPage("fragments");
   await page.type("[type=search]", ">= 4321000");
   await waitForText("tbody tr:only-child", "id >= 4321000 AND id < 4322000");
 
   await clickText("nav a", "Moves");
   await waitForText("tbody tr:first-child", "reason 1999");
+  await waitForText("td div", "a,b");
   await checkPage("moves");
 
   await clickText("nav a", "Sessions");
   await waitForText(".alert", "Session 19999 of teller at s0-1 is active, and blocks 15000");
+  await waitForText(".alert", `No answer from ${deadNodeName}. Their sessions`);
+  assert.equal(
+    await page.evaluate(() => {
+      getSelection()?.selectAllChildren(document.querySelector("td code") ?? document.body);
+      const renderedText = getSelection()?.toString();
+      getSelection()?.removeAllRanges();
+      return renderedText;
+    }),
+    "SELECT 1 -- comment\n+ 1",
+  );
   await checkPage("sessions");
 
   await clickText("nav a", "Jobs");
   await waitForText(".alert", "the system group is unavailable");
 }
 
-/** Shortens the page's timers to 10 ms, so that 2 s are enough for many refreshes. */
-async function runSelectionScenario() {
-  const isLiveAndStopped = await page.evaluate(async () => {
-    const setRealTimeout = window.setTimeout.bind(window);
-    const fetchReply = window.fetch.bind(window);
-    let requestCount = 0;
-    Object.assign(window, {
-      setTimeout: (/** @type {() => void} */ handler) => setRealTimeout(handler, 10),
-      fetch: (/** @type {string} */ path, /** @type {RequestInit} */ options) => {
-        requestCount++;
-        return fetchReply(path, options);
-      },
-    });
-    window.dispatchEvent(new HashChangeEvent("hashchange"));
-    getSelection()?.selectAllChildren(document.querySelector(".brand") ?? document.body);
-    await new Promise((resolve) => setRealTimeout(resolve, 2000));
-    return requestCount < 5 && document.querySelector(".toolbar :checked") !== null;
-  });
-  assert.ok(!isLiveAndStopped, "a live page with a selection does not refresh");
+/** Waits until a refresh has replaced the table. */
+async function waitForRefresh() {
+  const table = await page.$(".data-table");
+  await page.waitForFunction((element) => !element?.isConnected, { polling: 50 }, table);
+}
+
+async function runRefreshScenario() {
+  await page.setViewport({ width: 600, height: 900 });
+  await page.$eval(".data-table", (table) => table.scrollTo(40, 0));
+  await page.$eval(".brand", (brand) => getSelection()?.selectAllChildren(brand));
+  await waitForRefresh();
+  assert.equal(await page.$eval(".data-table", (table) => table.scrollLeft), 40);
+
+  await page.evaluate(() => getSelection()?.selectAllChildren(document.querySelector("td") ?? document.body));
+  await waitForText(".alert", "Paused");
+  await page.evaluate(() => getSelection()?.removeAllRanges());
+  await page.waitForFunction(() => !document.body.textContent?.includes("Paused"), { polling: 50 });
+
+  await page.evaluate(() => Object.assign(window, { fetch: () => new Promise(() => {}) }));
+  await waitForText(".alert", "This node is slow to answer");
+  await Promise.all([page.waitForNavigation(), page.click("header > button")]);
+  await waitForText("button", "Log in");
 }
 
 /** @type {Record<string, () => Promise<void>>} */
 const SCENARIOS = {
   "small-cluster": runSmallClusterScenario,
   "large-cluster": runLargeClusterScenario,
-  selection: runSelectionScenario,
+  refresh: runRefreshScenario,
 };
 
 try {

@@ -12,7 +12,6 @@ import dev.muro.server.console.ConsoleLogins;
 import dev.muro.server.http.HttpListener;
 import dev.muro.server.http.HttpPort;
 import dev.muro.server.status.AdminService;
-import dev.muro.testing.ExpectedFailure;
 import java.net.InetSocketAddress;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -174,11 +173,8 @@ class ConsoleTest extends ClusterTestBase {
 
   @Test
   @EnabledIfEnvironmentVariable(named = "MURO_BROWSER", matches = ".+")
-  @ExpectedFailure(
-      bug = "console-stops-refreshing",
-      message = "AssertionError[^\\n]*: a live page with a selection does not refresh")
-  void selectionDoesNotStopALivePage() throws Exception {
-    runSyntheticScenario("selection");
+  void pageThatIsNotRefreshedSaysSo() throws Exception {
+    runSyntheticScenario("refresh");
   }
 
   private static void runSyntheticScenario(String scenario) throws Exception {

@@ -56,17 +56,6 @@ class OpenOutageBugsTest extends ClusterTestBase {
         "SELECT b.oid, b.typarray FROM pg_type a LEFT JOIN pg_type b ON b.oid = a.typelem WHERE a.typcategory = 'A'");
   }
 
-  @Test
-  @ExpectedFailure(bug = "console-hides-missing-nodes", message = "page of sessions.*to contain")
-  void consoleNamesTheNodesWhoseSessionsAreMissing() throws Exception {
-    ConsoleClient console = new ConsoleClient(cluster.getHttpPort(3));
-
-    String sessions =
-        console.fetchResult(console.logIn("muro", "secret"), "sessions", "{}").toString();
-
-    assertThat(sessions).as("page of sessions").contains(cluster.createConfig(0).name());
-  }
-
   private static void assertQuerySucceeds(Connection session, String query) {
     SQLException error =
         catchThrowableOfType(SQLException.class, () -> TestCluster.executeSql(session, query));

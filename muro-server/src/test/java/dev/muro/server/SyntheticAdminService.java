@@ -31,6 +31,7 @@ import dev.muro.replica.Layout;
 import dev.muro.server.status.AdminService;
 import dev.muro.server.status.ClientLoad;
 import dev.muro.server.status.ClusterOverview;
+import dev.muro.server.status.Gathered;
 import dev.muro.server.status.NodeStatus;
 import dev.muro.server.status.SessionInfo;
 import dev.muro.server.status.SiteReport;
@@ -108,8 +109,8 @@ final class SyntheticAdminService implements AdminService {
         new ClientLoad(
             readsPerSecond,
             readsPerSecond / 7.5,
-            new DurationHistogram(Collections.nCopies(15, 9L)),
-            new DurationHistogram(Collections.nCopies(23, 9L)));
+            new DurationHistogram(Collections.nCopies(15, 9L), List.of()),
+            new DurationHistogram(Collections.nCopies(23, 9L), List.of()));
     NodeStatus status =
         new NodeStatus(
             15,
@@ -189,14 +190,19 @@ final class SyntheticAdminService implements AdminService {
                   2,
                   "",
                   708.0,
-                  new MoveSubject("accounts", "accounts: id >= " + index));
+                  new MoveSubject("a,b", "accounts: id >= " + index, route.descriptor().spans()));
             })
         .toList();
   }
 
   @Override
-  public Map<String, List<StatementSummary>> listStatementsBySite(int maxCountPerNode) {
-    return Map.of();
+  public Gathered<Map<String, List<StatementSummary>>> listStatementsBySite(int maxCountPerNode) {
+    return new Gathered<>(Map.of(), listUnreachableNodeNames());
+  }
+
+  @Override
+  public List<String> listUnreachableNodeNames() {
+    return List.of(topology.getNode(DEAD_NODE).name());
   }
 
   @Override
@@ -206,7 +212,11 @@ final class SyntheticAdminService implements AdminService {
 
   /** Session 15000 waits for session 19999. */
   @Override
-  public List<SessionInfo> listSessions(boolean includesIdle, IntPredicate controlsUser) {
+  public Gathered<List<SessionInfo>> listSessions(boolean includesIdle, IntPredicate controlsUser) {
+    return new Gathered<>(createSessions(), listUnreachableNodeNames());
+  }
+
+  private static List<SessionInfo> createSessions() {
     return IntStream.rangeClosed(1, 20_000)
         .mapToObj(
             processId ->
@@ -222,7 +232,7 @@ final class SyntheticAdminService implements AdminService {
                         1,
                         null,
                         null,
-                        "SELECT 1"),
+                        "SELECT 1 -- comment\n+ 1"),
                     "s0-1",
                     processId == 15_000 ? List.of(19_999) : List.of(),
                     "accounts"))

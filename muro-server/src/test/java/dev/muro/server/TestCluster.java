@@ -18,6 +18,7 @@ import java.sql.Statement;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -34,7 +35,12 @@ final class TestCluster implements AutoCloseable {
   private String password = "secret";
 
   TestCluster(Path directory, int nodeCount) throws Exception {
-    this(directory, findFreePorts(3 * nodeCount));
+    this(directory, generateSiteNames(nodeCount));
+  }
+
+  /** Starts one node for each of {@code siteNames}, which may repeat. */
+  TestCluster(Path directory, List<String> siteNames) throws Exception {
+    this(directory, siteNames, findFreePorts(3 * siteNames.size()));
     openNodes();
     new ClusterCreation(openSession()).initializeCluster();
     startOpenNodes();
@@ -204,7 +210,12 @@ final class TestCluster implements AutoCloseable {
             .mapToObj(
                 n ->
                     new NodeConfig.Member(
-                        siteNames.get(n) + "-1", siteNames.get(n), HOST, ports[3 * n + 2]))
+                        siteNames.get(n)
+                            + "-"
+                            + Collections.frequency(siteNames.subList(0, n + 1), siteNames.get(n)),
+                        siteNames.get(n),
+                        HOST,
+                        ports[3 * n + 2]))
             .toList();
     TlsFiles tls = TlsFiles.resolve(directory.resolve("tls"), new NodeId(index));
     return new NodeConfig(

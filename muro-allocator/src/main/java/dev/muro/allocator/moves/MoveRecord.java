@@ -1,6 +1,9 @@
 package dev.muro.allocator.moves;
 
+import dev.muro.allocator.FragmentView;
+import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Decision;
+import dev.muro.catalog.LayoutChange;
 import dev.muro.common.AddedField;
 import org.jspecify.annotations.Nullable;
 
@@ -35,6 +38,16 @@ public record MoveRecord(
 
   static MoveRecord start(long moveId, Decision decision, MoveSubject subject, long nowNanos) {
     return new MoveRecord(moveId, decision, State.RUNNING, 0, nowNanos, 0, "", null, subject);
+  }
+
+  /** Returns whether the move concerned {@code fragment}, whichever group had its keys then. */
+  public boolean concernsFragment(FragmentView.Part fragment) {
+    if (decision.action() instanceof Action.Rewrite(LayoutChange change)) {
+      return change.tableName().equals(fragment.relation().name());
+    }
+    return (subject == null || subject.spans().isEmpty())
+        ? decision.groupId().equals(fragment.segment().route().getGroupId())
+        : subject.spans().stream().anyMatch(fragment.segment().span()::overlaps);
   }
 
   MoveRecord addCopiedBytes(long byteCount) {

@@ -7,6 +7,7 @@ import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Decision;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.common.AddedField;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.replica.GroupDescriptor;
@@ -25,18 +26,20 @@ import java.util.StringJoiner;
  *
  * @param relationNames the tables, followed by the indexes and sequences, separated by commas
  * @param rowRanges the conditions on their rows, as {@code name: condition} separated by semicolons
+ * @param spans the moved keys; empty for a rewrite, and before protocol version 9
  */
-public record MoveSubject(String relationNames, String rowRanges) {
+public record MoveSubject(String relationNames, String rowRanges, @AddedField List<Span> spans) {
   /** Bounds each text, since the allocator retains thousands of moves. */
   private static final int MAX_LENGTH = 320;
 
   /** Describes the keys that {@code decision} moves in {@code layout}. */
   static MoveSubject describeDecision(Decision decision, Layout layout, Catalog catalog) {
     if (decision.groupId().equals(GroupDescriptor.SYSTEM_GROUP)) {
-      return new MoveSubject("pg_catalog", "");
+      return new MoveSubject("pg_catalog", "", List.of());
     }
     return switch (decision.action()) {
-      case Action.Rewrite(LayoutChange change) -> new MoveSubject(change.tableName(), "");
+      case Action.Rewrite(LayoutChange change) ->
+          new MoveSubject(change.tableName(), "", List.of());
       case Action.Split(List<List<Span>> parts) ->
           describeSpans(parts.stream().flatMap(List::stream).toList(), catalog);
       case Action.Merge(GroupId sourceId) -> describeSpans(listSpans(layout, sourceId), catalog);
@@ -67,7 +70,12 @@ public record MoveSubject(String relationNames, String rowRanges) {
         }
       }
     }
-    return new MoveSubject(truncateText(String.join(",", names)), truncateText(ranges.toString()));
+    return new MoveSubject(
+        truncateText(String.join(",", names)), truncateText(ranges.toString()), spans);
+  }
+
+  MoveSubject omitSpans() {
+    return new MoveSubject(relationNames, rowRanges, List.of());
   }
 
   private static String truncateText(String text) {

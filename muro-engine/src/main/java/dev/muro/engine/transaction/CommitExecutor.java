@@ -48,11 +48,10 @@ record CommitExecutor(ReadWriteTransaction owner, @Nullable KvTransaction transa
       // The translation can wait for a schema change that needs this transaction's locks.
       owner.releaseResources();
       throw owner.translateError(e);
-    } finally {
-      services
-          .controls()
-          .metrics()
-          .recordDuration(Timing.COMMIT, services.clock().getMonotonicNanos() - startNanos);
     }
+    services
+        .controls()
+        .metrics()
+        .recordDuration(Timing.COMMIT, services.clock().getMonotonicNanos() - startNanos);
   }
 }

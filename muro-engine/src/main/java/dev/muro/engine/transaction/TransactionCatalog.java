@@ -579,7 +579,11 @@ final class TransactionCatalog {
   /** Returns the registration. The first call creates it, with the newest cached catalog. */
   private OpenTransactions.Registration requireRegistration() {
     if (registration == null) {
-      registration = services.leases().openTransactions().register(options.readOnly());
+      registration =
+          services
+              .leases()
+              .openTransactions()
+              .register(options.readOnly(), services.client().findSessionSignal());
     }
     return registration;
   }

@@ -10,9 +10,12 @@ import dev.muro.schema.store.StoredCatalog;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
+import java.util.function.ObjLongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,13 +26,16 @@ public final class OpenTransactions {
   /** One transaction's entry. */
   public final class Registration {
     private final boolean readOnly;
+    private final @Nullable BooleanSupplier sessionSignal;
     private volatile StoredCatalog schema;
     private final Set<String> relationNames = ConcurrentHashMap.newKeySet();
     private volatile boolean hasTimestamp;
     private volatile boolean hasLocks;
     private volatile List<Span> usedSpans = List.of(Span.USER);
 
-    private Registration(StoredCatalog schema, boolean readOnly) {
+    private Registration(
+        StoredCatalog schema, boolean readOnly, @Nullable BooleanSupplier sessionSignal) {
+      this.sessionSignal = sessionSignal;
       this.schema = schema;
       this.readOnly = readOnly;
     }
@@ -101,6 +107,19 @@ public final class OpenTransactions {
               spans);
     }
 
+    private boolean isCoveredBy(RewriteProtocol.CountTransactions request) {
+      long version = schema.catalog().version();
+      return version >= request.startVersion()
+          && version < request.endVersion()
+          && !(readOnly && hasTimestamp)
+          && overlapsAny(usedSpans, request.spans());
+    }
+
+    private boolean isAffectedBy(RewriteProtocol.CountTransactions request) {
+      return mayReadSnapshotOf(request.clearedSpans())
+          || (isCoveredBy(request) && !hasTimestamp && !hasLockedOnlyOutside(request.spans()));
+    }
+
     /** Idempotent. */
     public void close() {
       registrations.remove(this);
@@ -122,6 +141,11 @@ public final class OpenTransactions {
   /** A change that stalls for longer holds up only the statements that meet its fences. */
   private static final Duration ANNOUNCEMENT_LIFETIME = Duration.ofSeconds(3);
 
+  /** A rewrite that still waits repeats its count well within this time. */
+  private static final Duration DRAIN_LIFETIME = Duration.ofSeconds(3);
+
+  private final Map<RewriteProtocol.CountTransactions, Long> drainExpiries =
+      new ConcurrentHashMap<>();
   private final Clock clock;
   private final AtomicLong highestTimestamp = new AtomicLong();
   private volatile @Nullable AnnouncedFence announcedFence;
@@ -134,9 +158,12 @@ public final class OpenTransactions {
     this.cache = cache;
   }
 
-  /** Registers a transaction with the newest cached catalog. */
-  public Registration register(boolean readOnly) {
-    Registration registration = new Registration(cache.getCurrent(), readOnly);
+  /**
+   * Registers a transaction with the newest cached catalog. {@code sessionSignal} identifies its
+   * session.
+   */
+  public Registration register(boolean readOnly, @Nullable BooleanSupplier sessionSignal) {
+    Registration registration = new Registration(cache.getCurrent(), readOnly, sessionSignal);
     registrations.add(registration);
     // A count that has missed the registration ran after the cache had its version.
     registration.schema = cache.getCurrent();
@@ -157,21 +184,36 @@ public final class OpenTransactions {
     int affectedCount = 0;
     int unrelatedCount = 0;
     for (Registration registration : registrations) {
-      long version = registration.schema.catalog().version();
-      if (registration.mayReadSnapshotOf(request.clearedSpans())) {
+      if (registration.isAffectedBy(request)) {
         affectedCount++;
-      } else if (version >= request.startVersion()
-          && version < request.endVersion()
-          && !(registration.readOnly && registration.hasTimestamp)
-          && overlapsAny(registration.usedSpans, request.spans())) {
-        if (registration.hasTimestamp || registration.hasLockedOnlyOutside(request.spans())) {
-          unrelatedCount++;
-        } else {
-          affectedCount++;
-        }
+      } else if (registration.isCoveredBy(request)) {
+        unrelatedCount++;
       }
     }
+    long nowNanos = clock.getMonotonicNanos();
+    drainExpiries.values().removeIf(expiryNanos -> expiryNanos < nowNanos);
+    if (affectedCount > 0) {
+      drainExpiries.put(request, nowNanos + DRAIN_LIFETIME.toNanos());
+    }
     return new TransactionCounts(new Counts(affectedCount, unrelatedCount), highestTimestamp.get());
+  }
+
+  /**
+   * Passes the signal of each session for whose transaction a rewrite waits, with the catalog
+   * version of the rewrite's phase.
+   */
+  public void visitBlockers(ObjLongConsumer<BooleanSupplier> visitor) {
+    long nowNanos = clock.getMonotonicNanos();
+    drainExpiries.forEach(
+        (request, expiryNanos) -> {
+          for (Registration registration : registrations) {
+            if (nowNanos <= expiryNanos
+                && registration.sessionSignal != null
+                && registration.isAffectedBy(request)) {
+              visitor.accept(registration.sessionSignal, request.endVersion());
+            }
+          }
+        });
   }
 
   private static boolean overlapsAny(List<Span> first, List<Span> second) {

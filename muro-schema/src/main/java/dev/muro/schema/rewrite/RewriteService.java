@@ -39,12 +39,16 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -69,6 +73,9 @@ public final class RewriteService implements LayoutRewriter {
   private final JobService jobs;
   private final RewriteJobType jobType;
   private final OpenTransactions openTransactions;
+
+  /** The rewrite for which a session waits, by the session's signal. */
+  private final Map<BooleanSupplier, Long> awaitedRewriteIds = new ConcurrentHashMap<>();
 
   /** The catalog version at the previous call of {@link #maintainRewrites}. */
   private volatile long previousMaintenanceVersion;
@@ -326,6 +333,35 @@ public final class RewriteService implements LayoutRewriter {
    * {@code cancellation} is triggered, the job is undone unless that is too late.
    */
   public void awaitOwnJob(long rewriteId, Cancellation cancellation) {
+    runAsWaiter(rewriteId, () -> pollOwnJob(rewriteId, cancellation));
+  }
+
+  /**
+   * Passes the signal of each session that waits for a rewrite, with the catalog version of the
+   * rewrite's phase.
+   */
+  public void visitWaiters(ObjLongConsumer<BooleanSupplier> visitor) {
+    StoredCatalog stored = store.getCache().getCurrent();
+    awaitedRewriteIds.forEach(
+        (signal, rewriteId) -> {
+          RewriteJob job = stored.findRewrite(rewriteId);
+          if (job != null) {
+            visitor.accept(signal, job.phaseVersion());
+          }
+        });
+  }
+
+  private void runAsWaiter(long rewriteId, Runnable wait) {
+    Optional<BooleanSupplier> signal = Optional.ofNullable(context.client().findSessionSignal());
+    signal.ifPresent(key -> awaitedRewriteIds.put(key, rewriteId));
+    try {
+      wait.run();
+    } finally {
+      signal.ifPresent(awaitedRewriteIds::remove);
+    }
+  }
+
+  private void pollOwnJob(long rewriteId, Cancellation cancellation) {
     boolean isCancelled = false;
     try {
       for (int poll = 1; ; poll++) {
@@ -383,6 +419,15 @@ public final class RewriteService implements LayoutRewriter {
    * @param statement the statement, if it is an online change, which may postpone the job
    */
   public void awaitConflictingJob(long rewriteId, @Nullable SchemaChange statement) {
+    runAsWaiter(rewriteId, () -> pollConflictingJob(rewriteId, statement));
+  }
+
+  /** As above, for a statement that must follow the job. */
+  public void awaitConflictingJob(long rewriteId) {
+    awaitConflictingJob(rewriteId, null);
+  }
+
+  private void pollConflictingJob(long rewriteId, @Nullable SchemaChange statement) {
     for (int poll = 0; ; poll++) {
       if (poll % POLLS_PER_REFRESH == 0) {
         store.refreshCache();
@@ -405,11 +450,6 @@ public final class RewriteService implements LayoutRewriter {
       CancellationScope.checkCancellation();
       context.sleepFor(POLL_INTERVAL);
     }
-  }
-
-  /** As above, for a statement that must follow the job. */
-  public void awaitConflictingJob(long rewriteId) {
-    awaitConflictingJob(rewriteId, null);
   }
 
   private void postponeJob(long rewriteId, @Nullable SchemaChange statement) {

@@ -1,6 +1,7 @@
 package dev.muro.server.console;
 
 import dev.muro.allocator.FragmentView;
+import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.common.Clock;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -11,6 +12,7 @@ import dev.muro.server.console.ConsoleRows.Page;
 import dev.muro.server.status.AdminService;
 import dev.muro.server.status.CachedResult;
 import dev.muro.server.status.ClusterOverview;
+import dev.muro.server.status.Gathered;
 import dev.muro.server.status.SessionInfo;
 import java.time.Duration;
 import java.util.Comparator;
@@ -24,6 +26,7 @@ import java.util.Set;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Answers the console's requests from the {@link AdminService}, within the rights of the viewer.
@@ -46,6 +49,7 @@ final class ConsoleApi {
       String user,
       String password,
       String table,
+      String fragmentId,
       String site,
       String fingerprint,
       String filter,
@@ -62,8 +66,8 @@ final class ConsoleApi {
   private final String nodeName;
   private final CachedResult<ClusterOverview> overview;
   private final CachedResult<List<FragmentView.Part>> fragments;
-  private final CachedResult<List<ConsoleRows.Move>> moves;
-  private final CachedResult<List<ConsoleRows.Statement>> statements;
+  private final CachedResult<List<MoveRecord>> moves;
+  private final CachedResult<Gathered<List<ConsoleRows.Statement>>> statements;
   private final CachedResult<ConsoleRows.Jobs> jobs;
 
   ConsoleApi(AdminService admin, ConsoleLogins logins, String nodeName, Clock clock) {
@@ -74,21 +78,15 @@ final class ConsoleApi {
     jobs =
         new CachedResult<>(clock, MAX_AGE, () -> ConsoleRows.Jobs.describeJobs(admin.listJobs()));
     fragments = new CachedResult<>(clock, MAX_AGE_OF_COSTLY_RESULT, admin::listFragments);
-    moves =
-        new CachedResult<>(
-            clock,
-            MAX_AGE_OF_COSTLY_RESULT,
-            () ->
-                admin.listMoves().reversed().stream()
-                    .map(move -> ConsoleRows.Move.describeMove(move, admin.getTopology()))
-                    .toList());
+    moves = new CachedResult<>(clock, MAX_AGE_OF_COSTLY_RESULT, () -> admin.listMoves().reversed());
     statements =
         new CachedResult<>(
             clock,
             MAX_AGE_OF_COSTLY_RESULT,
             () ->
-                ConsoleRows.Statement.mergeSites(
-                    admin.listStatementsBySite(MAX_STATEMENTS_PER_NODE)));
+                admin
+                    .listStatementsBySite(MAX_STATEMENTS_PER_NODE)
+                    .mapValue(ConsoleRows.Statement::mergeSites));
   }
 
   /**
@@ -97,7 +95,10 @@ final class ConsoleApi {
   Object handleRequest(String name, Arguments arguments, Viewer viewer) {
     return switch (name) {
       case "identity" -> new Identity(viewer.user(), viewer.isSuperuser(), nodeName);
-      case "sessions" -> listSessions(arguments, viewer);
+      case "sessions" ->
+          admin
+              .listSessions(arguments.includesIdle(), logins.findControlledUsers(viewer))
+              .mapValue(sessions -> sortSessions(sessions, arguments.filter()));
       case "signal" -> signalSession(arguments, viewer);
       default -> {
         if (!viewer.isSuperuser()) {
@@ -112,14 +113,17 @@ final class ConsoleApi {
     return switch (name) {
       case "overview" -> overview.getValue().omitNodes();
       case "nodes" -> overview.getValue().nodes();
-      case "tables" -> listTables();
-      case "fragments" -> listFragments(arguments);
+      case "tables" -> new Gathered<>(listTables(), admin.listUnreachableNodeNames());
+      case "fragments" ->
+          new Gathered<>(listFragments(arguments), admin.listUnreachableNodeNames());
       case "moves" ->
           cutPage(
-              filterRows(moves.getValue(), ConsoleRows.Move::formatSearchText, arguments.filter()),
+              filterRows(
+                  listMoves(arguments), ConsoleRows.Move::formatSearchText, arguments.filter()),
               arguments.offset(),
               PAGE_ROW_COUNT);
-      case "statements" -> cutPage(statements.getValue(), 0, MAX_STATEMENT_COUNT).rows();
+      case "statements" ->
+          statements.getValue().mapValue(rows -> cutPage(rows, 0, MAX_STATEMENT_COUNT).rows());
       case "plan" ->
           admin.explainStatement(parseFingerprint(arguments.fingerprint()), arguments.site());
       case "jobs" -> jobs.getValue();
@@ -139,6 +143,27 @@ final class ConsoleApi {
         .stream()
         .map(parts -> ConsoleRows.Table.summarizeFragments(parts, indexOwners, admin.getTopology()))
         .toList();
+  }
+
+  /** Returns the moves of the fragment {@code fragmentId}, or all if that is empty. */
+  private List<ConsoleRows.Move> listMoves(Arguments arguments) {
+    Stream<MoveRecord> selected = moves.getValue().stream();
+    if (!arguments.fragmentId().isEmpty()) {
+      FragmentView.Part fragment =
+          fragments.getValue().stream()
+              .filter(
+                  part ->
+                      FragmentView.formatFragmentId(part.segment().span())
+                          .equals(arguments.fragmentId()))
+              .findFirst()
+              .orElseThrow(
+                  () ->
+                      new MuroException(
+                          SqlState.UNDEFINED_OBJECT,
+                          "this fragment was merged, rewritten or dropped; select it again under Tables"));
+      selected = selected.filter(move -> move.concernsFragment(fragment));
+    }
+    return selected.map(move -> ConsoleRows.Move.describeMove(move, admin.getTopology())).toList();
   }
 
   /** Asks only the groups of one page for their sizes. */
@@ -165,9 +190,7 @@ final class ConsoleApi {
   }
 
   /** Lists the blockers first, then their waiters, and then the oldest transactions. */
-  private Page<SessionInfo> listSessions(Arguments arguments, Viewer viewer) {
-    List<SessionInfo> sessions =
-        admin.listSessions(arguments.includesIdle(), logins.findControlledUsers(viewer));
+  private static Page<SessionInfo> sortSessions(List<SessionInfo> sessions, String filter) {
     Set<Integer> blockerIds =
         sessions.stream()
             .flatMap(session -> session.blockerIds().stream())
@@ -182,9 +205,7 @@ final class ConsoleApi {
                         session.activity().transactionStartMicros(), Long.MAX_VALUE))
             .thenComparingInt(session -> session.activity().processId());
     return cutPage(
-        filterRows(sessions, ConsoleApi::formatSessionText, arguments.filter()).stream()
-            .sorted(order)
-            .toList(),
+        filterRows(sessions, ConsoleApi::formatSessionText, filter).stream().sorted(order).toList(),
         0,
         MAX_SESSION_COUNT);
   }
@@ -208,7 +229,7 @@ final class ConsoleApi {
     boolean terminates = arguments.terminates();
     IntPredicate controlsUser = logins.findControlledUsers(viewer);
     var target =
-        admin.listSessions(true, controlsUser).stream()
+        admin.listSessions(true, controlsUser).value().stream()
             .map(SessionInfo::activity)
             .filter(activity -> activity.processId() == processId)
             .findFirst();

@@ -69,7 +69,7 @@ final class ConsoleRows {
       Decision.Kind kind,
       MoveRecord.State state,
       long groupId,
-      @Nullable MoveSubject subject,
+      @Nullable Subject subject,
       @Nullable Target target,
       String reason,
       double predictedGain,
@@ -78,10 +78,13 @@ final class ConsoleRows {
       long startMillis,
       @Nullable Long endMillis,
       String failure) {
+    record Subject(String relationNames, String rowRanges) {}
+
     record Target(String leader, List<String> copies) {}
 
     static Move describeMove(MoveRecord move, ClusterTopology topology) {
       Decision decision = move.decision();
+      MoveSubject subject = move.subject();
       Target target =
           decision.action() instanceof Action.Reassign(Assignment nodes)
               ? new Target(
@@ -96,7 +99,7 @@ final class ConsoleRows {
           decision.kind(),
           move.state(),
           decision.groupId().value(),
-          move.subject(),
+          subject == null ? null : new Subject(subject.relationNames(), subject.rowRanges()),
           target,
           decision.reason(),
           decision.predictedGain(),

@@ -36,6 +36,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 
 /** The histograms and counters of a node and its JVM since the start. */
 public final class PrometheusMetrics implements Metrics, AutoCloseable {
@@ -45,6 +47,14 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   private final PrometheusMeterRegistry registry = MetricHelp.createRegistry();
   private final JvmGcMetrics collectorMetrics = new JvmGcMetrics();
   private final Map<Timing, Timer> timers = new EnumMap<>(Timing.class);
+
+  /** For the percentiles of the console. Prometheus would store a series for each bucket. */
+  private final Map<Timing, AtomicLongArray> fineCounts =
+      new EnumMap<>(
+          Map.of(
+              Timing.READ_STATEMENT, new AtomicLongArray(DurationHistogram.FINE_BUCKET_COUNT),
+              Timing.COMMIT, new AtomicLongArray(DurationHistogram.FINE_BUCKET_COUNT)));
+
   private final Map<Event, Counter> counters = new EnumMap<>(Event.class);
 
   public PrometheusMetrics() {
@@ -82,6 +92,10 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
   @Override
   public void recordDuration(Timing timing, long nanos) {
     requireNonNull(timers.get(timing)).record(nanos, TimeUnit.NANOSECONDS);
+    AtomicLongArray fine = fineCounts.get(timing);
+    if (fine != null) {
+      fine.incrementAndGet(DurationHistogram.findFineIndex(nanos));
+    }
   }
 
   @Override
@@ -99,7 +113,9 @@ public final class PrometheusMetrics implements Metrics, AutoCloseable {
       cumulativeCount = (long) bucket.count();
     }
     counts.add(Math.max(0, snapshot.count() - cumulativeCount));
-    return new DurationHistogram(counts);
+    AtomicLongArray fine = fineCounts.getOrDefault(timing, new AtomicLongArray(0));
+    return new DurationHistogram(
+        counts, IntStream.range(0, fine.length()).mapToObj(fine::get).toList());
   }
 
   /** Returns the number of durations that were recorded for {@code timing}. */

@@ -21,6 +21,9 @@ public interface AdminService {
   /** Returns the fragments of all tables, indexes and sequences. It asks no group. */
   List<FragmentView.Part> listFragments();
 
+  /** Returns the nodes whose changes of the fragments this node may have missed. It asks none. */
+  List<String> listUnreachableNodeNames();
+
   /** Returns the rows, copies and sizes of {@code fragments}. */
   List<FragmentView.Row> describeFragments(List<FragmentView.Part> fragments);
 
@@ -34,7 +37,7 @@ public interface AdminService {
    * Returns by site name the sums over each node's {@code maxCountPerNode} statements with the most
    * elapsed time.
    */
-  Map<String, List<StatementSummary>> listStatementsBySite(int maxCountPerNode);
+  Gathered<Map<String, List<StatementSummary>>> listStatementsBySite(int maxCountPerNode);
 
   /**
    * Returns the latest plan of {@code fingerprint} at a node of {@code siteName}, or nothing if
@@ -47,7 +50,7 @@ public interface AdminService {
    *
    * @param controlsUser whether the reader may see the statements of the user with an identifier
    */
-  List<SessionInfo> listSessions(boolean includesIdle, IntPredicate controlsUser);
+  Gathered<List<SessionInfo>> listSessions(boolean includesIdle, IntPredicate controlsUser);
 
   /** Cancels or terminates a session. Returns false if there is none. */
   boolean signalSession(int processId, boolean terminates);

@@ -33,6 +33,7 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
    */
   private static final Duration MAX_WAIT_GRAPH_AGE = Duration.ofSeconds(1);
 
+  private final PeerContext peers;
   private final ClusterTopology topology;
   private final DataServices data;
   private final FragmentView fragments;
@@ -48,6 +49,7 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
       DataServices data,
       StatementRegistry registry,
       AdvisoryLockService advisoryLocks) {
+    this.peers = peers;
     this.topology = peers.topology();
     this.data = data;
     fragments =
@@ -58,12 +60,14 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
             data.replicas().getAdmin());
     load = new LoadService(peers, data.status());
     statements = new StatementService(peers, registry);
-    sessions = new SessionService(peers, data.locks(), advisoryLocks);
+    sessions =
+        new SessionService(
+            peers, data.locks(), advisoryLocks, data.leases().openTransactions(), data.rewrites());
     waits =
         new CachedResult<>(
             peers.environment().clock(),
             MAX_WAIT_GRAPH_AGE,
-            () -> new WaitGraph(sessions.gatherReport(SessionService.Scope.BUSY_SESSIONS)));
+            () -> new WaitGraph(sessions.gatherReport(SessionService.Scope.BUSY_SESSIONS).value()));
   }
 
   public SessionService getSessions() {
@@ -91,6 +95,14 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
   }
 
   @Override
+  public List<String> listUnreachableNodeNames() {
+    return topology.getNodes().stream()
+        .filter(node -> !peers.transport().isReachable(node.id()))
+        .map(NodeInfo::name)
+        .toList();
+  }
+
+  @Override
   public List<FragmentView.Row> describeFragments(List<FragmentView.Part> parts) {
     return Futures.await(fragments.describeParts(parts));
   }
@@ -112,7 +124,7 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
   }
 
   @Override
-  public Map<String, List<StatementSummary>> listStatementsBySite(int maxCountPerNode) {
+  public Gathered<Map<String, List<StatementSummary>>> listStatementsBySite(int maxCountPerNode) {
     return statements.listStatementsBySite(maxCountPerNode);
   }
 
@@ -122,10 +134,14 @@ public final class ClusterAdminService implements AdminService, ClusterAccess {
   }
 
   @Override
-  public List<SessionInfo> listSessions(boolean includesIdle, IntPredicate controlsUser) {
-    SessionReport report =
-        sessions.gatherReport(
-            includesIdle ? SessionService.Scope.ALL_SESSIONS : SessionService.Scope.BUSY_SESSIONS);
+  public Gathered<List<SessionInfo>> listSessions(boolean includesIdle, IntPredicate controlsUser) {
+    return sessions
+        .gatherReport(
+            includesIdle ? SessionService.Scope.ALL_SESSIONS : SessionService.Scope.BUSY_SESSIONS)
+        .mapValue(report -> describeSessions(report, controlsUser));
+  }
+
+  private List<SessionInfo> describeSessions(SessionReport report, IntPredicate controlsUser) {
     WaitGraph graph = new WaitGraph(report);
     List<SessionInfo> rows = new ArrayList<>();
     for (ClientSession.Activity activity : report.activities()) {

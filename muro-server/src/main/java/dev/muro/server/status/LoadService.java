@@ -61,6 +61,10 @@ final class LoadService {
     double seconds = Math.max(1, end.timeNanos() - start.timeNanos()) / 1e9;
     DurationHistogram reads = end.reads().subtractCounts(start.reads());
     DurationHistogram commits = end.commits().subtractCounts(start.commits());
+    if (!peers.topology().isVersionActive(9)) {
+      reads = reads.omitFineCounts();
+      commits = commits.omitFineCounts();
+    }
     interval =
         new Interval(
             end,
@@ -89,7 +93,7 @@ final class LoadService {
 
   /** Blocks. */
   Map<SiteId, SiteReport> gatherReports() {
-    return gather.gatherSites(new Request());
+    return gather.gatherSites(new Request()).value();
   }
 
   private SiteReport createReport() {

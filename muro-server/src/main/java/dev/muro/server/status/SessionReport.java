@@ -1,5 +1,6 @@
 package dev.muro.server.status;
 
+import dev.muro.common.AddedField;
 import dev.muro.engine.advisory.LockClaim;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.txn.lock.HolderReport;
@@ -16,7 +17,14 @@ record SessionReport(
     List<HolderReport> holders,
     List<LockClaim> grantedClaims,
     List<LockClaim> waitingClaims,
-    boolean isSignalled) {
+    boolean isSignalled,
+    @AddedField List<RewriteWait> rewriteWaits) {
+  /**
+   * The session {@code processId} blocks, or waits for, the rewrite in the phase {@code
+   * phaseVersion}.
+   */
+  record RewriteWait(int processId, long phaseVersion, boolean isBlocker) {}
+
   /** The session {@code processId} runs {@code transaction}. */
   record Owner(TransactionId transaction, int processId) {}
 
@@ -27,6 +35,7 @@ record SessionReport(
         reports.stream().flatMap(report -> report.holders.stream()).toList(),
         reports.stream().flatMap(report -> report.grantedClaims.stream()).toList(),
         reports.stream().flatMap(report -> report.waitingClaims.stream()).toList(),
-        false);
+        false,
+        reports.stream().flatMap(report -> report.rewriteWaits.stream()).toList());
   }
 }

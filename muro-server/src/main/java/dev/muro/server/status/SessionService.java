@@ -15,6 +15,9 @@ import dev.muro.net.TrafficClass;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.LocalSessionDirectory;
 import dev.muro.pgwire.engine.SessionDirectory;
+import dev.muro.schema.lease.OpenTransactions;
+import dev.muro.schema.rewrite.RewriteService;
+import dev.muro.server.status.SessionReport.RewriteWait;
 import dev.muro.txn.LockInspector;
 import dev.muro.txn.lock.HolderReport;
 import dev.muro.txn.lock.Lock;
@@ -31,6 +34,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
+import java.util.function.ObjLongConsumer;
 
 /** Lists the sessions and locks of all nodes, and forwards signals to a session's node. */
 public final class SessionService implements SessionDirectory {
@@ -55,11 +60,20 @@ public final class SessionService implements SessionDirectory {
   private final Executor executor;
   private final LockInspector locks;
   private final AdvisoryLockService advisoryLocks;
+  private final OpenTransactions openTransactions;
+  private final RewriteService rewrites;
   private final LocalSessionDirectory local;
   private final SiteGather<Request, SessionReport> gather;
 
   /** Starts to answer other nodes. */
-  public SessionService(PeerContext peers, LockInspector locks, AdvisoryLockService advisoryLocks) {
+  public SessionService(
+      PeerContext peers,
+      LockInspector locks,
+      AdvisoryLockService advisoryLocks,
+      OpenTransactions openTransactions,
+      RewriteService rewrites) {
+    this.openTransactions = openTransactions;
+    this.rewrites = rewrites;
     this.advisoryLocks = advisoryLocks;
     this.topology = peers.topology();
     this.executor = peers.executor();
@@ -115,13 +129,14 @@ public final class SessionService implements SessionDirectory {
 
   @Override
   public List<ClientSession.Activity> listActivities() {
-    return gatherReport(Scope.ALL_SESSIONS).activities();
+    return gatherReport(Scope.ALL_SESSIONS).value().activities();
   }
 
-  /** Leaves out the nodes that do not answer. Blocks. */
-  SessionReport gatherReport(Scope scope) {
-    return SessionReport.mergeReports(
-        List.copyOf(gather.gatherSites(new Request.ListSessions(scope)).values()));
+  /** Blocks. */
+  Gathered<SessionReport> gatherReport(Scope scope) {
+    return gather
+        .gatherSites(new Request.ListSessions(scope))
+        .mapValue(reports -> SessionReport.mergeReports(List.copyOf(reports.values())));
   }
 
   private CompletableFuture<SessionReport> handleRequest(Request request) {
@@ -141,7 +156,8 @@ public final class SessionService implements SessionDirectory {
                       List.of(),
                       List.of(),
                       List.of(),
-                      local.signalSession(processId, terminates)),
+                      local.signalSession(processId, terminates),
+                      List.of()),
               executor);
     };
   }
@@ -159,6 +175,8 @@ public final class SessionService implements SessionDirectory {
             ownerIds.add(processId);
           }
         });
+    LockQueue claims = advisoryLocks.listLocalClaims();
+    claims.granted().forEach(claim -> ownerIds.add(claim.processId()));
     List<ClientSession.Activity> activities =
         local.listActivities().stream()
             .filter(
@@ -167,14 +185,29 @@ public final class SessionService implements SessionDirectory {
                         || !activity.state().equals("idle")
                         || ownerIds.contains(activity.processId()))
             .toList();
-    LockQueue claims = advisoryLocks.listLocalClaims();
     return new SessionReport(
         activities,
         owners,
         holders.stream().map(SessionService::dropSimilarLocks).toList(),
         claims.granted(),
         claims.waiting(),
-        false);
+        false,
+        topology.isVersionActive(9) ? listRewriteWaits(processIds) : List.of());
+  }
+
+  private List<RewriteWait> listRewriteWaits(Map<BooleanSupplier, Integer> processIds) {
+    List<RewriteWait> waits = new ArrayList<>();
+    Function<Boolean, ObjLongConsumer<BooleanSupplier>> createVisitor =
+        isBlocker ->
+            (signal, phaseVersion) -> {
+              Integer processId = processIds.get(signal);
+              if (processId != null) {
+                waits.add(new RewriteWait(processId, phaseVersion, isBlocker));
+              }
+            };
+    openTransactions.visitBlockers(createVisitor.apply(true));
+    rewrites.visitWaiters(createVisitor.apply(false));
+    return waits;
   }
 
   private static HolderReport dropSimilarLocks(HolderReport holder) {

@@ -77,13 +77,15 @@ final class SessionViews {
             "pg_catalog",
             "pg_stat_activity",
             context ->
-                admin.listSessions(
-                    true,
-                    userId -> {
-                      int roleId = CurrentRole.getId(context);
-                      return roleId == CurrentRole.BOOTSTRAP_ID
-                          || privileges.controlsSessionsOf(roleId, userId);
-                    }))
+                admin
+                    .listSessions(
+                        true,
+                        userId -> {
+                          int roleId = CurrentRole.getId(context);
+                          return roleId == CurrentRole.BOOTSTRAP_ID
+                              || privileges.controlsSessionsOf(roleId, userId);
+                        })
+                    .value())
         .addColumn("datname", TEXT, row -> row.activity().database())
         .addColumn("pid", INT4, row -> (long) row.activity().processId())
         .addColumn("usename", TEXT, row -> row.activity().user())
@@ -118,7 +120,10 @@ final class SessionViews {
     return new ViewDefinition<LockRow>(
             "pg_catalog",
             "pg_locks",
-            _ -> listLocks(sessions.gatherReport(SessionService.Scope.HELD_LOCKS), relations.get()))
+            _ ->
+                listLocks(
+                    sessions.gatherReport(SessionService.Scope.HELD_LOCKS).value(),
+                    relations.get()))
         .addColumn(
             "locktype",
             TEXT,

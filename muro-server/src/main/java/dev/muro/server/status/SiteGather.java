@@ -4,23 +4,28 @@ import dev.muro.common.BytesReader;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.SiteId;
+import dev.muro.common.SqlState;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /**
  * Sends a request to all nodes through one node of each site, which merges its site's responses. So
- * one request and one response cross each wide-area link. Thread-safe.
+ * one request and one response cross each wide-area link. A delegate answers only for its whole
+ * site. Otherwise the caller asks the site's nodes, and so knows which are missing. Thread-safe.
  */
 final class SiteGather<Q, R> {
   /** What a site's delegate gets beyond the timeout of its nodes, for the round trip to it. */
@@ -74,38 +79,52 @@ final class SiteGather<Q, R> {
     rpc.serve(
         (_, envelope) ->
             envelope.isForWholeSite()
-                ? callNodes(getOwnSite(), envelope.request())
+                ? callNodes(getOwnSite(), envelope.request()).thenApply(this::requireAllNodes)
                 : handler.apply(envelope.request()));
   }
 
+  private R requireAllNodes(Gathered<R> response) {
+    if (!response.missingNodeNames().isEmpty()) {
+      throw new MuroException(
+          SqlState.CANNOT_CONNECT_NOW, "nodes " + response.missingNodeNames() + " did not answer");
+    }
+    return response.value();
+  }
+
   /** Returns the merged response of each site, in site order. Blocks. */
-  Map<SiteId, R> gatherSites(Q request) {
+  Gathered<Map<SiteId, R>> gatherSites(Q request) {
     List<SiteId> sites =
         peers.topology().getNodes().stream().map(NodeInfo::site).distinct().toList();
-    List<CompletableFuture<R>> calls = sites.stream().map(site -> callSite(site, request)).toList();
+    List<CompletableFuture<Gathered<R>>> calls =
+        sites.stream().map(site -> callSite(site, request)).toList();
     Map<SiteId, R> responses = new LinkedHashMap<>();
+    List<String> missingNodeNames = new ArrayList<>();
     for (int index = 0; index < sites.size(); index++) {
-      responses.put(sites.get(index), Futures.await(calls.get(index)));
+      Gathered<R> response = Futures.await(calls.get(index));
+      responses.put(sites.get(index), response.value());
+      missingNodeNames.addAll(response.missingNodeNames());
     }
-    return responses;
+    return new Gathered<>(responses, missingNodeNames);
   }
 
   /**
    * Returns the merged response of {@code site}. If its delegate fails, this node asks the site's
    * nodes.
    */
-  CompletableFuture<R> callSite(SiteId site, Q request) {
-    List<NodeId> reachable =
-        peers.topology().getNodesOf(site).stream().filter(peers.transport()::isReachable).toList();
-    if (site.equals(getOwnSite()) || reachable.size() <= 1) {
+  CompletableFuture<Gathered<R>> callSite(SiteId site, Q request) {
+    List<NodeId> nodes = peers.topology().getNodesOf(site);
+    if (site.equals(getOwnSite())
+        || nodes.size() <= 1
+        || !nodes.stream().allMatch(peers.transport()::isReachable)) {
       return callNodes(site, request);
     }
-    NodeId delegate = reachable.get(peers.environment().nodeId().value() % reachable.size());
+    NodeId delegate = nodes.get(peers.environment().nodeId().value() % nodes.size());
     return rpc.call(
             delegate,
             new Envelope<>(true, request),
             TrafficClass.QUERY,
             protocol.nodeTimeout().toNanos() + DELEGATION_NANOS)
+        .thenApply(response -> new Gathered<>(response, List.of()))
         .exceptionallyCompose(_ -> callNodes(site, request));
   }
 
@@ -115,17 +134,24 @@ final class SiteGather<Q, R> {
         node, new Envelope<>(false, request), trafficClass, protocol.nodeTimeout().toNanos());
   }
 
-  private CompletableFuture<R> callNodes(SiteId site, Q request) {
+  private CompletableFuture<Gathered<R>> callNodes(SiteId site, Q request) {
+    List<NodeInfo> nodes =
+        peers.topology().getNodesOf(site).stream().map(peers.topology()::getNode).toList();
     return Futures.collectAll(
-            peers.topology().getNodesOf(site).stream()
+            nodes.stream()
                 .map(
                     node ->
-                        callNode(node, request, TrafficClass.QUERY)
+                        callNode(node.id(), request, TrafficClass.QUERY)
                             .handle((response, _) -> Optional.ofNullable(response)))
                 .toList())
         .thenApplyAsync(
             responses ->
-                protocol.merger().apply(responses.stream().flatMap(Optional::stream).toList()),
+                new Gathered<>(
+                    protocol.merger().apply(responses.stream().flatMap(Optional::stream).toList()),
+                    IntStream.range(0, nodes.size())
+                        .filter(index -> responses.get(index).isEmpty())
+                        .mapToObj(index -> nodes.get(index).name())
+                        .toList()),
             peers.executor());
   }
 

@@ -3,6 +3,7 @@ package dev.muro.server.status;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.Futures;
+import dev.muro.common.SiteId;
 import dev.muro.net.Service;
 import dev.muro.planner.workload.StatementRegistry;
 import dev.muro.planner.workload.StatementSummary;
@@ -48,12 +49,14 @@ final class StatementService {
                 CompletableFuture.supplyAsync(() -> handleRequest(request), peers.executor()));
   }
 
-  Map<String, List<StatementSummary>> listStatementsBySite(int maxCountPerNode) {
+  Gathered<Map<String, List<StatementSummary>>> listStatementsBySite(int maxCountPerNode) {
+    return gather.gatherSites(new Request.ListSummaries(maxCountPerNode)).mapValue(this::nameSites);
+  }
+
+  private Map<String, List<StatementSummary>> nameSites(Map<SiteId, Response> responses) {
     Map<String, List<StatementSummary>> summaries = new LinkedHashMap<>();
-    gather
-        .gatherSites(new Request.ListSummaries(maxCountPerNode))
-        .forEach(
-            (site, response) -> summaries.put(topology.getSiteName(site), response.summaries()));
+    responses.forEach(
+        (site, response) -> summaries.put(topology.getSiteName(site), response.summaries()));
     return summaries;
   }
 
@@ -64,6 +67,7 @@ final class StatementService {
         .map(
             node ->
                 Futures.await(gather.callSite(node.site(), new Request.ExplainPlan(fingerprint)))
+                    .value()
                     .planLines())
         .orElse(List.of());
   }

@@ -51,6 +51,7 @@ final class StatementView {
     List<Row> rows = new ArrayList<>();
     admin
         .listStatementsBySite(MAX_STATEMENTS_PER_NODE)
+        .value()
         .forEach(
             (site, summaries) -> summaries.forEach(summary -> rows.add(new Row(site, summary))));
     return rows;

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.engine.advisory.LockClaim;
+import dev.muro.server.status.SessionReport.RewriteWait;
 import dev.muro.txn.lock.HolderReport;
 import dev.muro.txn.protocol.TransactionId;
 import java.util.Collections;
@@ -46,6 +47,25 @@ final class WaitGraph {
       }
     }
     addAdvisoryWaits(report);
+    addRewriteWaits(report);
+  }
+
+  private void addRewriteWaits(SessionReport report) {
+    Map<Boolean, List<RewriteWait>> waits =
+        report.rewriteWaits().stream().collect(Collectors.partitioningBy(RewriteWait::isBlocker));
+    for (RewriteWait waiter : requireNonNull(waits.get(false))) {
+      for (RewriteWait blocker : requireNonNull(waits.get(true))) {
+        if (blocker.phaseVersion() == waiter.phaseVersion()) {
+          addBlocker(waiter.processId(), blocker.processId());
+        }
+      }
+    }
+  }
+
+  private void addBlocker(int waiterId, int blockerId) {
+    if (blockerId != waiterId) {
+      blockersByWaiter.computeIfAbsent(waiterId, _ -> new TreeSet<>()).add(blockerId);
+    }
   }
 
   private void addAdvisoryWaits(SessionReport report) {
@@ -55,11 +75,7 @@ final class WaitGraph {
         report.grantedClaims().stream().collect(Collectors.groupingBy(toKey));
     for (LockClaim waiter : report.waitingClaims()) {
       for (LockClaim holder : holders.getOrDefault(toKey.apply(waiter), List.of())) {
-        if (holder.processId() != waiter.processId()) {
-          blockersByWaiter
-              .computeIfAbsent(waiter.processId(), _ -> new TreeSet<>())
-              .add(holder.processId());
-        }
+        addBlocker(waiter.processId(), holder.processId());
       }
     }
   }

@@ -15,7 +15,7 @@
  * @typedef {{name: string, site: string, memberState: string, report: NodeReport | null}} Member
  * @typedef {{name: string, ownerName: string | null, fragmentCount: number, columnGroupCount: number,
  *   minCopyCount: number, maxCopyCount: number, leaderCountsBySite: Record<string, number>}} Table
- * @typedef {{rowPredicate: string, columnNames: string[], replicaSites: string[], leaderSite: string,
+ * @typedef {{fragmentId: string, rowPredicate: string, columnNames: string[], replicaSites: string[], leaderSite: string,
  *   sizeBytes: number | null, groupId: {value: number}, readLeaseSites: string[]}} Fragment
  * @typedef {{id: number, kind: string, state: string, groupId: number,
  *   subject: {relationNames: string, rowRanges: string} | null,
@@ -34,16 +34,22 @@
  * @typedef {{jobs: Job[], backupMillis: number | null}} Jobs
  * @typedef {{user: string, isSuperuser: boolean, nodeName: string}} Identity
  * @typedef {{login: string, logout: boolean, identity: Identity, overview: Overview, nodes: Member[],
- *   tables: Table[], fragments: Page<Fragment>, moves: Page<Move>, statements: Statement[],
- *   plan: string[], sessions: Page<Session>, signal: boolean, jobs: Jobs}} Results
+ *   tables: Gathered<Table[]>, fragments: Gathered<Page<Fragment>>, moves: Page<Move>,
+ *   statements: Gathered<Statement[]>, plan: string[], sessions: Gathered<Page<Session>>,
+ *   signal: boolean, jobs: Jobs}} Results
  * @typedef {{user?: string, password?: string, table?: string, site?: string, fingerprint?: string,
  *   filter?: string, offset?: number, includesIdle?: boolean, processId?: number,
- *   startMicros?: number, terminates?: boolean}} Arguments
+ *   fragmentId?: string, startMicros?: number, terminates?: boolean}} Arguments
  */
 
 /**
  * @template T
  * @typedef {{rows: T[], totalCount: number}} Page
+ */
+
+/**
+ * @template T
+ * @typedef {{value: T, missingNodeNames: string[]}} Gathered
  */
 
 const TOKEN_KEY = "muro-token";
@@ -86,6 +92,8 @@ export async function callApi(name, requestArguments = {}) {
       "Content-Type": "application/json",
     },
     body: JSON.stringify(requestArguments),
+    // The page reloads without waiting for this reply.
+    keepalive: name === "logout",
     signal: AbortSignal.timeout(TIMEOUT_MILLIS),
   }).catch(() => {
     throw new Error("this node does not answer; every other node serves the console too");

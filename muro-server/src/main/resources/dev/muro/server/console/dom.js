@@ -47,6 +47,21 @@ export const createBadge = (text, severity) => createElement("span", `badge ${se
 /** @type {(...children: Child[]) => HTMLElement} */
 export const createNote = (...children) => createElement("div", "note", ...children);
 
+const MAX_LISTED_NODE_COUNT = 8;
+
+/**
+ * @param {string[]} nodeNames the nodes that did not answer
+ * @param {string} consequence
+ */
+export function createMissingNodesAlert(nodeNames, consequence) {
+  const names = nodeNames.slice(0, MAX_LISTED_NODE_COUNT);
+  const others = nodeNames.length > names.length ? ` and ${nodeNames.length - names.length} more` : "";
+  return (
+    names.length > 0 &&
+    createElement("div", "alert warning", `No answer from ${names.join(", ")}${others}. ${consequence}`)
+  );
+}
+
 /** @type {(title: string, ...children: Child[]) => HTMLElement} */
 export const createCard = (title, ...children) =>
   createElement("section", "card", createElement("h2", "", title), ...children);

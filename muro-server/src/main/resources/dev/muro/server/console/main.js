@@ -16,6 +16,11 @@ import { loadTables } from "./tables-page.js";
 const REFRESH_INTERVAL_MILLIS = 2500;
 const FILTER_DELAY_MILLIS = 200;
 
+/** A page is marked as outdated while its request has taken longer. */
+const SLOW_REPLY_MILLIS = 5000;
+
+const SCROLLING_ELEMENTS = ".data-table, pre";
+
 /**
  * `loadPage` fetches the data, and returns the function that renders it.
  *
@@ -44,6 +49,12 @@ function getMessage(error) {
 function endLogin() {
   storeToken(null);
   location.reload();
+}
+
+/** Forgets the token at once, since the node may not answer. */
+function logOut() {
+  callApi("logout").catch(() => {});
+  endLogin();
 }
 
 function showLogin(message = "") {
@@ -88,17 +99,46 @@ function showConsole(identity) {
   const isLive = createElement("input", { type: "checkbox", checked: true });
   const updateTime = createNote();
   const failure = createElement("div", { className: "alert critical", role: "alert" });
+  const pause = createElement("div", { className: "alert warning", role: "status" });
   const content = createElement("div", "content");
+  let renderedRoute = "";
   let refreshNumber = 0;
   let timer = 0;
+
+  /**
+   * Keeps the horizontal positions, unless the route has changed.
+   *
+   * @param {Child[]} children
+   */
+  function replaceContent(children) {
+    const listScrollers = () => [...content.querySelectorAll(SCROLLING_ELEMENTS)];
+    const positions = renderedRoute === location.hash ? listScrollers().map((each) => each.scrollLeft) : [];
+    renderedRoute = location.hash;
+    setChildren(content, ...children).classList.remove("stale");
+    listScrollers().forEach((element, index) => {
+      element.scrollLeft = positions[index] ?? 0;
+    });
+  }
+
+  /** @param {string} reason */
+  function markOutdated(reason) {
+    if (pause.textContent !== reason) {
+      setChildren(pause, reason);
+    }
+  }
 
   async function refreshPage() {
     clearTimeout(timer);
     const ownNumber = ++refreshNumber;
+    const slowReplyTimer = window.setTimeout(() => {
+      if (ownNumber === refreshNumber) {
+        markOutdated("This node is slow to answer, so the data below is outdated.");
+      }
+    }, SLOW_REPLY_MILLIS);
     try {
       const renderContent = await getPage().loadPage();
       if (ownNumber === refreshNumber) {
-        setChildren(content, ...renderContent()).classList.remove("stale");
+        replaceContent(renderContent());
         setChildren(failure);
         setChildren(updateTime, `Updated ${new Date().toLocaleTimeString("en-GB")}`);
       }
@@ -110,19 +150,25 @@ function showConsole(identity) {
         content.classList.add("stale");
       }
     }
+    clearTimeout(slowReplyTimer);
     if (ownNumber === refreshNumber) {
+      setChildren(pause);
       timer = window.setTimeout(refreshUnlessBusy, REFRESH_INTERVAL_MILLIS);
     }
   }
 
   // A hidden tab asks no node. A refresh would discard a selection, a click or the keyboard's focus.
   function refreshUnlessBusy() {
-    if (
-      !isLive.checked ||
-      document.hidden ||
-      getSelection()?.isCollapsed === false ||
-      content.querySelector(":active, :focus-visible")
-    ) {
+    const selection = getSelection();
+    const isInUse =
+      (selection?.isCollapsed === false && selection.getRangeAt(0).intersectsNode(content)) ||
+      content.querySelector(":focus-visible") !== null;
+    if (!isLive.checked || document.hidden || isInUse || content.querySelector(":active")) {
+      markOutdated(
+        isLive.checked && isInUse
+          ? "Paused: the data below is not refreshed while it has a selection or the keyboard's focus."
+          : "",
+      );
       timer = window.setTimeout(refreshUnlessBusy, FILTER_DELAY_MILLIS);
     } else {
       refreshPage();
@@ -157,7 +203,7 @@ function showConsole(identity) {
     refreshNumber++;
     timer = window.setTimeout(refreshPage, FILTER_DELAY_MILLIS);
   };
-  const logout = createElement("button", { onclick: () => callApi("logout").finally(endLogin) }, "Log out");
+  const logout = createElement("button", { onclick: logOut }, "Log out");
   setChildren(
     document.body,
     createElement(
@@ -179,6 +225,7 @@ function showConsole(identity) {
         updateTime,
         createElement("label", "", isLive, "Live"),
       ),
+      pause,
       failure,
       content,
     ),

@@ -3,9 +3,9 @@
 /** @import {Severity} from "./dom.js" */
 import { callApi, getNowMillis } from "./api.js";
 import { renderPage } from "./data-table.js";
-import { createBadge, createCard, createElement, createNote } from "./dom.js";
+import { createBadge, createCard, createElement, createLink, createNote } from "./dom.js";
 import { formatAge, formatBytes, formatConstant, formatMillis, formatNumber } from "./format.js";
-import { getListArguments } from "./route.js";
+import { formatRoute, getListArguments, getParameter } from "./route.js";
 
 /** @type {Record<string, Severity>} */
 const SEVERITIES = { RUNNING: "info", DONE: "good", FAILED: "critical", CANCELLED: "neutral" };
@@ -15,7 +15,7 @@ function renderSubject({ subject, groupId }) {
   if (!subject?.relationNames) {
     return createNote(`Group ${groupId}`);
   }
-  const names = subject.relationNames.replaceAll(",", ", ");
+  const names = subject.relationNames;
   return [
     createElement("div", { className: "clamped one-line", title: names }, names),
     createElement("code", { className: "clamped note", title: subject.rowRanges }, subject.rowRanges),
@@ -56,10 +56,12 @@ const COLUMNS = [
 ];
 
 export async function loadMoves() {
-  const page = await callApi("moves", getListArguments());
+  const fragmentId = getParameter("fragment");
+  const page = await callApi("moves", { fragmentId, ...getListArguments() });
   return () => [
+    fragmentId !== "" && createLink(formatRoute("moves"), "← All moves"),
     createCard(
-      "Changes of the layout, newest first",
+      fragmentId ? "Changes of this fragment's keys, newest first" : "Changes of the layout, newest first",
       createNote(
         "A gain is the fall of the cost model's score per second: as predicted, and under the traffic that followed the move. A group without moves has the nodes of the group that it was split from.",
       ),

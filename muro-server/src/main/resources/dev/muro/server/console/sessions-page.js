@@ -2,7 +2,14 @@
 /** @import {Column} from "./data-table.js" */
 import { callApi, getNowMillis } from "./api.js";
 import { defineNumberColumn, renderList } from "./data-table.js";
-import { createBadge, createCard, createElement, createLink, createNote } from "./dom.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createLink,
+  createMissingNodesAlert,
+  createNote,
+} from "./dom.js";
 import { formatMillis, formatNumber } from "./format.js";
 import { formatChangedRoute, getParameter } from "./route.js";
 
@@ -139,8 +146,10 @@ function renderBlockers(sessions) {
 
 export async function loadSessions() {
   const includesIdle = getParameter("idle") !== "";
-  const { rows, totalCount } = await callApi("sessions", { includesIdle, filter: getParameter("filter") });
+  const reply = await callApi("sessions", { includesIdle, filter: getParameter("filter") });
+  const { rows, totalCount } = reply.value;
   return () => [
+    createMissingNodesAlert(reply.missingNodeNames, "Their sessions and lock waits are missing below."),
     ...renderBlockers(rows),
     createCard(
       "Sessions of all nodes, blockers first",
@@ -148,7 +157,7 @@ export async function loadSessions() {
         formatChangedRoute({ idle: includesIdle ? "" : "1", offset: "" }),
         includesIdle ? "Hide idle sessions" : "Show idle sessions",
       ),
-      renderList(COLUMNS, rows, "No session runs a statement or has an open transaction."),
+      renderList(COLUMNS, rows, "No session runs a statement, has an open transaction or holds a lock."),
       totalCount > rows.length &&
         createNote(`These are the first of ${formatNumber(totalCount)} sessions. The filter searches all.`),
     ),

@@ -2,7 +2,7 @@
 /** @import {Column} from "./data-table.js" */
 import { callApi } from "./api.js";
 import { defineNumberColumn, filterRows, renderList } from "./data-table.js";
-import { createBadge, createCard, createElement, createLink } from "./dom.js";
+import { createBadge, createCard, createElement, createLink, createMissingNodesAlert } from "./dom.js";
 import { formatBytes, formatMillis } from "./format.js";
 import { formatChangedRoute, formatRoute, getParameter } from "./route.js";
 
@@ -28,10 +28,12 @@ const COLUMNS = [
 ];
 
 export async function loadStatements() {
-  const statements = await callApi("statements");
+  const { value: statements, missingNodeNames } = await callApi("statements");
+  const warning = createMissingNodesAlert(missingNodeNames, "Their statements and plans are missing below.");
   const selected = statements.find((row) => row.fingerprint === getParameter("fingerprint"));
   if (!selected) {
     return () => [
+      warning,
       createCard(
         "Statements by total time since each node's start; select one for its plan",
         renderList(COLUMNS, filterRows(COLUMNS, statements), "No statement has run yet."),
@@ -41,6 +43,7 @@ export async function loadStatements() {
   const site = getParameter("site") || selected.siteNames[0];
   const planLines = await callApi("plan", { fingerprint: selected.fingerprint, site });
   return () => [
+    warning,
     createLink(formatRoute("statements"), "← All statements"),
     createCard(
       "Statement",

@@ -2,11 +2,19 @@
 /** @import {Column} from "./data-table.js" */
 import { callApi } from "./api.js";
 import { defineNumberColumn, filterRows, renderList, renderPage } from "./data-table.js";
-import { createBadge, createCard, createElement, createLink, createNote } from "./dom.js";
+import {
+  createBadge,
+  createCard,
+  createElement,
+  createLink,
+  createMissingNodesAlert,
+  createNote,
+} from "./dom.js";
 import { formatBytes } from "./format.js";
 import { formatRoute, getListArguments, getParameter } from "./route.js";
 
 const MAX_LISTED_SITE_COUNT = 6;
+const OUTDATED_LAYOUT_TEXT = "The fragments, leaders and copies below may be outdated.";
 
 /** @param {Table} table */
 function renderLeaders(table) {
@@ -57,15 +65,16 @@ const FRAGMENT_COLUMNS = [
   {
     title: "Moves",
     className: "number",
-    renderCell: (row) => createLink(formatRoute("moves", { filter: String(row.groupId.value) }), "Why here?"),
+    renderCell: (row) => createLink(formatRoute("moves", { fragment: row.fragmentId }), "Why here?"),
   },
 ];
 
 export async function loadTables() {
   const table = getParameter("table");
   if (table) {
-    const page = await callApi("fragments", { table, ...getListArguments() });
+    const { value: page, missingNodeNames } = await callApi("fragments", { table, ...getListArguments() });
     return () => [
+      createMissingNodesAlert(missingNodeNames, OUTDATED_LAYOUT_TEXT),
       createLink(formatRoute("tables"), "← All tables"),
       createCard(
         `Fragments of ${table}`,
@@ -73,8 +82,9 @@ export async function loadTables() {
       ),
     ];
   }
-  const tables = await callApi("tables");
+  const { value: tables, missingNodeNames } = await callApi("tables");
   return () => [
+    createMissingNodesAlert(missingNodeNames, OUTDATED_LAYOUT_TEXT),
     createCard(
       "Tables, indexes and sequences",
       renderList(TABLE_COLUMNS, filterRows(TABLE_COLUMNS, tables), "The database has no tables."),

@@ -21,6 +21,11 @@ public interface KvClient {
    */
   default void startStatement(BooleanSupplier isCancelled) {}
 
+  /** Returns the signal of the calling thread's last {@link #startStatement}, if it has one. */
+  default @Nullable BooleanSupplier findSessionSignal() {
+    return null;
+  }
+
   /**
    * Sets whether a majority must confirm the reads that share the calling thread's deadline, until
    * the next {@link #startStatement}. They then rely on no lease, and so on no clock.

@@ -112,6 +112,12 @@ public final class Gateway implements KvClient {
   }
 
   @Override
+  public @Nullable BooleanSupplier findSessionSignal() {
+    StatementDeadline deadline = sessionDeadlines.get();
+    return deadline == null ? null : deadline.getCancellation();
+  }
+
+  @Override
   public <T extends @Nullable Object> CompletableFuture<T> applyDeadline(
       CompletableFuture<T> shared, Bytes key) {
     StatementDeadline deadline = shared.isDone() ? null : sessionDeadlines.get();

@@ -2,24 +2,28 @@ package dev.muro.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.muro.common.resource.DurationHistogram;
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.common.resource.Timing;
+import dev.muro.server.http.PrometheusMetrics;
 import java.io.InputStream;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.util.List;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.stream.LongStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** Open bugs in what the console reports about a healthy cluster. */
+/** What the console reports about a cluster. */
 @Timeout(120)
-class OpenConsoleBugsTest extends ClusterTestBase {
+class ConsoleReportTest extends ClusterTestBase {
   private ConsoleClient console;
   private String token;
 
@@ -32,9 +36,6 @@ class OpenConsoleBugsTest extends ClusterTestBase {
 
   /** The console's rate of commits is that of this metric. */
   @Test
-  @ExpectedFailure(
-      bug = "console-counts-failed-commits",
-      message = "counted commits.*expected: 0L.*but was: 1L")
   void failedCommitIsNotCounted() throws Exception {
     executeSql("CREATE TABLE cards (id int PRIMARY KEY)", "INSERT INTO cards VALUES (1)");
     long initialCount = readCommitCount();
@@ -44,43 +45,71 @@ class OpenConsoleBugsTest extends ClusterTestBase {
     assertThat(readCommitCount() - initialCount).as("counted commits").isZero();
   }
 
-  @Test
-  @ExpectedFailure(bug = "console-distorts-values", message = "p99 of durations.*2990.0")
-  void percentileIsNearTheDurations() {
-    long bucketIndex = DurationHistogram.BOUNDS_NANOS.stream().filter(b -> b < 2.001e9).count();
-    DurationHistogram histogram =
-        new DurationHistogram(
-            LongStream.rangeClosed(0, bucketIndex)
-                .mapToObj(index -> index == bucketIndex ? 100L : 0L)
-                .toList());
+  @ParameterizedTest
+  @ValueSource(longs = {1, 31, 2001, 60_000})
+  void percentileIsNearTheDurations(long millis) {
+    try (PrometheusMetrics metrics = new PrometheusMetrics()) {
+      metrics.recordDuration(Timing.COMMIT, millis * 1_000_000);
 
-    assertThat(histogram.computeQuantileMillis(0.99))
-        .as("p99 of durations of 2001 ms")
-        .isBetween(1800.0, 2200.0);
+      assertThat(metrics.readHistogram(Timing.COMMIT).computeQuantileMillis(0.99))
+          .isCloseTo(millis, withinPercentage(5));
+    }
   }
 
-  /** "Why here?" filters the moves by the number of the fragment's group. */
   @Test
-  @ExpectedFailure(bug = "console-lists-unrelated-moves", message = "tables of the listed moves")
-  void movesOfAFragmentOmitOtherTables() throws Exception {
+  void movesOfAFragmentAreThoseOfItsKeys() throws Exception {
     executeSql(
         "CREATE TABLE loans (id int PRIMARY KEY)",
         "CALL muro.place_rows('loans', NULL, NULL, 's1', 's1,s2,s3')");
     String groupId = awaitRow("SELECT group_id FROM muro.fragments WHERE table_name = 'loans'");
-    String otherTable = "fees_" + groupId;
     executeSql(
-        "CREATE TABLE %s (id int PRIMARY KEY)".formatted(otherTable),
-        "CALL muro.place_rows('%s', NULL, NULL, 's2', 's0,s2,s3')".formatted(otherTable));
+        "CREATE TABLE fees_%s (id int PRIMARY KEY)".formatted(groupId),
+        "CALL muro.place_rows('fees_%s', NULL, NULL, 's2', 's0,s2,s3')".formatted(groupId),
+        "CALL muro.place_rows('loans', '10', NULL, 's3', 's0,s1,s3')");
+    JsonNode fragments =
+        console.fetchResult(token, "fragments", "{\"table\": \"loans\"}").at("/value/rows");
 
-    JsonNode moves = console.fetchResult(token, "moves", "{\"filter\": \"%s\"}".formatted(groupId));
+    assertThat(fragments).hasSize(2);
+    assertThat(listMovedRanges(fragments.get(0))).containsOnly("loans: all rows");
+    assertThat(listMovedRanges(fragments.get(1)))
+        .containsOnly("loans: all rows", "loans: id >= 10");
+  }
 
-    assertThat(moves.findValuesAsText("relationNames"))
-        .as("tables of the listed moves")
-        .doesNotContain(otherTable);
+  private List<String> listMovedRanges(JsonNode fragment) throws Exception {
+    return console
+        .fetchResult(token, "moves", "{\"fragmentId\": %s}".formatted(fragment.get("fragmentId")))
+        .findValuesAsText("rowRanges");
   }
 
   @Test
-  @ExpectedFailure(bug = "console-omits-blockers", message = "listed sessions.*could not find")
+  void pagesNameTheMissingNodeOfASiteWithSeveral(@TempDir Path directory) throws Exception {
+    List<String> siteNames = List.of("s0", "s1", "s2", "s2", "s2");
+    try (TestCluster large = new TestCluster(directory, siteNames)) {
+      ConsoleClient client = new ConsoleClient(large.getHttpPort(0));
+      String ownToken = client.logIn("muro", "secret");
+      awaitMissingNodes(client, ownToken, "sessions", "[]");
+
+      large.stopNode(4);
+
+      for (String page : List.of("sessions", "statements", "tables", "fragments")) {
+        awaitMissingNodes(client, ownToken, page, "[\"s2-3\"]");
+      }
+    }
+  }
+
+  /** The failure detector needs some time, and a busy node can miss one request. */
+  private static void awaitMissingNodes(
+      ConsoleClient client, String token, String page, String expectedJson) throws Exception {
+    while (!client
+        .fetchResult(token, page, "{}")
+        .get("missingNodeNames")
+        .toString()
+        .equals(expectedJson)) {
+      Thread.sleep(20);
+    }
+  }
+
+  @Test
   void idleHolderOfAnAdvisoryLockIsListed() throws Exception {
     String holderId =
         executeSql("SELECT pg_advisory_lock(7)", "SELECT pg_backend_pid()").getFirst();
@@ -95,7 +124,6 @@ class OpenConsoleBugsTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "console-omits-blockers", message = "blockers.*could not find")
   void blockerOfASchemaChangeIsNamed() throws Exception {
     String holderId =
         executeSql(
@@ -108,7 +136,7 @@ class OpenConsoleBugsTest extends ClusterTestBase {
     JsonNode sessions =
         fetchSessionsDuringWait(
             "ALTER TABLE wallets ADD note text",
-            "query LIKE 'ALTER%' AND state = 'active' AND query_start < now() - interval '1s'",
+            "query LIKE 'ALTER%' AND wait_event_type = 'Lock'",
             "ROLLBACK");
 
     assertThat(sessions.findValues("blockerIds"))
