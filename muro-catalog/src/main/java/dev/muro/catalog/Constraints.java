@@ -62,11 +62,7 @@ public final class Constraints {
         table.mapForeignKeys(
             key ->
                 newKeys.contains(key)
-                    ? new ForeignKey(
-                        key.name(),
-                        key.columns(),
-                        key.referencedTableId(),
-                        key.referencedColumns(),
+                    ? key.withRules(
                         key.getRules().withCreationNumber(lastNumber + 1 + newKeys.indexOf(key)))
                     : key));
   }
@@ -79,27 +75,12 @@ public final class Constraints {
           SqlState.WRONG_OBJECT_TYPE,
           "constraint \"" + name + "\" is not a foreign key or check constraint");
     }
-    UnaryOperator<ForeignKey> validator =
-        key ->
-            new ForeignKey(
-                name,
-                key.columns(),
-                key.referencedTableId(),
-                key.referencedColumns(),
-                new ForeignKeyRules(
-                    key.getRules().onUpdate(),
-                    key.getRules().onDelete(),
-                    key.getRules().deleteColumns(),
-                    false,
-                    key.getRules().creationNumber()));
     return catalog.putTable(
         table.withConstraints(
             table.foreignKeys().stream()
                 .map(
                     key ->
-                        key.name().equals(name) && key.getRules().isNotValid()
-                            ? validator.apply(key)
-                            : key)
+                        key.name().equals(name) ? key.withRules(key.getRules().toValidated()) : key)
                 .toList(),
             table.checks().stream()
                 .map(

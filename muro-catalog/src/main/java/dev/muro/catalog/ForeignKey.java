@@ -68,6 +68,13 @@ public record ForeignKey(
         && referencedColumns.equals(other.referencedColumns);
   }
 
+  /** Returns this constraint with {@code rules}. An equal key keeps its stored form. */
+  ForeignKey withRules(ForeignKeyRules rules) {
+    return rules.equals(getRules())
+        ? this
+        : new ForeignKey(name, columns, referencedTableId, referencedColumns, rules);
+  }
+
   ForeignKey withTarget(int tableId) {
     return new ForeignKey(
         name,

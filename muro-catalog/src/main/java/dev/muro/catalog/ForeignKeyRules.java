@@ -10,13 +10,21 @@ import java.util.List;
  * @param isNotValid whether older rows may violate the key
  * @param creationNumber orders the actions of the keys that reference one table; 0 for a key from
  *     before protocol version 9
+ * @param skipsChecks whether DISABLE TRIGGER ALL of the referencing table is in effect, so that new
+ *     references are not checked
+ * @param skipsActions whether that of the referenced table is, so that the removal of a key has no
+ *     check and no action
+ * @param wasSuspended whether either has ever been in effect, so that any row may violate the key
  */
 public record ForeignKeyRules(
     ReferentialAction onUpdate,
     ReferentialAction onDelete,
     List<Integer> deleteColumns,
     boolean isNotValid,
-    @AddedField long creationNumber) {
+    @AddedField long creationNumber,
+    @AddedField boolean skipsChecks,
+    @AddedField boolean skipsActions,
+    @AddedField boolean wasSuspended) {
   public static final ForeignKeyRules DEFAULT =
       new ForeignKeyRules(
           ReferentialAction.NO_ACTION, ReferentialAction.NO_ACTION, List.of(), false);
@@ -27,11 +35,47 @@ public record ForeignKeyRules(
       ReferentialAction onDelete,
       List<Integer> deleteColumns,
       boolean isNotValid) {
-    this(onUpdate, onDelete, deleteColumns, isNotValid, 0);
+    this(onUpdate, onDelete, deleteColumns, isNotValid, 0, false, false, false);
   }
 
   ForeignKeyRules withCreationNumber(long number) {
-    return new ForeignKeyRules(onUpdate, onDelete, deleteColumns, isNotValid, number);
+    return new ForeignKeyRules(
+        onUpdate,
+        onDelete,
+        deleteColumns,
+        isNotValid,
+        number,
+        skipsChecks,
+        skipsActions,
+        wasSuspended);
+  }
+
+  ForeignKeyRules toValidated() {
+    return new ForeignKeyRules(
+        onUpdate,
+        onDelete,
+        deleteColumns,
+        false,
+        creationNumber,
+        skipsChecks,
+        skipsActions,
+        wasSuspended);
+  }
+
+  ForeignKeyRules withSuspension(boolean newSkipsChecks, boolean newSkipsActions) {
+    return new ForeignKeyRules(
+        onUpdate,
+        onDelete,
+        deleteColumns,
+        isNotValid,
+        creationNumber,
+        newSkipsChecks,
+        newSkipsActions,
+        wasSuspended || newSkipsChecks || newSkipsActions);
+  }
+
+  public boolean isSuspended() {
+    return skipsChecks || skipsActions;
   }
 
   public boolean changesRows() {

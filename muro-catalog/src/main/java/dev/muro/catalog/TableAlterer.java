@@ -116,7 +116,10 @@ final class TableAlterer {
                         table, "there is no foreign key \"" + name + "\""));
     if (!new TableFactory(catalog).canDerivePath(table.columns(), key)) {
       throw LayoutFactory.createInvalidLayoutError(
-          table, "foreign key \"" + name + "\" must be NOT NULL and reference a primary key");
+          table,
+          "foreign key \""
+              + name
+              + "\" must be NOT NULL, valid and enabled, and reference a primary key");
     }
     if (!catalog.canDerivePath(table, key)) {
       throw LayoutFactory.createInvalidLayoutError(

@@ -327,7 +327,7 @@ final class TableFactory {
       ToDoubleFunction<TableDescriptor> tableSize) {
     Function<ForeignKey, TableDescriptor> target = key -> catalog.getTable(key.referencedTableId());
     return foreignKeys.stream()
-        .filter(key -> canDerivePath(columns, key))
+        .filter(key -> canDerivePath(columns, key) && !key.getRules().wasSuspended())
         .max(
             Comparator.comparing(
                 target,
@@ -341,6 +341,7 @@ final class TableFactory {
     TableDescriptor target = catalog.tables().get(key.referencedTableId());
     return target != null
         && !key.getRules().isNotValid()
+        && !key.getRules().isSuspended()
         && key.columns().stream().allMatch(column -> columns.get(column).notNull())
         && key.referencedColumns().equals(target.primaryKey());
   }

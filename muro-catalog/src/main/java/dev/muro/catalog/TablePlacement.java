@@ -77,7 +77,12 @@ public record TablePlacement(String tableName, int minCopyCount, List<SiteId> al
     Optional<TablePlacement> before = findEffective(catalog, table);
     return before.isEmpty()
             || table.parentKey() == null
-            || table.hasInferredParent()
+            || (table.hasInferredParent()
+                && table.foreignKeys().stream()
+                    .noneMatch(
+                        key ->
+                            key.getRules().wasSuspended()
+                                && key.hasSameReference(table.parentKey())))
             || before.equals(findEffective(target, newForm))
         ? target
         : before.get().addTo(target);

@@ -20,8 +20,8 @@ import java.util.stream.Stream;
  * update, by a write program or in a bulk load.
  *
  * @param triggers the enabled ones, in firing order
- * @param incomingKeys the foreign keys whose referenced values the change may remove, in firing
- *     order
+ * @param incomingKeys the enabled foreign keys whose referenced values the change may remove, in
+ *     firing order
  */
 public record TriggeredActions(
     TableDescriptor table,
@@ -69,7 +69,7 @@ public record TriggeredActions(
       boolean affectsAllKeys = event == Event.DELETE || hasBeforeRowTrigger(triggers);
       for (TableDescriptor source : catalog.tables().values()) {
         source.foreignKeys().stream()
-            .filter(key -> key.referencedTableId() == table.id())
+            .filter(key -> key.referencedTableId() == table.id() && !key.getRules().skipsActions())
             .filter(
                 key ->
                     affectsAllKeys

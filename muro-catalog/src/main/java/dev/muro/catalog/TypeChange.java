@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -60,7 +61,20 @@ public record TypeChange(
                 conversions.isEmpty()
                     ? retyped
                     : new TableFactory(catalog).assignNewKeySpaces(retyped));
-    result = StoredRows.adaptTables(result, table, retyped);
+    result =
+        ForeignKeySuspension.resumeKeysOfColumns(
+            StoredRows.adaptTables(result, table, retyped),
+            result.getTable(tableName).id(),
+            IntStream.range(0, columns.size())
+                .filter(
+                    column ->
+                        conversions.containsKey(column)
+                            || !columns
+                                .get(column)
+                                .type()
+                                .equals(table.columns().get(column).type()))
+                .boxed()
+                .toList());
     for (TableDescriptor source : result.tables().values()) {
       for (ForeignKey key : source.foreignKeys()) {
         for (int index = 0; index < key.columns().size(); index++) {

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writeOrder indexes into {@code steps}
  * @param conflictTableIds the tables with an ON CONFLICT clause
- * @param mayViolateRestriction whether a step's new rows can reference, under RESTRICT, a table
- *     that a step updates or deletes from
+ * @param mayViolateRestriction whether a step's new rows can reference, under RESTRICT or by a key
+ *     with a suspended side, a table that a step updates or deletes from
  */
 record StepPlans(
     List<Step> steps,
@@ -90,7 +90,9 @@ record StepPlans(
       if (step.action() instanceof BoundStatement.Modification change
           && !(change instanceof BoundStatement.Delete)) {
         change.table().foreignKeys().stream()
-            .filter(key -> key.restrictsDelete() || key.restrictsUpdate())
+            .filter(
+                key ->
+                    key.restrictsDelete() || key.restrictsUpdate() || key.getRules().isSuspended())
             .map(ForeignKey::referencedTableId)
             .forEach(tableIds::add);
       }

@@ -49,6 +49,35 @@ class DumpRoundTripTest extends RoundTripTestBase {
     assertRoundTrip(lines.subList(0, probeStart), lines.subList(probeStart + 1, lines.size()));
   }
 
+  @Test
+  void dataDumpWithDisabledTriggersRestoresChildrenFirstAndOrphans() throws Exception {
+    runOnBoth(
+        """
+        CREATE SCHEMA north; CREATE TABLE north.sites (id int PRIMARY KEY);
+        CREATE TABLE north.owners (id int PRIMARY KEY, site int NOT NULL REFERENCES north.sites, card int);
+        CREATE TABLE north.cards (id int PRIMARY KEY, owner int NOT NULL REFERENCES north.owners ON DELETE CASCADE);
+        INSERT INTO north.sites VALUES (1), (2); INSERT INTO north.owners VALUES (1, 2, 1), (2, 1, 2), (3, 1, 3);
+        INSERT INTO north.cards SELECT id, id FROM north.owners; ALTER TABLE north.owners ADD FOREIGN KEY (card) REFERENCES north.cards;
+        ALTER TABLE north.owners DISABLE TRIGGER ALL; DELETE FROM north.owners WHERE id = 3; ALTER TABLE north.owners ENABLE TRIGGER ALL""");
+    PostgresPrograms programs = new PostgresPrograms(directory);
+    int port = cluster.getSqlPort(0);
+    String fileOption = "--file=" + directory.resolve("data.sql");
+    programs.runProgram("pg_dump", port, "", "--data-only", "--disable-triggers", fileOption);
+    assertThat(muro.runRequest("TRUNCATE north.sites CASCADE")).doesNotContain("error");
+
+    programs.runProgram("psql", port, "", fileOption, "--no-psqlrc", "--set=ON_ERROR_STOP=1");
+
+    assertThat(
+            SqlScript.compareServers(
+                List.of(
+                    "SELECT * FROM north.cards c LEFT JOIN north.owners o ON o.id = c.owner WHERE c.owner IN (1, 2, 3)",
+                    "INSERT INTO north.cards VALUES (4, 4)",
+                    "DELETE FROM north.owners WHERE id = 1; TABLE north.cards"),
+                postgres,
+                muro))
+        .isEmpty();
+  }
+
   private void assertRoundTrip(List<String> statements, List<String> probes) throws Exception {
     String script = String.join(";\n", statements);
     assertThat(SqlScript.compareServers(statements, postgres, muro)).as(script).isEmpty();

@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static dev.muro.server.TestCluster.executeSql;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -10,7 +11,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
 /**
- * The previous release cannot read the creation number of a foreign key, which orders its action.
+ * The previous release cannot read the creation number of a foreign key, which orders its action,
+ * nor its suspension.
  */
 class ForeignKeyOrderUpgradeTest {
   @ParameterizedTest
@@ -32,6 +34,15 @@ class ForeignKeyOrderUpgradeTest {
       assertThat(executeSql(connection, "SELECT name FROM log ORDER BY number"))
           .hasSize(2)
           .startsWith(expectedFirst);
+
+      String suspension = "ALTER TABLE owners DISABLE TRIGGER ALL";
+      executeSql(connection, "ALTER TABLE owners ENABLE TRIGGER ALL");
+      if (activeVersion < 9) {
+        assertThatThrownBy(() -> executeSql(connection, suspension))
+            .hasMessageContaining("needs protocol version 9");
+      } else {
+        executeSql(connection, suspension);
+      }
     }
   }
 }

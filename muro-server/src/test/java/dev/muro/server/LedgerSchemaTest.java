@@ -9,7 +9,9 @@ import dev.muro.server.differential.SqlScript;
 import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -56,7 +58,7 @@ class LedgerSchemaTest extends ClusterTestBase {
     return Stream.of(
         System.getProperty(
                 "muro.scripts",
-                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners,event-order,privileges")
+                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners,event-order,privileges,suspended-keys")
             .split(","));
   }
 
@@ -92,15 +94,53 @@ class LedgerSchemaTest extends ClusterTestBase {
 
   @Test
   void agreesOnRandomCascadesWithTriggersAndRoles() {
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + 10L * SEED_COUNT; seed++) {
-      List<String> script = new CascadeScriptGenerator(seed).generateScript();
-      for (int index = 0; index < script.size(); index++) {
+    compareScripts(10 * SEED_COUNT, seed -> new CascadeScriptGenerator(seed).generateScript());
+  }
 
-        assertThat(runWithoutDetail(muro, script.get(index)))
-            .as("seed %d, after:%n%s%n", seed, String.join("\n", script.subList(0, index + 1)))
-            .isEqualTo(runWithoutDetail(postgres, script.get(index)));
+  @Test
+  void agreesOnRandomCascadesWithSuspendedKeys() {
+    compareScripts(
+        3 * SEED_COUNT, seed -> new CascadeScriptGenerator(seed).generateSuspensionScript());
+  }
+
+  /** Reports the first difference of each seed. */
+  private void compareScripts(int seedCount, LongFunction<List<String>> generator) {
+    List<String> differences = new ArrayList<>();
+    for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
+      List<String> script = generator.apply(seed);
+      int earlierCount = differences.size();
+      for (int index = 0; index < script.size(); index++) {
+        String actual = runWithoutDetail(muro, script.get(index));
+        String expected = runWithoutDetail(postgres, script.get(index));
+        if (!actual.equals(expected) && differences.size() == earlierCount) {
+          differences.add(
+              "seed %d, after:%n%s%n  expected: %s%n  actual:   %s%n"
+                  .formatted(
+                      seed, String.join("\n", script.subList(0, index + 1)), expected, actual));
+        }
       }
     }
+    assertThat(differences).isEmpty();
+  }
+
+  @Test
+  void suspendedKeyDerivesAPathAgainOnlyWithoutOrphans() throws SQLException {
+    String derivation = "ALTER TABLE leaves SET (clustering_path = leaves_stem_fkey)";
+    executeSql(
+        "CREATE TABLE stems (id int PRIMARY KEY, height int); CREATE TABLE leaves (id int, stem int NOT NULL REFERENCES stems)",
+        "INSERT INTO stems VALUES (1, 5); ALTER TABLE leaves DISABLE TRIGGER ALL; INSERT INTO leaves VALUES (1, 1), (2, 2)");
+    assertSqlState("22023", derivation);
+    executeSql("ALTER TABLE leaves ENABLE TRIGGER ALL");
+    assertSqlState("23503", derivation);
+
+    executeSql(
+        "ALTER TABLE stems SET (clustering_path = 'height')",
+        "ALTER TABLE leaves ADD PRIMARY KEY (id)");
+    assertThat(executeSql("SELECT id FROM leaves WHERE stem = 2")).containsExactly("2");
+
+    executeSql("INSERT INTO stems VALUES (2, 3)", derivation);
+    assertSqlState("23503", "DELETE FROM stems WHERE id = 2");
+    executeSql("DROP TABLE leaves, stems");
   }
 
   @Test

@@ -27,18 +27,6 @@ class OpenTriggerAndPrivilegeBugsTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "disabled-triggers-keep-foreign-keys", message = "rows of cards")
-  void disablingAllTriggersSuspendsACascade() throws SQLException {
-    executeSql(
-        """
-        CREATE TABLE accounts (id int PRIMARY KEY); CREATE TABLE cards (account int REFERENCES accounts ON DELETE CASCADE);
-        INSERT INTO accounts VALUES (1); INSERT INTO cards VALUES (1)""",
-        "ALTER TABLE accounts DISABLE TRIGGER ALL",
-        "DELETE FROM accounts");
-    assertThat(executeSql("TABLE cards")).as("rows of cards").containsExactly("1");
-  }
-
-  @Test
   @ExpectedFailure(
       bug = "view-lock-reaches-named-table",
       message = "permission denied for table secrets")

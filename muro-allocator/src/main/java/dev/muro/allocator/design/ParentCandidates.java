@@ -37,7 +37,10 @@ public final class ParentCandidates {
     return catalog;
   }
 
-  /** Returns the parent key and the foreign keys of {@code table}. A nullable one is inferred. */
+  /**
+   * Returns the parent key and the foreign keys of {@code table}. One that may lack a parent is
+   * inferred.
+   */
   List<ForeignKey> listKnownKeys(TableDescriptor table) {
     Stream<ForeignKey> others =
         table.foreignKeys().stream()
@@ -48,7 +51,7 @@ public final class ParentCandidates {
                   return key.referencedColumns().equals(parent.primaryKey())
                           && isUsable(table, key.columns(), parent)
                       ? Stream.of(
-                          catalog.canDerivePath(table, key)
+                          catalog.canDerivePath(table, key) && !key.getRules().wasSuspended()
                               ? key
                               : createKey(key.columns(), parent))
                       : Stream.empty();

@@ -231,13 +231,17 @@ final class EventRunner {
     return runner;
   }
 
-  /** The writer has checked the reference, which holds unless a key has been missing since. */
+  /**
+   * The writer has checked the reference, which holds unless a key has been missing since. The
+   * history lacks the removals of a key that skips its actions.
+   */
   private void checkReference(
       QueuedEvent.KeyCheck event,
       QueuedEvent.Entry entry,
       ReferenceLookups lookups,
       int entryIndex) {
     if ((pipeline.hasPostponedChecks()
+            || event.key().getRules().skipsActions()
             || queue.getHistory().hasRemovedKeysOf(event.key().referencedTableId()))
         && isViolated(event, entry.second(), lookups, entryIndex)) {
       throw createViolations()

@@ -138,7 +138,9 @@ final class RowEvents {
               || isChangedAgain
               || !key.equals(IndexKeys.selectValues(oldRow, check.key().columns())))) {
         history.recordReference(table);
-        queue.addEntry(check, SqlArray.of(key), hasWholeRows ? actions.toRecord(newRow) : null);
+        if (!check.key().getRules().skipsChecks()) {
+          queue.addEntry(check, SqlArray.of(key), hasWholeRows ? actions.toRecord(newRow) : null);
+        }
       }
     }
     if (recordsWrittenRows) {

@@ -33,6 +33,30 @@ public final class CascadeScriptGenerator {
     this.parentValue = pickOne("i", "(i + 1) / 2");
   }
 
+  /**
+   * As {@link #generateScript}, with DISABLE and ENABLE TRIGGER ALL before its statements. They
+   * start from rows of which some have lost their parent.
+   */
+  public List<String> generateSuspensionScript() {
+    List<String> script = new ArrayList<>();
+    for (String request : generateScript()) {
+      if (script.size() == 1) {
+        // Orphans are stored last, so only those of the last row keep PostgreSQL's order.
+        String table = pickTable();
+        script.add(
+            "ALTER TABLE %s DISABLE TRIGGER ALL; DELETE FROM %s WHERE id = %d; ALTER TABLE %s %s TRIGGER ALL"
+                .formatted(table, table, ROW_COUNT, table, pickOne("ENABLE", "ENABLE", "DISABLE")));
+      }
+      script.add(request);
+      if (request.equals("BEGIN") && random.nextInt(4) > 0) {
+        script.add(
+            "RESET ROLE; ALTER TABLE %s %s TRIGGER ALL; ALTER TABLE %s DISABLE TRIGGER ALL; SET ROLE writer"
+                .formatted(pickTable(), pickOne("ENABLE", "DISABLE"), pickTable()));
+      }
+    }
+    return script;
+  }
+
   public List<String> generateScript() {
     schema.add("SET client_min_messages = warning");
     ROLES.forEach(role -> schema.add("CREATE ROLE " + role));

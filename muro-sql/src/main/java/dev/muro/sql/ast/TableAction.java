@@ -41,8 +41,11 @@ public sealed interface TableAction {
   /** ALTER COLUMN ... DROP IDENTITY. */
   record DropIdentity(String column) implements TableAction {}
 
-  /** ENABLE or DISABLE TRIGGER. A null {@code name} stands for ALL and USER. */
-  record SetTriggerMode(@Nullable String name, TriggerDescriptor.Mode mode)
+  /**
+   * ENABLE or DISABLE TRIGGER. A null {@code name} stands for ALL, which {@code includesKeys}, and
+   * USER.
+   */
+  record SetTriggerMode(@Nullable String name, boolean includesKeys, TriggerDescriptor.Mode mode)
       implements TableAction {}
 
   /** ALTER COLUMN ... TYPE. {@code value} is that of USING, or else the column. */

@@ -63,8 +63,13 @@ record TriggerParser(TokenStream tokens, ExpressionParser expressions) {
     } else {
       return null;
     }
+    boolean needsName =
+        mode == TriggerDescriptor.Mode.ALWAYS || mode == TriggerDescriptor.Mode.REPLICA;
+    boolean isAll = !needsName && tokens.accept("all");
     return new TableAction.SetTriggerMode(
-        tokens.acceptAny("all", "user") ? null : tokens.parseIdentifier(), mode);
+        isAll || (!needsName && tokens.accept("user")) ? null : tokens.parseIdentifier(),
+        isAll,
+        mode);
   }
 
   /** Parses the optional clauses [NOT] DEFERRABLE and INITIALLY, in either order. */

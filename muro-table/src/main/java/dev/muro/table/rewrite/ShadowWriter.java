@@ -210,7 +210,7 @@ public final class ShadowWriter {
         isBackfill ? Constraints.removeNotNullOf(Constraints.removeUnvalidated(form), table) : form,
         rows);
     checker.listShadowForeignKeys(table).stream()
-        .filter(key -> !isBackfill || !key.getRules().isNotValid())
+        .filter(key -> !(isBackfill ? key.getRules().isNotValid() : key.getRules().skipsChecks()))
         .forEach(key -> checker.resolveReferences(table, key, rows));
   }
 

@@ -31,8 +31,11 @@ import java.util.BitSet;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -213,7 +216,9 @@ public final class ConstraintChecker {
               : Stream.concat(source.foreignKeys().stream(), listShadowForeignKeys(source).stream())
                   .toList();
       for (ForeignKey key : keys) {
-        if (key.referencedTableId() == table.id() && !hasAction.test(source, key)) {
+        if (key.referencedTableId() == table.id()
+            && !key.getRules().skipsActions()
+            && !hasAction.test(source, key)) {
           Map<Bytes, @Nullable Object[]> removedRows =
               indexByKey(selectRemovedRows(key, oldRows, newRows), key);
           if (!enforcesRestrictions || !isRestricted(key, newRows)) {
@@ -310,10 +315,22 @@ public final class ConstraintChecker {
   /** Opens a superset of the rows of {@code scan} that reference one of {@code targetRows}. */
   private TableCursor openReferencingRows(
       TableScan scan, ForeignKey key, List<@Nullable Object[]> targetRows) {
-    return (key.hasSameReference(scan.table().parentKey()) && !reader.allowsOrphans())
-        ? reader.scanSuffixes(
-            scan, targetRows.stream().map(IndexKeys::getDescendantSuffixes).toList())
-        : seekReferencingRows(scan, key, selectKeys(targetRows, key.referencedColumns()));
+    List<List<Object>> values = selectKeys(targetRows, key.referencedColumns());
+    if (!key.hasSameReference(scan.table().parentKey()) || reader.allowsOrphans()) {
+      return seekReferencingRows(scan, key, values);
+    }
+    Set<Span> spans = new LinkedHashSet<>();
+    targetRows.forEach(row -> spans.add(IndexKeys.getDescendantSuffixes(row)));
+    TableDescriptor target = catalog.getTable(key.referencedTableId());
+    if (scan.table().hasInferredParent() && !target.isKeyedByPrimaryKey()) {
+      // Before a repeated check, the rows have become orphans or moved to their key's new row.
+      values.forEach(
+          value -> spans.add(Span.ofPrefix(OrphanPaths.encodeSuffix(catalog, target, value))));
+      reader.findSuffixes(target, key.referencedColumns(), values).stream()
+          .filter(Objects::nonNull)
+          .forEach(suffix -> spans.add(Span.ofPrefix(suffix)));
+    }
+    return reader.scanSuffixes(scan, List.copyOf(spans));
   }
 
   /**

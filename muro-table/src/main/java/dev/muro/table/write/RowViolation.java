@@ -72,7 +72,7 @@ record RowViolation(int rowIndex, MuroException error) {
     checkRows(table, rows, checker, reader, violations);
     table.foreignKeys().stream()
         .takeWhile(key -> !key.equals(table.parentKey()))
-        .filter(key -> key.referencedTableId() != table.id())
+        .filter(key -> key.referencedTableId() != table.id() && !key.getRules().skipsChecks())
         .forEach(key -> checker.resolveReferences(table, key, rows));
   }
 

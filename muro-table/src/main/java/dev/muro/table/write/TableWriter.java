@@ -190,11 +190,17 @@ public final class TableWriter {
     }
     InvalidIndexScanner.checkWrite(reader, violations, table, List.of(), rows);
     for (ForeignKey key : table.foreignKeys()) {
-      if (!key.equals(table.parentKey()) || reader.allowsOrphans()) {
+      if (needsReferenceCheck(table, key)) {
         checkReferences(table, key, rows);
       }
     }
     replaceDependentRows(table, List.of(), rows);
+  }
+
+  /** The search for a row's parent checks its parent key, unless it allows orphans. */
+  private boolean needsReferenceCheck(TableDescriptor table, ForeignKey key) {
+    return !key.getRules().skipsChecks()
+        && (!key.equals(table.parentKey()) || reader.allowsOrphans());
   }
 
   /** Replaces each of {@code oldRows} with the corresponding one of {@code newRows}. */
@@ -229,7 +235,7 @@ public final class TableWriter {
     entries.replaceEntries(table, oldRows, newRows, vacatedIndexes);
     InvalidIndexScanner.checkWrite(reader, violations, table, oldRows, newRows);
     for (ForeignKey key : table.foreignKeys()) {
-      if (!key.equals(table.parentKey()) || reader.allowsOrphans()) {
+      if (needsReferenceCheck(table, key)) {
         checkReferences(table, key, IndexKeys.selectChanged(oldRows, newRows, key.columns()));
       }
     }

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder.access;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ForeignKeySuspension;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
@@ -11,6 +12,8 @@ import dev.muro.catalog.access.Ownership;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.ProvisionalLogin;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.sql.ast.AccessChange.TargetKind;
 import dev.muro.sql.ast.DomainStatement;
 import dev.muro.sql.ast.QualifiedName;
@@ -23,6 +26,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.SearchPath;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Checks that the current role may run a schema statement. An object that does not exist fails the
@@ -87,7 +91,7 @@ public record SchemaPrivileges(AccessContext context) {
       }
       case Statement.AlterTable alter -> {
         checkRelationOwner(alter.table());
-        alter.actions().forEach(this::checkAction);
+        alter.actions().forEach(action -> checkAction(alter, action));
         if (alter.actions().stream().anyMatch(TableAction.RenameTable.class::isInstance)) {
           checkCreateBeside(resolveRelation(alter.table()));
         }
@@ -235,12 +239,37 @@ public record SchemaPrivileges(AccessContext context) {
         Privilege.EXECUTE);
   }
 
-  private void checkAction(TableAction action) {
+  private void checkAction(Statement.AlterTable alter, TableAction action) {
     switch (action) {
       case TableAction.AddColumn add -> checkReferences(add.constraints());
       case TableAction.AddConstraint add -> checkReferences(List.of(add.constraint()));
-
+      case TableAction.SetTriggerMode set when set.includesKeys() -> checkNoKeyTriggers(alter);
       default -> {}
+    }
+  }
+
+  /** Only a superuser may suspend or resume a foreign key, even one that {@code alter} adds. */
+  private void checkNoKeyTriggers(Statement.AlterTable alter) {
+    Catalog catalog = context.getCatalog();
+    Stream<TableConstraint> added =
+        alter.actions().stream()
+            .flatMap(
+                action ->
+                    switch (action) {
+                      case TableAction.AddColumn add -> add.constraints().stream();
+                      case TableAction.AddConstraint add -> Stream.of(add.constraint());
+                      default -> Stream.empty();
+                    })
+            .map(each -> each instanceof TableConstraint.NotValid(var inner) ? inner : each);
+    if (added.anyMatch(TableConstraint.ForeignKey.class::isInstance)
+        || catalog
+            .findTable(resolveRelation(alter.table()))
+            .filter(table -> ForeignKeySuspension.hasKeyTriggers(catalog, table))
+            .isPresent()) {
+      throw new MuroException(
+          SqlState.INSUFFICIENT_PRIVILEGE,
+          "permission denied: the foreign keys of table \"%s\" are system triggers"
+              .formatted(alter.table().name()));
     }
   }
 

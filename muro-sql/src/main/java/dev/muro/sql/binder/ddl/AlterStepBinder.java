@@ -38,6 +38,8 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
           new BoundStatement.EditAndRewrite(
               "ALTER TABLE",
               (catalog, _) -> Constraints.validateConstraint(catalog, table.name(), name));
+      case TableAction.SetTriggerMode set ->
+          ObjectBinder.createChange("ALTER TABLE", TriggerBinder.bindModeChange(table.name(), set));
       case TableAction.RenameConstraint(String name, String newName) ->
           ObjectBinder.createChange(
               "ALTER TABLE",
@@ -67,18 +69,19 @@ record AlterStepBinder(BindContext context, SchemaBinder definitions) {
   }
 
   /**
-   * Drops precede type changes, except those of columns, which USING may read. Validations come
-   * last.
+   * Drops precede type changes, except those of columns, which USING may read. Validations and
+   * trigger modes come last.
    */
   private static List<List<TableAction>> groupActions(List<TableAction> actions) {
     boolean changesTypes = actions.stream().anyMatch(TableAction.SetType.class::isInstance);
     Map<Integer, List<TableAction>> steps = new TreeMap<>();
-    for (TableAction action : actions) {
+    for (int index = 0; index < actions.size(); index++) {
+      TableAction action = actions.get(index);
       int stepIndex =
           switch (action) {
             case TableAction.SetType _ -> 1;
             case TableAction.DropColumn _ -> 2;
-            case TableAction.ValidateConstraint _ -> 3 + actions.indexOf(action);
+            case TableAction.ValidateConstraint _, TableAction.SetTriggerMode _ -> 3 + index;
             default -> changesTypes && AlterTableBinder.getPassIndex(action) == 0 ? 0 : 2;
           };
       steps.computeIfAbsent(stepIndex, _ -> new ArrayList<>()).add(action);

@@ -103,6 +103,7 @@ final class AlterTableBinder {
   private void bindAction(TableAction action) {
     switch (action) {
       case TableAction.SetType _,
+          TableAction.SetTriggerMode _,
           TableAction.ValidateConstraint _,
           TableAction.RenameConstraint _ ->
           throw new IllegalArgumentException("action needs a step of its own: " + action);
@@ -161,8 +162,7 @@ final class AlterTableBinder {
       case TableAction.AddConstraint(TableConstraint constraint) ->
           addedConstraints.add(constraint);
       case TableAction.DropConstraint drop -> dropConstraint(drop);
-      case TableAction.SetTriggerMode set ->
-          definitions.getSequenceEdits().add(TriggerBinder.bindModeChange(table.name(), set));
+
       case TableAction.AddIdentity(String name, var identity) -> {
         int index = resolveColumn(name);
         ColumnDescriptor column = columns.get(index);

@@ -3,6 +3,7 @@ package dev.muro.sql.binder.ddl;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ForeignKeySuspension;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.RowTypes;
@@ -60,7 +61,10 @@ record TriggerBinder(BindContext context) {
               ? Triggers.listTriggers(catalog, tableName)
               : List.of(getTrigger(catalog, tableName, change.name()));
       return SchemaObjects.mapObjects(
-          catalog,
+          change.includesKeys()
+              ? ForeignKeySuspension.setSuspended(
+                  catalog, tableName, change.mode() == TriggerDescriptor.Mode.DISABLED)
+              : catalog,
           object ->
               object instanceof TriggerDescriptor trigger && targets.contains(trigger)
                   ? trigger.withMode(change.mode())
