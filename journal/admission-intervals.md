@@ -13,7 +13,7 @@ A row with an unreplicated write or a queued delta gets no interval, since no st
 first admission, a decline and any read still cost the round. So transfers that touch a very hot account keep the trip.
 
 **Result.** In the simulator, with 60 ms to the other region and 20 ms to the nearest copy, such a transfer takes its baseline of 200 ms, within 6 ms
-(`TellerRoundTripTest`). `AdmissionIntervalTest` checks that admissions from two states are still refused.
+(`TellerRoundTripTest`). `AdmissionIntervalTest` checks that admissions from two states are still refused, and that no commit keeps the row count of a lost reservation that no longer fits.
 
 ## Hot rows
 

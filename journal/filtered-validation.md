@@ -14,4 +14,4 @@ Holders of staged spans do not request theirs again, so they are not passed.
 
 A locking scan still locks its whole span. Such writers queue, but no longer fail.
 
-No simulation covers this. A write skew test over SQL blocked in the simulator, probably because a full scan runs on the threads of distributed queries. It needs a workload at the key-value level.
+Only a scripted simulation covers this, [for deltas](bugs/filter-misses-delta-versions.md). A write skew test over SQL blocked in the simulator, probably because a full scan runs on the threads of distributed queries. It needs a workload at the key-value level.

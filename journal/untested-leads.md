@@ -4,8 +4,6 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 
 | Area | Lead |
 |---|---|
-| Locks | After 40003, an advisory lock is released while the transaction's prepare may still be in flight. `setval` is not fenced by the lock's lease. |
-| Transactions | `FilterValidator` may miss the intermediate versions of queued deltas. No test checks the row counts of a transaction that loses its reservation under admission intervals. |
 | Grants | The catalog's cache is written up to 1 s late. A kill in that time, and a restart during a cut, could use revoked grants or refuse stale reads. |
 | Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. Many sessions can each stay below the per-session exemptions. |
 | Storage | A disk that fills between `RunIngester`'s check and its undo record. A rewrite past its switch may still block `DROP TABLE` on full disks. |

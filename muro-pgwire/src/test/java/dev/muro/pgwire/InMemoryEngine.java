@@ -1,9 +1,11 @@
 package dev.muro.pgwire;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.InterruptibleFuture;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.Engine;
 import dev.muro.pgwire.engine.EngineTransaction;
@@ -22,6 +24,7 @@ import dev.muro.sql.ast.Query;
 import dev.muro.sql.ast.SelectItem;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.parser.SourceStatement;
+import dev.muro.types.AdvisoryLock;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.Evaluator;
@@ -30,12 +33,14 @@ import dev.muro.types.expr.ExpressionCompiler;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -68,6 +73,33 @@ final class InMemoryEngine implements Engine {
 
   final AtomicInteger spilledTextCount = new AtomicInteger();
   final Queue<String> confirmationCalls = new ConcurrentLinkedQueue<>();
+
+  final Queue<String> lockCalls = new ConcurrentLinkedQueue<>();
+
+  @Override
+  public AdvisoryLockHolder createLockHolder(int processId, Runnable lossListener) {
+    return new AdvisoryLockHolder() {
+      @Override
+      public boolean acquireLock(AdvisoryLock lock, boolean mayWait, Runnable longWaitListener) {
+        return lockCalls.add("acquire");
+      }
+
+      @Override
+      public void releaseLocks(Collection<AdvisoryLock> locks) {
+        locks.forEach(_ -> lockCalls.add("release"));
+      }
+
+      @Override
+      public void retainLocksUntil(CompletableFuture<Void> decision) {
+        lockCalls.add("retain");
+      }
+
+      @Override
+      public Set<Bytes> listFenceKeys() {
+        return Set.of();
+      }
+    };
+  }
 
   @Override
   public void setReadConfirmation(boolean isRequired) {

@@ -4,10 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.UndecidedCommitException;
 import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -92,6 +94,14 @@ class ReplayTest extends ServerFixture {
     assertThat(client.addExtendedQuery(INSERT).addMessage('S').readResponses(1))
         .isEqualTo("parsed bound error(40003) ready(I)");
     assertThat(engine.begunTransactions).hasSize(1);
+  }
+
+  @Test
+  void advisoryLockIsRetainedAfterAnUndecidedCommit() throws IOException {
+    engine.commitFailures.add(new UndecidedCommitException("contact lost", CompletableFuture::new));
+    client.runQuery("BEGIN; SELECT pg_advisory_xact_lock(1); " + INSERT);
+    assertThat(client.runQuery("COMMIT")).isEqualTo("error(40003) ready(I)");
+    assertThat(engine.lockCalls).containsExactly("acquire", "retain", "release");
   }
 
   @Test

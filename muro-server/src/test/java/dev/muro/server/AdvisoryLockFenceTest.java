@@ -31,6 +31,7 @@ class AdvisoryLockFenceTest extends ClusterTestBase {
         "INSERT INTO jobs SELECT g, 0 FROM generate_series(2, 1000) g",
         "COPY jobs FROM STDIN <<< 2<TAB>0<LF>",
         "TRUNCATE jobs",
+        "SELECT setval('tickets', 50)",
         "ALTER TABLE jobs ADD note int DEFAULT 5",
         "CREATE INDEX ON jobs (run_count)",
         "CALL muro.run_batch('count', 'SELECT id FROM jobs', 'UPDATE jobs SET run_count = run_count + 1 WHERE id = ANY ($1)')",
@@ -39,7 +40,8 @@ class AdvisoryLockFenceTest extends ClusterTestBase {
   @Timeout(30)
   void holderWithoutLeaseChangesNothing(String sql) throws Exception {
     executeSql(
-        "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id int PRIMARY KEY, run_count int); INSERT INTO jobs VALUES (1, 0)");
+        "DROP TABLE IF EXISTS jobs; CREATE TABLE jobs (id int PRIMARY KEY, run_count int); INSERT INTO jobs VALUES (1, 0)",
+        "CREATE SEQUENCE IF NOT EXISTS tickets");
     try (SqlClient holder = cluster.connectClient(0)) {
       assertThat(holder.runRequest("SELECT pg_advisory_lock(" + sql.hashCode() + ")"))
           .endsWith("SELECT 1");
@@ -49,6 +51,7 @@ class AdvisoryLockFenceTest extends ClusterTestBase {
           .containsAnyOf("error 40001", "error 57P01", "error 08006");
 
       assertThat(executeSql(STATE_QUERY)).containsExactly("1|0|1");
+      assertThat(executeSql("SELECT last_value FROM tickets")).containsExactly("1");
       // The node's next renewal ends the session.
       while (holder.runRequest("SELECT 1").endsWith("SELECT 1")) {
         Thread.sleep(20);

@@ -2,11 +2,15 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import dev.muro.server.differential.SqlClient;
+import java.lang.management.ManagementFactory;
 import java.sql.SQLException;
 import java.util.HashSet;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,6 +65,45 @@ class FilteredScanTest extends ClusterTestBase {
       }
     }
     assertThat(outcomes).hasSizeGreaterThan(1);
+  }
+
+  /** Allocated bytes stand for the work, since they do not depend on the machine's speed. */
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "INSERT INTO marks VALUES (1); COMMIT | error 40001",
+        "ROLLBACK; UPDATE samples SET m = m + 1 WHERE id = 1 AND FILTER | UPDATE 1",
+        "ROLLBACK; UPDATE samples SET m = m * 2 WHERE id = 1 AND FILTER | UPDATE 1",
+        "ROLLBACK; BEGIN; UPDATE samples SET m = m + 1 WHERE id = 1 AND FILTER | UPDATE 1"
+      })
+  void nodeLoopMultipliesNoLargeNumbers(String request, String expectedEnd) throws SQLException {
+    String filter = "n * n > 1 AND ".repeat(19) + "n * n > 9";
+    executeSql(
+        "DROP TABLE IF EXISTS samples; CREATE TABLE samples (id int PRIMARY KEY, n numeric, m int)",
+        "INSERT INTO samples SELECT g, 2, 0 FROM generate_series(1, 600) g");
+    try (SqlClient client = cluster.connectClient(1)) {
+      client.runRequest("BEGIN; SELECT count(*) FROM samples WHERE " + filter);
+      executeSql("UPDATE samples SET n = repeat('9', 60000)::numeric WHERE id = 1");
+      long initialBytes = sumLoopAllocations();
+
+      assertThat(client.runRequest(request.replace("FILTER", filter))).endsWith(expectedEnd);
+
+      assertThat(sumLoopAllocations() - initialBytes)
+          .as("bytes allocated on node loops")
+          .isLessThan(8 << 20);
+    }
+  }
+
+  private static long sumLoopAllocations() {
+    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
+    return IntStream.range(0, 4)
+        .mapToLong(
+            index ->
+                CompletableFuture.supplyAsync(
+                        threads::getCurrentThreadAllocatedBytes, cluster.getNode(index).getLoop())
+                    .join())
+        .sum();
   }
 
   private static String pickText(Random random, String... templates) {

@@ -4,13 +4,11 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
-import com.sun.management.ThreadMXBean;
 import dev.muro.server.membership.MemberDeparture;
 import dev.muro.testing.ExpectedFailure;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
@@ -20,8 +18,6 @@ import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
 import org.junit.jupiter.api.Order;
@@ -77,27 +73,6 @@ class OpenSecurityBugsTest extends ClusterTestBase {
     }
   }
 
-  /** Allocated bytes stand for the work, since they do not depend on the machine's speed. */
-  @Test
-  @ExpectedFailure(bug = "filter-validation-blocks-node", message = "bytes allocated on node loops")
-  void commitMultipliesNoLargeNumbersOnANodeLoop() throws SQLException {
-    executeSql(
-        "CREATE TABLE samples (id int PRIMARY KEY, n numeric)",
-        "CREATE TABLE results (id int PRIMARY KEY)",
-        "INSERT INTO samples SELECT g, 2 FROM generate_series(1, 600) g",
-        "BEGIN",
-        "SELECT count(*) FROM samples WHERE " + "n * n > 1 AND ".repeat(29) + "n * n < 1");
-    cluster.executeWhenAvailable(
-        3, "UPDATE samples SET n = repeat('9', 60000)::numeric WHERE id = 1");
-    long initialBytes = sumLoopAllocations();
-
-    executeSql("INSERT INTO results VALUES (1)", "COMMIT");
-
-    assertThat(sumLoopAllocations() - initialBytes)
-        .as("bytes allocated on node loops")
-        .isLessThan(8 << 20);
-  }
-
   /** Runs last, since it removes the node that the other tests connect to. */
   @Test
   @Order(Integer.MAX_VALUE)
@@ -131,17 +106,6 @@ class OpenSecurityBugsTest extends ClusterTestBase {
         Thread.sleep(100);
       }
     }
-  }
-
-  private static long sumLoopAllocations() {
-    ThreadMXBean threads = ManagementFactory.getPlatformMXBean(ThreadMXBean.class);
-    return IntStream.range(0, 4)
-        .mapToLong(
-            index ->
-                CompletableFuture.supplyAsync(
-                        threads::getCurrentThreadAllocatedBytes, cluster.getNode(index).getLoop())
-                    .join())
-        .sum();
   }
 
   /** A file that the running node deletes meanwhile counts as empty. */

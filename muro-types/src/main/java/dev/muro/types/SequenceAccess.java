@@ -1,6 +1,8 @@
 package dev.muro.types;
 
+import dev.muro.common.Bytes;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The sequences of a statement's catalog. Changes are not transactional. Methods may block. */
@@ -32,8 +34,11 @@ public interface SequenceAccess {
   /** Returns the last value and true, or the next value and false. */
   Map.Entry<Long, Boolean> readPosition(String sequenceName);
 
-  /** Makes {@code value} the last value if {@code isCalled}, and otherwise the next one. */
-  void setValue(String sequenceName, long value, boolean isCalled);
+  /**
+   * Makes {@code value} the last value if {@code isCalled}, and otherwise the next one. Fails with
+   * 40001 unless all {@code fenceKeys} exist.
+   */
+  void setValue(String sequenceName, long value, boolean isCalled, Set<Bytes> fenceKeys);
 
   /** Returns the name of the sequence that a column owns. */
   @Nullable String findOwnedSequence(String tableName, String columnName);

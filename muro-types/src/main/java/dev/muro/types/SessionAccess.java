@@ -1,7 +1,9 @@
 package dev.muro.types;
 
+import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** What functions can do to the session that calls them. Used only on the session's thread. */
@@ -42,6 +44,11 @@ public interface SessionAccess {
   default AdvisoryLockAccess getAdvisoryLocks() {
     throw new MuroException(
         SqlState.FEATURE_NOT_SUPPORTED, "advisory locks need a client's session");
+  }
+
+  /** Returns the keys that exist for as long as the session has its advisory locks. */
+  default Set<Bytes> listLockFenceKeys() {
+    return Set.of();
   }
 
   /**

@@ -18,6 +18,7 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.types.AdvisoryLock;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
@@ -195,6 +196,9 @@ public final class AdvisoryLockService {
     private final Runnable lossListener;
     private final Map<AdvisoryLock, LeasedClaim> claims = new HashMap<>();
 
+    /** By lock, the decision of the commits under it that have failed with 40003. */
+    private final Map<AdvisoryLock, CompletableFuture<Void>> decisions = new HashMap<>(0);
+
     Holder(int processId, Runnable lossListener) {
       this.processId = processId;
       this.lossListener = lossListener;
@@ -234,7 +238,23 @@ public final class AdvisoryLockService {
 
     @Override
     public void releaseLocks(Collection<AdvisoryLock> locks) {
-      removeClaims(locks.stream().map(claims::remove).toList());
+      List<LeasedClaim> released = new ArrayList<>();
+      for (AdvisoryLock lock : locks) {
+        LeasedClaim leased = Objects.requireNonNull(claims.remove(lock));
+        CompletableFuture<Void> decision = decisions.remove(lock);
+        if (decision == null || decision.isDone()) {
+          released.add(leased);
+        } else {
+          leased.lease().removeLossListener(leased.claim());
+          var _ = decision.thenRunAsync(() -> removeClaims(List.of(leased)), executor);
+        }
+      }
+      removeClaims(released);
+    }
+
+    @Override
+    public void retainLocksUntil(CompletableFuture<Void> decision) {
+      claims.keySet().forEach(lock -> decisions.merge(lock, decision, CompletableFuture::allOf));
     }
 
     @Override

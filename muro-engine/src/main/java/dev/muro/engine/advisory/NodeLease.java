@@ -75,6 +75,11 @@ final class NodeLease {
     return claim;
   }
 
+  /** Keeps {@code claim} active without its session. */
+  synchronized void removeLossListener(LockClaim claim) {
+    activeClaims.replace(claim, () -> {});
+  }
+
   /** Ends {@code claim}. If it {@code mayBeStored}, the next renewals remove it. */
   synchronized void endClaim(LockClaim claim, boolean mayBeStored) {
     activeClaims.remove(claim);

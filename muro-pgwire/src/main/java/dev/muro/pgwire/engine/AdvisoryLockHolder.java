@@ -4,6 +4,7 @@ import dev.muro.common.Bytes;
 import dev.muro.types.AdvisoryLock;
 import java.util.Collection;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** One session's identity among the cluster's advisory locks. Used by one thread; methods block. */
 public interface AdvisoryLockHolder {
@@ -17,6 +18,12 @@ public interface AdvisoryLockHolder {
 
   /** Releases {@code locks}. It never fails: after an error, the node completes the release. */
   void releaseLocks(Collection<AdvisoryLock> locks);
+
+  /**
+   * Makes the locks that this holder has now pass on only after {@code decision}, which does not
+   * delay {@link #releaseLocks}.
+   */
+  void retainLocksUntil(CompletableFuture<Void> decision);
 
   /** Returns the keys that exist for as long as no other session can take this holder's locks. */
   Set<Bytes> listFenceKeys();

@@ -281,6 +281,7 @@ public final class Session {
   private void handleError(MuroException error, @Nullable String location) {
     boolean isSimpleQuery =
         batch.isBeforeQueryEnd() || !(batch.getStep(batch.getPosition()) instanceof Step.Message);
+    objects.getLocks().recordFailure(error);
     // A cancellation may surface as any error, but it must not hide an unknown commit outcome.
     MuroException cancellationCause = executor.getCancellation().getCause();
     boolean isCancelled =

@@ -1,5 +1,6 @@
 package dev.muro.pgwire.session;
 
+import dev.muro.common.Bytes;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.ClientSession;
 import dev.muro.pgwire.engine.SessionDirectory;
@@ -10,6 +11,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
 import dev.muro.types.SessionAccess;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** The session's side of the functions that its statements call. */
@@ -85,6 +87,11 @@ final class SessionFunctions implements SessionAccess, AdvisoryLockAccess {
   @Override
   public void releaseSessionLocks() {
     commands.getLocks().releaseSessionLocks();
+  }
+
+  @Override
+  public Set<Bytes> listLockFenceKeys() {
+    return commands.getLocks().listFenceKeys();
   }
 
   @Override

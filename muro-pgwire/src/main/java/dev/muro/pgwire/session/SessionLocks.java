@@ -3,6 +3,7 @@ package dev.muro.pgwire.session;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.UndecidedCommitException;
 import dev.muro.pgwire.engine.AdvisoryLockHolder;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.types.AdvisoryLock;
@@ -138,6 +139,15 @@ final class SessionLocks {
   /** Returns the keys that a commit requires, so that it fails if a lock may have passed on. */
   Set<Bytes> listFenceKeys() {
     return acquiredLocks.isEmpty() ? Set.of() : getHolder().listFenceKeys();
+  }
+
+  /** Keeps the next holder from reading before a commit that {@code error} has left undecided. */
+  void recordFailure(MuroException error) {
+    for (Throwable cause = error; cause != null; cause = cause.getCause()) {
+      if (cause instanceof UndecidedCommitException undecided && !acquiredLocks.isEmpty()) {
+        getHolder().retainLocksUntil(undecided.requestDecision());
+      }
+    }
   }
 
   void releaseAllLocks() {

@@ -214,9 +214,15 @@ public final class SequenceAllocator {
     return Map.entry(counter.value(), counter.isCalled());
   }
 
-  void setCounter(SequenceDescriptor sequence, long catalogVersion, long value, boolean isCalled) {
+  void setCounter(
+      SequenceDescriptor sequence,
+      long catalogVersion,
+      long value,
+      boolean isCalled,
+      Set<Bytes> fenceKeys) {
     checkBounds(sequence, value, SqlState.NUMERIC_VALUE_OUT_OF_RANGE, "setval: value");
-    invalidateBlocks(sequence, counters.setValue(sequence, catalogVersion, value, isCalled));
+    invalidateBlocks(
+        sequence, counters.setValue(sequence, catalogVersion, value, isCalled, fenceKeys));
   }
 
   private CompletableFuture<Response> handleRequest(Request request) {

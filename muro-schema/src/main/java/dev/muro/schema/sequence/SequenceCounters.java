@@ -23,6 +23,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -121,11 +122,20 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     }
   }
 
-  /** Starts a new epoch at {@code value}. Fails with 40003 if the outcome is unknown. */
-  Counter setValue(SequenceDescriptor sequence, long catalogVersion, long value, boolean isCalled) {
+  /**
+   * Starts a new epoch at {@code value}. Fails with 40003 if the outcome is unknown, and with 40001
+   * if one of {@code fenceKeys} is absent.
+   */
+  Counter setValue(
+      SequenceDescriptor sequence,
+      long catalogVersion,
+      long value,
+      boolean isCalled,
+      Set<Bytes> fenceKeys) {
     return changeCounter(
         sequence,
         catalogVersion,
+        fenceKeys,
         (counter, writer) -> startEpoch(counter, new Position(sequence, value, isCalled), writer));
   }
 
@@ -344,14 +354,24 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
       SequenceDescriptor sequence,
       long catalogVersion,
       BiFunction<Counter, Consumer<Counter>, T> change) {
+    return changeCounter(sequence, catalogVersion, Set.of(), change);
+  }
+
+  private <T> T changeCounter(
+      SequenceDescriptor sequence,
+      long catalogVersion,
+      Set<Bytes> fenceKeys,
+      BiFunction<Counter, Consumer<Counter>, T> change) {
     Bytes key = sequence.getCounterKey();
     return Transactions.runWithRetries(
             client,
             catalogVersion,
-            transaction ->
-                change.apply(
-                    decodeCounter(sequence, readValue(key, transaction::readForUpdate)),
-                    counter -> transaction.put(key, COUNTER_CODEC.encode(counter))))
+            transaction -> {
+              fenceKeys.forEach(transaction::requirePresent);
+              return change.apply(
+                  decodeCounter(sequence, readValue(key, transaction::readForUpdate)),
+                  counter -> transaction.put(key, COUNTER_CODEC.encode(counter)));
+            })
         .value();
   }
 

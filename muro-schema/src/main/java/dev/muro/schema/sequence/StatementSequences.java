@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LongNames;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.SuspendedCounter;
+import dev.muro.common.Bytes;
 import dev.muro.schema.sequence.SequenceProtocol.Grant;
 import dev.muro.schema.sequence.SequenceProtocol.ValueReturn;
 import dev.muro.types.AttemptAccess;
@@ -12,6 +13,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -106,11 +108,11 @@ public final class StatementSequences implements SequenceAccess {
   }
 
   @Override
-  public void setValue(String sequenceName, long value, boolean isCalled) {
+  public void setValue(String sequenceName, long value, boolean isCalled, Set<Bytes> fenceKeys) {
     Catalog catalog = catalogs.get();
     SequenceDescriptor sequence = catalog.getSequence(sequenceName);
     grants.remove(sequence.counterId());
-    allocator.setCounter(sequence, catalog.version(), value, isCalled);
+    allocator.setCounter(sequence, catalog.version(), value, isCalled, fenceKeys);
   }
 
   @Override

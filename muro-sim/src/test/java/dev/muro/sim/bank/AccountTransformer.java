@@ -29,6 +29,12 @@ public final class AccountTransformer implements ValueTransformer {
     return delta;
   }
 
+  /** A filter is the one balance that matches. */
+  @Override
+  public boolean mayMatch(Bytes value, Bytes filter) {
+    return BankKeys.Account.decode(value).balance() == BankKeys.decodeAmount(filter);
+  }
+
   @Override
   public Escrow createEscrow() {
     return new Escrow() {

@@ -23,6 +23,7 @@ final class CompiledRowProgram {
   private final Evaluator[] values;
   private final Evaluator[] checks;
   private final BitSet filterColumns;
+  private final ArithmeticBudget budget;
 
   /** Whether a CHECK relates a row-independent new value to a column that has none. */
   private final boolean checksAssignedValue;
@@ -60,6 +61,7 @@ final class CompiledRowProgram {
 
   CompiledRowProgram(RowProgram program) {
     filter = ExpressionCompiler.compile(program.filter());
+    budget = new ArithmeticBudget(program);
     assignments = program.assignments();
     values =
         ExpressionCompiler.compileAll(
@@ -117,9 +119,10 @@ final class CompiledRowProgram {
   List<Predicate<@Nullable Object[]>> listConvexFailures(
       BitSet varyingColumns, EvaluationContext arguments) {
     List<Predicate<@Nullable Object[]>> failures = new ArrayList<>();
+    failures.add(row -> !budget.admitsRow(row, arguments));
     for (Conjunct conjunct : filterConjuncts) {
       if (!conjunct.nonMonotonicColumns().intersects(varyingColumns)) {
-        failures.add(row -> conjunct.isFalse(row, arguments));
+        failures.add(row -> budget.admitsRow(row, arguments) && conjunct.isFalse(row, arguments));
       }
     }
     for (Conjunct conjunct : checkConjuncts) {
@@ -162,10 +165,10 @@ final class CompiledRowProgram {
     return nonConvexColumns;
   }
 
-  /** Returns whether the filter is true for {@code row}, or fails. */
+  /** Returns whether the filter is true for {@code row}, fails or is too costly. */
   boolean mayMatchRow(@Nullable Object[] row, EvaluationContext arguments) {
     try {
-      return filter.isTrue(row, arguments);
+      return !budget.admitsRow(row, arguments) || filter.isTrue(row, arguments);
     } catch (MuroException _) {
       return true;
     }
@@ -173,13 +176,16 @@ final class CompiledRowProgram {
 
   private boolean matchesRow(@Nullable Object[] row, EvaluationContext arguments) {
     try {
-      return filter.isTrue(row, arguments);
+      return budget.admitsRow(row, arguments) && filter.isTrue(row, arguments);
     } catch (MuroException _) {
       return false;
     }
   }
 
-  /** Returns the new row, or null if the filter, a constraint or an expression fails. */
+  /**
+   * Returns the new row, or null if the filter, a constraint or an expression fails, or the numbers
+   * are too large.
+   */
   @Nullable Object @Nullable [] updateRow(@Nullable Object[] oldRow, EvaluationContext arguments) {
     @Nullable Object[] newRow = assignValues(oldRow, arguments);
     try {
@@ -214,6 +220,6 @@ final class CompiledRowProgram {
       // Such as an overflow. The gateway's ordinary execution meets it again and reports it.
       return null;
     }
-    return newRow;
+    return checks.length == 0 || budget.admitsRow(newRow, arguments) ? newRow : null;
   }
 }

@@ -1,12 +1,14 @@
 package dev.muro.txn.gateway;
 
 import dev.muro.common.GroupId;
+import dev.muro.common.UndecidedCommitException;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.protocol.CommitId;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.state.SortedWrites;
 import java.util.HashMap;
@@ -136,6 +138,56 @@ final class CommitAttempt {
         .keySet()
         .forEach(
             group -> gateway.caller().notifyLeader(new Request.Release(group, contender.id())));
+  }
+
+  static String describeLostContact(GroupId group) {
+    return "lost contact with group "
+        + group.value()
+        + " during the commit; the transaction is applied whole or not at all";
+  }
+
+  /** Returns the error for an outcome of {@code Unknown}. It does not retain the writes. */
+  UndecidedCommitException createUndecidedError(GroupId group) {
+    GatewayContext context = gateway;
+    CommitId commitId = id;
+    List<GroupId> groups = List.copyOf(parts.keySet());
+    return new UndecidedCommitException(
+        describeLostContact(group),
+        () ->
+            context.submit(
+                () ->
+                    CompletableFuture.allOf(
+                        groups.stream()
+                            .map(each -> awaitVote(context, each, commitId))
+                            .toArray(CompletableFuture<?>[]::new))));
+  }
+
+  /** Completes once {@code group} has logged its part of the commit or a refusal of it. */
+  private static CompletableFuture<Void> awaitVote(
+      GatewayContext gateway, GroupId group, CommitId id) {
+    CompletableFuture<Void> vote = new CompletableFuture<>();
+    queryVote(gateway, new Request.QueryOutcome(group, id), vote);
+    return vote;
+  }
+
+  private static void queryVote(
+      GatewayContext gateway, Request.QueryOutcome query, CompletableFuture<Void> vote) {
+    gateway
+        .caller()
+        .callGroup(
+            query,
+            CallOptions.DEFAULT,
+            answer -> {
+              if (answer instanceof Response.Prepared
+                  || answer instanceof Response.Committed
+                  || answer instanceof Response.Refused
+                  || answer instanceof Response.Expired
+                  || gateway.node().getLayout().findGroupOrSuccessor(query.group()) == null) {
+                vote.complete(null);
+              } else {
+                gateway.node().schedule(Timeouts.TICK_NANOS, () -> queryVote(gateway, query, vote));
+              }
+            });
   }
 
   private void handleAnswer(GroupId group, Response response) {

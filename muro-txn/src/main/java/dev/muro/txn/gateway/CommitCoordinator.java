@@ -285,13 +285,12 @@ final class CommitCoordinator {
                   .awaitDependencies()
                   .thenCompose(
                       _ -> CompletableFuture.failedFuture(gateway.toException(group, outcome))));
+      case Response.Unknown _ when state instanceof Voting(CommitAttempt attempt) ->
+          finishWithFailure(attempt.createUndecidedError(group));
       case Response.Unknown _ ->
           finishWithFailure(
               new MuroException(
-                  SqlState.STATEMENT_COMPLETION_UNKNOWN,
-                  "lost contact with group "
-                      + group.value()
-                      + " during the commit; the transaction is applied whole or not at all"));
+                  SqlState.STATEMENT_COMPLETION_UNKNOWN, CommitAttempt.describeLostContact(group)));
       default -> finishWithFailure(gateway.toException(group, outcome));
     }
   }

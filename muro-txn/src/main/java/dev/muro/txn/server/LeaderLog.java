@@ -24,8 +24,10 @@ import dev.muro.txn.state.WrittenKeys;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -408,6 +410,27 @@ public final class LeaderLog {
       deltas.add(logged.getFirst().getDelta());
     }
     return deltas;
+  }
+
+  /**
+   * Returns whether a key in {@code range} may get a version that {@link #listUnappliedWrites}
+   * lacks: versions follow the timestamps of deltas, and those results the order of the log.
+   */
+  public boolean hasUnorderedDeltas(KeyRange range) {
+    Set<Bytes> keys = new HashSet<>();
+    for (Entry entry : visibleKeys.findCandidates(range)) {
+      if (isApplied(entry.index()) || entry.loggedWrites() instanceof PackedWrites) {
+        continue;
+      }
+      for (Write write : SortedWrites.selectRange(entry.loggedWrites(), range)) {
+        if (write.isDelta()
+            && (!keys.add(write.key())
+                || group.state().getDeltaQueues().countQueued(write.key()) > 0)) {
+          return true;
+        }
+      }
+    }
+    return false;
   }
 
   /** Returns the unapplied writes in {@code range} that a lock holder must see. */

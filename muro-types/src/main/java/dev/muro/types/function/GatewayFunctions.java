@@ -421,7 +421,11 @@ public final class GatewayFunctions {
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
     SequenceValues sessionValues = getWritableValues(name, context);
     prepareIrreversibleEffect(context);
-    sequences.setValue(name, (Long) values[1], isCalled);
+    sequences.setValue(
+        name,
+        (Long) values[1],
+        isCalled,
+        context.getAttachment(SessionAccess.class).listLockFenceKeys());
     if (isCalled) {
       sessionValues.setCurrentValue(sequences.getSequenceId(name), (Long) values[1]);
     }

@@ -75,7 +75,7 @@ public final class CommitService {
     this.advancer = advancer;
     this.staging = staging;
     locks = prepares.getLocks();
-    waiter = new LockWaiter(group, gate, prepares);
+    waiter = new LockWaiter(group, gate, log, prepares);
     this.admission = admission;
     reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());
   }

@@ -12,6 +12,8 @@ import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.server.Call;
 import dev.muro.txn.server.GroupContext;
 import dev.muro.txn.server.LeaderGate;
+import dev.muro.txn.server.LeaderLog;
+import dev.muro.txn.server.read.LatestReader;
 import java.util.List;
 import java.util.function.Consumer;
 
@@ -25,10 +27,12 @@ final class LockWaiter {
   private final GroupContext group;
   private final NodeServices node;
   private final LeaderGate gate;
+  private final LeaderLog log;
   private final PrepareTracker prepares;
   private final LockTable locks;
 
-  LockWaiter(GroupContext group, LeaderGate gate, PrepareTracker prepares) {
+  LockWaiter(GroupContext group, LeaderGate gate, LeaderLog log, PrepareTracker prepares) {
+    this.log = log;
     this.group = group;
     this.node = group.node();
     this.gate = gate;
@@ -177,10 +181,16 @@ final class LockWaiter {
    * Sends {@code response}. An incomplete validation keeps its locks for the repeated request. A
    * {@code multiGroupCommit} completes it before it prepares again.
    */
+  @SuppressWarnings("ReferenceEquality") // The constant equals any other incomplete validation.
   void replyToValidation(
       Response response, LockHolder holder, boolean multiGroupCommit, Call call) {
-    if (response instanceof Response.Waiting) {
-      call.sendReply(multiGroupCommit ? new Response.Blocked() : response);
+    if (response instanceof Response.Waiting && multiGroupCommit) {
+      call.sendReply(new Response.Blocked());
+    } else if (response == LatestReader.AWAITS_VERSIONS) {
+      long index = log.getLastIndex();
+      group.waitList().waitUntil(call, () -> log.isApplied(index), () -> call.sendReply(response));
+    } else if (response instanceof Response.Waiting) {
+      call.sendReply(response);
     } else {
       replyWithoutEntry(response, 0, 0, holder, call);
     }

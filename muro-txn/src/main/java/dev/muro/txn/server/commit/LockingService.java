@@ -50,7 +50,7 @@ public final class LockingService {
     this.log = log;
     this.advancer = advancer;
     locks = prepares.getLocks();
-    waiter = new LockWaiter(group, gate, prepares);
+    waiter = new LockWaiter(group, gate, log, prepares);
     this.admission = admission;
     reservations = prepares.getReservations();
     reader = new LatestReader(group, gate, log, prepares.getChains(), group.replica().getTerm());

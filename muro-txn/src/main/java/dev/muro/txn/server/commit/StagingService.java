@@ -36,7 +36,7 @@ public final class StagingService {
     this.gate = gate;
     this.log = log;
     locks = prepares.getLocks();
-    waiter = new LockWaiter(group, gate, prepares);
+    waiter = new LockWaiter(group, gate, log, prepares);
     barrier = new StagingBarrier(locks);
   }
 

@@ -19,9 +19,13 @@ final class FilterValidator {
   /** Bounds the work on the node loop. A read with more changes counts as changed. */
   private static final int MAX_VERSION_COUNT = 4096;
 
+  /** The same for the values that are decoded. */
+  private static final int MAX_VALUE_BYTES = 2 * LatestReader.MAX_VALIDATION_BYTES;
+
   private final GroupContext group;
   private final LeaderLog log;
   private int remainingVersionCount = MAX_VERSION_COUNT;
+  private long remainingValueBytes = MAX_VALUE_BYTES;
 
   FilterValidator(GroupContext group, LeaderLog log) {
     this.group = group;
@@ -60,7 +64,9 @@ final class FilterValidator {
   }
 
   private boolean rejectsValue(@Nullable Bytes value, Bytes filter) {
+    remainingValueBytes -= value == null ? 0 : value.length();
     return --remainingVersionCount >= 0
+        && remainingValueBytes >= 0
         && (value == null || !group.transformer().mayMatch(value, filter));
   }
 }

@@ -42,6 +42,9 @@ public final class LatestReader {
   private static final Response LOCK_LOST =
       new Response.Conflict("a row lock that orders its sequence values was lost");
 
+  /** A {@code Waiting} that is sent once the appended entries are applied. Compared by identity. */
+  public static final Response AWAITS_VERSIONS = new Response.Waiting(false);
+
   /** The bytes that the scans of one request may read, since they run on the node loop. */
   public static final int MAX_SCAN_BYTES = 256 << 10;
 
@@ -175,6 +178,12 @@ public final class LatestReader {
       long timestamp = read.stamp().timestamp();
       if (!dependsOnlyOnStore(read, filters)) {
         return CHANGED;
+      }
+      if (read.filter() != null && log.hasUnorderedDeltas(read.range())) {
+        // The repeated request finds their versions, and the lock admits no further delta.
+        locks.holdLocks(holder, List.of(new Lock(read.range(), LockMode.SHARED)));
+        lockValidatedReads(validatedEnds, holder, locks);
+        return AWAITS_VERSIONS;
       }
       if (group.getLimits().lastCommitTimestamp() <= timestamp) {
         continue;
