@@ -6,18 +6,18 @@ has_node() {
   command -v npm >/dev/null && node -e 'process.exit(parseInt(process.versions.node) >= 20 ? 0 : 1)'
 }
 
-# Installs the conda-forge package $1 into the prefix $2, unless it is there or micromamba is not.
-install_conda_package() {
-  if [ ! -d "$2/bin" ] && command -v micromamba >/dev/null; then
-    echo "muro: installing $1 from conda-forge into $2" >&2
-    micromamba create --quiet --yes --prefix "$2" --channel conda-forge "$1" >&2
+# Installs conda-forge packages into the prefix $1, unless it is there or micromamba is not.
+install_conda_packages() {
+  if [ ! -d "$1/bin" ] && command -v micromamba >/dev/null; then
+    echo "muro: installing ${*:2} from conda-forge into $1" >&2
+    micromamba create --quiet --yes --prefix "$1" --channel conda-forge "${@:2}" >&2
   fi
 }
 
 export_browser() {
   local cache="${XDG_CACHE_HOME:-${HOME:-/tmp}/.cache}/muro" program
   if ! has_node; then
-    install_conda_package nodejs "$cache/nodejs"
+    install_conda_packages "$cache/nodejs" nodejs
     export PATH="$cache/nodejs/bin:$PATH"
   fi
   if ! has_node; then
@@ -27,8 +27,13 @@ export_browser() {
   fi
   program=${MURO_BROWSER:-$(command -v chromium || command -v google-chrome || true)}
   if [ -z "$program" ]; then
-    install_conda_package firefox "$cache/firefox"
-    program="$cache/firefox/bin/firefox"
+    # This Firefox neither depends on GTK and ALSA, nor searches its own prefix for them.
+    local prefix="$cache/firefox-gtk"
+    install_conda_packages "$prefix" firefox gtk3 alsa-lib
+    program="$cache/start-firefox"
+    mkdir -p "$cache"
+    printf '#!/usr/bin/env bash\nLD_LIBRARY_PATH=%q exec %q "$@"\n' "$prefix/lib" "$prefix/bin/firefox" >"$program"
+    chmod +x "$program"
   fi
   if "$program" --version >/dev/null 2>&1; then
     export MURO_BROWSER="$program"
