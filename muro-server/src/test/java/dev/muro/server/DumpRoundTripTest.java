@@ -8,6 +8,11 @@ import dev.muro.server.differential.SqlScript;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -76,6 +81,50 @@ class DumpRoundTripTest extends RoundTripTestBase {
                 postgres,
                 muro))
         .isEmpty();
+  }
+
+  /** A restore with several jobs orders the entries after the data only by these dependencies. */
+  @Test
+  void archiveOrdersKeysAndTriggersAfterTheirTables() throws Exception {
+    runOnBoth(
+        """
+        CREATE SCHEMA north; CREATE TABLE north.accounts (id int PRIMARY KEY, iban text UNIQUE, code int, balance int CHECK (balance >= 0));
+        CREATE UNIQUE INDEX by_code ON north.accounts (code); CREATE INDEX by_balance ON north.accounts ((balance + 1));
+        CREATE TABLE north.postings (account int REFERENCES north.accounts, iban text REFERENCES north.accounts (iban), code int REFERENCES north.accounts (code));
+        ALTER TABLE north.postings ADD CONSTRAINT is_positive CHECK (code > 0) NOT VALID;
+        CREATE FUNCTION north.post() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END';
+        CREATE TRIGGER post AFTER INSERT ON north.postings FOR EACH ROW EXECUTE FUNCTION north.post();
+        CREATE CONSTRAINT TRIGGER audit AFTER INSERT ON north.accounts FOR EACH ROW EXECUTE FUNCTION north.post()""");
+
+    assertThat(listArchiveDependencies(cluster.getSqlPort(0)))
+        .contains("TRIGGER north postings post -> TABLE north postings")
+        .containsAll(listArchiveDependencies(server.getPort()));
+  }
+
+  /** Returns those of the indexes, constraints and triggers. */
+  private List<String> listArchiveDependencies(int port) throws Exception {
+    PostgresPrograms programs = new PostgresPrograms(directory);
+    String archive = directory.resolve(port + ".dump").toString();
+    programs.runProgram(
+        "pg_dump", port, "", "--format=custom", "--schema=north", "--file=" + archive);
+    List<MatchResult> entries =
+        Pattern.compile("(?m)^(\\d+); \\d+ \\d+ (.*) \\S*$(?:\\n;\\s*depends on: (.*))?")
+            .matcher(programs.runProgram("pg_restore", port, "", "--list", "--verbose", archive))
+            .results()
+            .toList();
+    Map<String, String> names =
+        entries.stream()
+            .collect(Collectors.toMap(entry -> entry.group(1), entry -> entry.group(2)));
+    return entries.stream()
+        .filter(
+            entry ->
+                entry.group(3) != null
+                    && entry.group(2).matches("(INDEX|TRIGGER|(FK |CHECK )?CONSTRAINT) .*"))
+        .flatMap(
+            entry ->
+                Stream.of(entry.group(3).split(" "))
+                    .map(id -> entry.group(2) + " -> " + names.get(id)))
+        .toList();
   }
 
   private void assertRoundTrip(List<String> statements, List<String> probes) throws Exception {

@@ -55,11 +55,20 @@ CREATE VIEW pg_catalog.pg_enum AS TABLE muro_catalog.enum_labels;
 CREATE VIEW pg_catalog.pg_sequence AS
   SELECT seqrelid, seqtypid, seqstart, seqincrement, seqmax, seqmin, seqcache, seqcycle FROM muro_catalog.sequences;
 
+-- pg_restore --jobs orders indexes, constraints and triggers only by these rows.
 CREATE VIEW pg_catalog.pg_depend AS
   SELECT 1259::oid classid, seqrelid objid, 0 objsubid, 1259::oid refclassid, owner_oid refobjid, owner_column refobjsubid,
     CASE WHEN is_identity THEN 'i' ELSE 'a' END::"char" deptype
   FROM muro_catalog.sequences WHERE owner_oid IS NOT NULL
-  UNION ALL SELECT classid, objid, 0, refclassid, refobjid, 0, 'n' FROM muro_catalog.dependencies;
+  UNION ALL SELECT classid, objid, 0, refclassid, refobjid, 0, 'n' FROM muro_catalog.dependencies
+  UNION ALL SELECT 2606, oid, 0, 1259, conrelid, 0, 'a' FROM muro_catalog.constraints WHERE conrelid <> 0 AND contype <> 't'
+  UNION ALL SELECT 2606, oid, 0, 1259, confrelid, 0, 'n' FROM muro_catalog.constraints WHERE contype = 'f'
+  UNION ALL SELECT 2606, oid, 0, 1259, conindid, 0, 'n' FROM muro_catalog.constraints WHERE contype = 'f'
+  UNION ALL SELECT 1259, conindid, 0, 2606, oid, 0, 'i' FROM muro_catalog.constraints WHERE contype IN ('p', 'u')
+  UNION ALL SELECT 1259, indexrelid, 0, 1259, indrelid, 0, 'a' FROM muro_catalog.indexes
+    WHERE indexrelid NOT IN (SELECT conindid FROM muro_catalog.constraints WHERE contype IN ('p', 'u'))
+  UNION ALL SELECT 2620, oid, 0, 1259, tgrelid, 0, 'a' FROM muro_catalog.triggers
+  UNION ALL SELECT 2620, oid, 0, 1255, tgfoid, 0, 'n' FROM muro_catalog.triggers;
 
 CREATE VIEW pg_catalog.pg_language AS
   SELECT column1::oid oid, column2::name lanname, 10::oid lanowner, column3 lanispl, true lanpltrusted, 0::oid lanplcallfoid, 0::oid laninline,
