@@ -421,11 +421,9 @@ public final class GatewayFunctions {
     SequenceAccess sequences = context.getAttachment(SequenceAccess.class);
     SequenceValues sessionValues = getWritableValues(name, context);
     prepareIrreversibleEffect(context);
+    SessionAccess session = context.findAttachment(SessionAccess.class);
     sequences.setValue(
-        name,
-        (Long) values[1],
-        isCalled,
-        context.getAttachment(SessionAccess.class).listLockFenceKeys());
+        name, (Long) values[1], isCalled, session == null ? Set.of() : session.listLockFenceKeys());
     if (isCalled) {
       sessionValues.setCurrentValue(sequences.getSequenceId(name), (Long) values[1]);
     }
