@@ -290,7 +290,8 @@ public final class SchemaObjects {
         .toList();
   }
 
-  private static boolean usesSequence(ColumnDescriptor column, SequenceDescriptor sequence) {
+  /** Returns whether the default of {@code column} draws from {@code sequence}. */
+  public static boolean usesSequence(ColumnDescriptor column, SequenceDescriptor sequence) {
     return column.defaultValue() != null
         && Expressions.containsNode(
             column.defaultValue(), GatewayFunctions.buildNextValue(sequence.name())::equals);

@@ -46,6 +46,8 @@ class RecoverCommandTest {
     executeSql(
         "INSERT INTO customers (name) VALUES ('a'); INSERT INTO customers VALUES (5000000, 'b')");
     executeSql("INSERT INTO \"Bank Accounts\" VALUES (1, 1)");
+    executeSql(
+        "CREATE TABLE partners (id int DEFAULT nextval('customers_id_seq')); INSERT INTO partners VALUES (6000000)");
     assertThat(runCommand("recover --lost hq --accept-data-loss")).isEqualTo(1);
     assertThat(output.toString()).contains("hq-1 is running");
 
@@ -80,7 +82,7 @@ class RecoverCommandTest {
     assertThat(output.toString())
         .contains("of table \"Bank Accounts\" holds")
         .doesNotContain("stays invalid");
-    assertThat(executeSql("INSERT INTO customers (name) VALUES ('c') RETURNING id > 5000000"))
+    assertThat(executeSql("INSERT INTO customers (name) VALUES ('c') RETURNING id > 6000000"))
         .isEqualTo("t");
     assertThat(executeSql("SELECT count(*) FROM customers WHERE name IN ('a', 'b', 'c')"))
         .isEqualTo("3");

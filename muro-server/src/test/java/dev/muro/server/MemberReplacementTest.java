@@ -100,6 +100,28 @@ class MemberReplacementTest {
     }
   }
 
+  @Test
+  void decommissionWithoutAQuorumLeavesItsNodeRunning() throws Exception {
+    try (TestCluster cluster = new TestCluster(directory, 4)) {
+      cluster.executeWhenAvailable(0, "CALL muro.pause_allocator()");
+      cluster.stopNode(2);
+      MemberDeparture departure = new MemberDeparture(cluster.openSession(), "s3", _ -> {});
+
+      assertThatThrownBy(departure::decommissionMembers).hasMessageContaining("only 2 answer");
+
+      assertThat(
+              cluster
+                  .openSession()
+                  .call(
+                      "s3-1",
+                      MembershipProtocol.DESCRIBE,
+                      new MembershipProtocol.NoContent(),
+                      MembershipProtocol.READ_TIMEOUT)
+                  .running())
+          .isTrue();
+    }
+  }
+
   /** Reads the member record before {@code start}. Returns "removed", or the refusal. */
   private static String tryRemoveSite(TestCluster cluster, String site, CyclicBarrier start)
       throws Exception {

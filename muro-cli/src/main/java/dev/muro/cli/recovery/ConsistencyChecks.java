@@ -6,14 +6,18 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.InvalidIndexes;
+import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.schema.store.RecoveredSchema;
+import dev.muro.types.expr.Expression;
+import dev.muro.types.function.GatewayFunctions;
 import java.io.PrintWriter;
 import java.sql.SQLException;
+import java.util.LongSummaryStatistics;
 import java.util.Set;
 import java.util.StringJoiner;
 
@@ -38,16 +42,12 @@ public final class ConsistencyChecks {
   /** Returns the number of printed findings that the operator must repair. */
   public int runChecks(RecoveredSchema schema) throws SQLException, InterruptedException {
     Catalog catalog = schema.decodeCatalog();
-    Set<String> affectedNames = schema.listAffectedNames();
+    Set<String> affectedNames = schema.listCheckedNames();
     for (SequenceDescriptor sequence : catalog.listObjects(SequenceDescriptor.class)) {
       SequenceDescriptor.Owner owner = sequence.owner();
       if (SuspendedCounter.isSuspended(catalog, sequence) && owner != null) {
-        runCheck(
-            "sequence " + sequence.name(),
-            () ->
-                raiseSequence(
-                    catalog, sequence, catalog.getTable(owner.tableName()), owner.columnIndex()));
-      } else if (affectedNames.contains(sequence.name())) {
+        runCheck("sequence " + sequence.name(), () -> raiseSequence(catalog, sequence, owner));
+      } else if (owner == null && affectedNames.contains(sequence.name())) {
         reportFinding(
             "sequence %s belongs to no column and may repeat values; call muro.raise_sequence"
                 .formatted(quoteIfNeeded(sequence.name())));
@@ -118,24 +118,57 @@ public final class ConsistencyChecks {
     }
   }
 
+  /** Raises {@code sequence} beyond its owner's column, and all others whose default it is. */
   private void raiseSequence(
-      Catalog catalog, SequenceDescriptor sequence, TableDescriptor table, int columnIndex)
+      Catalog catalog, SequenceDescriptor sequence, SequenceDescriptor.Owner owner)
       throws SQLException, InterruptedException {
-    String column = formatColumn("t", table, columnIndex);
-    for (String value :
-        client.runQuery(
-            "SELECT coalesce(pg_catalog.%s(%s)::int8, ?::int8) FROM %s t WHERE %s BETWEEN ?::int8 AND ?::int8"
-                .formatted(
-                    sequence.increment() > 0 ? "max" : "min",
-                    column,
-                    formatTable(catalog, table),
-                    column),
-            String.valueOf(sequence.increment() > 0 ? sequence.minValue() : sequence.maxValue()),
-            String.valueOf(sequence.minValue()),
-            String.valueOf(sequence.maxValue()))) {
-      client.runQuery("CALL muro.raise_sequence(?, ?::int8)", sequence.name(), value);
-      out.printf("sequence %s continues beyond %s%n", quoteIfNeeded(sequence.name()), value);
+    LongSummaryStatistics usedValues = new LongSummaryStatistics();
+    usedValues.accept(sequence.increment() > 0 ? sequence.minValue() : sequence.maxValue());
+    for (TableDescriptor table : catalog.tables().values()) {
+      for (int index = 0; index < table.columns().size(); index++) {
+        ColumnDescriptor column = table.columns().get(index);
+        boolean isOwner = table.name().equals(owner.tableName()) && index == owner.columnIndex();
+        if (!isOwner
+            && (column.hidden()
+                || Schemas.isTemporary(catalog, table.name())
+                || !SchemaObjects.usesSequence(column, sequence))) {
+          continue;
+        }
+        if (!isOwner && !storesSequenceValues(column, sequence)) {
+          reportFinding(
+              "sequence %s may repeat values that column %s of table %s has computed from it; call muro.raise_sequence"
+                  .formatted(
+                      quoteIfNeeded(sequence.name()),
+                      quoteIfNeeded(column.name()),
+                      quoteIfNeeded(table.name())));
+          return;
+        }
+        String columnText = formatColumn("t", table, index);
+        client
+            .runQuery(
+                "SELECT pg_catalog.%s(%s)::int8 FROM %s t WHERE %s BETWEEN ?::int8 AND ?::int8"
+                    .formatted(
+                        sequence.increment() > 0 ? "max" : "min",
+                        columnText,
+                        formatTable(catalog, table),
+                        columnText),
+                String.valueOf(sequence.minValue()),
+                String.valueOf(sequence.maxValue()))
+            .forEach(value -> usedValues.accept(Long.parseLong(value)));
+      }
     }
+    long value = sequence.increment() > 0 ? usedValues.getMax() : usedValues.getMin();
+    client.runQuery("CALL muro.raise_sequence(?, ?::int8)", sequence.name(), String.valueOf(value));
+    out.printf("sequence %s continues beyond %s%n", quoteIfNeeded(sequence.name()), value);
+  }
+
+  private static boolean storesSequenceValues(
+      ColumnDescriptor column, SequenceDescriptor sequence) {
+    Expression value = column.defaultValue();
+    while (value instanceof Expression.Cast cast) {
+      value = cast.operand();
+    }
+    return GatewayFunctions.buildNextValue(sequence.name()).equals(value);
   }
 
   private void waitForIndexes() throws SQLException, InterruptedException {

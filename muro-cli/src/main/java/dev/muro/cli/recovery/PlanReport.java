@@ -82,7 +82,11 @@ public final class PlanReport {
             "table %s: a copy lacks its last rewrite, so rows of any age may be lost; it fails with XX001%n",
             name);
       } else if (!affectedNames.contains(table.name())) {
-        out.printf("table %s: no commit is lost%n", name);
+        out.printf(
+            schema.earlierNames().contains(table.name())
+                ? "table %s: an earlier recovery may have lost commits, and this one loses no more%n"
+                : "table %s: no commit is lost%n",
+            name);
       }
     }
     schema.listRemovalsInLossWindow().forEach(removal -> out.println(describeRemoval(removal)));

@@ -17,7 +17,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,15 @@ public final class RecoveryCoordinator {
   private static final int ATTEMPTS_PER_PROGRESS_REPORT = 15;
 
   private final RecoveryChannel channel;
-  private final Function<Survey, RecoveryPlan> planner;
+  private final Planner planner;
 
-  /** {@code planner} must be a pure function. */
-  public RecoveryCoordinator(RecoveryChannel channel, Function<Survey, RecoveryPlan> planner) {
+  /** A pure function. */
+  public interface Planner {
+    /** {@code lastPlan} has started the surveyed cluster, if a recovery has and a node has it. */
+    RecoveryPlan computePlan(Survey survey, @Nullable RecoveryPlan lastPlan);
+  }
+
+  public RecoveryCoordinator(RecoveryChannel channel, Planner planner) {
     this.channel = channel;
     this.planner = planner;
   }
@@ -78,22 +82,26 @@ public final class RecoveryCoordinator {
       return next instanceof Unnecessary ? new Applied(pending.plan()) : next;
     }
 
+    Install last = fetchInstall(survivors, survivors.membership().clusterId());
+    RecoveryPlan lastPlan = last == null ? null : last.plan();
     // A route that is read later than the copies of a running group would look like a loss.
     List<GroupDescriptor> knownGroups = fetchKnownGroups(survivors.listCurrentNames());
     RecoveryPlan preview =
-        planner.apply(
+        planner.computePlan(
             survivors
                 .withResponses(callAll(survivors.listNames(), new RecoveryProtocol.Describe()))
-                .createSurvey(knownGroups));
+                .createSurvey(knownGroups),
+            lastPlan);
     boolean isInterrupted = survivors.hasNode(node -> node.suspensionId() != null);
     if (survivors.lostNodes().isEmpty()
         && preview.losses().isEmpty()
         && !isInterrupted
         && !survivors.hasNode(Response::copied)) {
-      Install last = fetchInstall(survivors, survivors.membership().clusterId());
-      return new Unnecessary(last == null ? null : last.plan());
+      return new Unnecessary(lastPlan);
     }
-    return applies ? new Applied(applyNewPlan(survivors)) : new Previewed(preview, isInterrupted);
+    return applies
+        ? new Applied(applyNewPlan(survivors, lastPlan))
+        : new Previewed(preview, isInterrupted);
   }
 
   /**
@@ -136,7 +144,8 @@ public final class RecoveryCoordinator {
     }
   }
 
-  private RecoveryPlan applyNewPlan(Survivors survivors) throws IOException {
+  private RecoveryPlan applyNewPlan(Survivors survivors, @Nullable RecoveryPlan lastPlan)
+      throws IOException {
     List<String> names = survivors.listNames();
     suspendNodes(names);
 
@@ -150,7 +159,8 @@ public final class RecoveryCoordinator {
         survivors.withResponses(callAll(names, new RecoveryProtocol.Replay(highestTerms)));
 
     RecoveryPlan plan =
-        planner.apply(replayed.createSurvey(fetchKnownGroups(replayed.listCurrentNames())));
+        planner.computePlan(
+            replayed.createSurvey(fetchKnownGroups(replayed.listCurrentNames())), lastPlan);
     callAll(
         names,
         new Install(plan, replayed.mapSuspensionIds(), highestTerms, replayed.listOutdatedNodes()));

@@ -70,7 +70,7 @@ final class SimulatedRecovery implements RecoveryChannel {
 
   RecoveryCoordinator createCoordinator() {
     return new RecoveryCoordinator(
-        this, survey -> RecoveryPlanner.computePlan(survey, _ -> _ -> true));
+        this, (survey, _) -> RecoveryPlanner.computePlan(survey, _ -> _ -> true));
   }
 
   /**

@@ -12,6 +12,7 @@ import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
@@ -36,6 +37,7 @@ import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Completes a recovery plan with the catalog of the new cluster, as a pure function. The plan
@@ -52,8 +54,22 @@ public final class CatalogRecovery {
     this.plan = plan;
   }
 
-  /** Returns the whole plan for {@code survey}. Its details are a {@link RecoveredSchema}. */
-  public static RecoveryPlan computePlan(Survey survey) {
+  /**
+   * Returns the whole plan for {@code survey}. Its details are a {@link RecoveredSchema}. They keep
+   * the checks of {@code lastPlan}, since nothing records whether those have run.
+   */
+  public static RecoveryPlan computePlan(Survey survey, @Nullable RecoveryPlan lastPlan) {
+    RecoveryPlan plan = computeOwnPlan(survey);
+    if (lastPlan == null || !new ClusterTopology(survey.membership()).isVersionActive(9)) {
+      return plan;
+    }
+    return plan.withApplicationPart(
+        plan.systemCommands(),
+        RecoveredSchema.CODEC.encode(
+            RecoveredSchema.decodeFrom(plan).inheritChecks(RecoveredSchema.decodeFrom(lastPlan))));
+  }
+
+  private static RecoveryPlan computeOwnPlan(Survey survey) {
     // Caches go first and win ties, since only they have the commit timestamp.
     List<CatalogReport> reports =
         survey.reports().values().stream()

@@ -2,6 +2,7 @@ package dev.muro.schema.store;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -19,9 +20,19 @@ import java.util.stream.Stream;
  * @param encodedCatalog what each node caches before it starts
  * @param losses of the tables and sequences that may lack acknowledged commits
  * @param sharers the tables that keep their part of commits whose other part may be lost
+ * @param earlierNames the tables and sequences that earlier recoveries have affected
+ * @param earlierRemovals those in the loss windows of earlier recoveries
  */
 public record RecoveredSchema(
-    Bytes encodedCatalog, List<RelationLoss> losses, List<Sharer> sharers) {
+    Bytes encodedCatalog,
+    List<RelationLoss> losses,
+    List<Sharer> sharers,
+    @AddedField List<String> earlierNames,
+    @AddedField List<DataRemoval> earlierRemovals) {
+  RecoveredSchema(Bytes encodedCatalog, List<RelationLoss> losses, List<Sharer> sharers) {
+    this(encodedCatalog, losses, sharers, List.of(), List.of());
+  }
+
   /**
    * A table or sequence that may lack the commits above {@code closedTimestamp}.
    *
@@ -43,6 +54,22 @@ public record RecoveredSchema(
     return StoredCatalog.decode(encodedCatalog).catalog();
   }
 
+  RecoveredSchema inheritChecks(RecoveredSchema earlier) {
+    return new RecoveredSchema(
+        encodedCatalog,
+        losses,
+        sharers,
+        List.copyOf(earlier.listCheckedNames()),
+        earlier.listRemovalsInLossWindow());
+  }
+
+  /** Returns the tables and sequences that this or an earlier recovery has affected. */
+  public Set<String> listCheckedNames() {
+    Set<String> names = new TreeSet<>(earlierNames);
+    names.addAll(listAffectedNames());
+    return names;
+  }
+
   /** Returns the tables and sequences that may disagree with others. */
   public Set<String> listAffectedNames() {
     return Stream.concat(
@@ -62,8 +89,11 @@ public record RecoveredSchema(
             .filter(timestamp -> timestamp > 0)
             .min()
             .orElse(Long.MAX_VALUE);
-    return catalog.listObjects(DataRemoval.class).stream()
-        .filter(removal -> removal.timestamp() > windowStart)
+    return Stream.concat(
+            earlierRemovals.stream(),
+            catalog.listObjects(DataRemoval.class).stream()
+                .filter(removal -> removal.timestamp() > windowStart))
+        .distinct()
         .toList();
   }
 

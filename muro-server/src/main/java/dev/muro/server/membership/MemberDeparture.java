@@ -122,21 +122,11 @@ public final class MemberDeparture {
   private void agreeOnRemoval(
       List<NodeId> nodes, Collection<String> memberNames, RemovalAgreement.Check check)
       throws IOException, InterruptedException {
-    Replies<RemovalVote.Answer> probe =
-        sendProposal(memberNames, RemovalVote.Proposal.createProbe(membership.clusterId()), 0);
-    long refusalCount =
-        probe.failures().values().stream()
-            .filter(OperationRefusedException.class::isInstance)
-            .count();
-    int quorum =
-        RemovalAgreement.computeQuorum(
-            membership.listCurrentMembers().size(),
-            probe.responses().size(),
-            isFinalized() ? 0 : (int) refusalCount);
+    int quorum = requireQuorum(memberNames);
     RemovalAgreement agreement =
         new RemovalAgreement(
             membership.clusterId(),
-            proposal -> sendProposal(memberNames, proposal, quorum).responses().values(),
+            proposal -> requireAnswers(sendProposal(memberNames, proposal), quorum),
             quorum);
     for (int attemptCount = 1; !agreement.tryAddNodes(nodes, check); attemptCount++) {
       if (attemptCount == MAX_AGREEMENT_ATTEMPT_COUNT) {
@@ -147,17 +137,36 @@ public final class MemberDeparture {
     }
   }
 
+  /** Returns how many members must agree on a removal, or throws if fewer answer. */
+  private int requireQuorum(Collection<String> memberNames) throws IOException {
+    Replies<RemovalVote.Answer> probe =
+        sendProposal(memberNames, RemovalVote.Proposal.createProbe(membership.clusterId()));
+    long refusalCount =
+        probe.failures().values().stream()
+            .filter(OperationRefusedException.class::isInstance)
+            .count();
+    int quorum =
+        RemovalAgreement.computeQuorum(
+            membership.listCurrentMembers().size(),
+            probe.responses().size(),
+            isFinalized() ? 0 : (int) refusalCount);
+    var _ = requireAnswers(probe, quorum);
+    return quorum;
+  }
+
   private Replies<RemovalVote.Answer> sendProposal(
-      Collection<String> memberNames, RemovalVote.Proposal proposal, int quorum)
-      throws IOException {
-    Replies<RemovalVote.Answer> replies =
-        session.callAll(memberNames, DepartureProtocol.PROPOSE, proposal, WRITE_TIMEOUT);
+      Collection<String> memberNames, RemovalVote.Proposal proposal) {
+    return session.callAll(memberNames, DepartureProtocol.PROPOSE, proposal, WRITE_TIMEOUT);
+  }
+
+  private static Collection<RemovalVote.Answer> requireAnswers(
+      Replies<RemovalVote.Answer> replies, int quorum) throws IOException {
     if (replies.responses().size() < quorum) {
       throw new IOException(
           "%d members must agree on the removal, but only %d answer; repeat the command%s"
               .formatted(quorum, replies.responses().size(), replies.formatFailures()));
     }
-    return replies;
+    return replies.responses().values();
   }
 
   /** Returns whether all members run a release that has the agreement. */
@@ -186,6 +195,8 @@ public final class MemberDeparture {
     // One at a time, since a site can have half of the members.
     for (NodeId node : targetIds) {
       answeringNames.remove(membership.getMember(node).name());
+      // No node is retired unless the others can agree on its removal.
+      var _ = requireQuorum(answeringNames);
       boolean wasRunning = tryRetireNode(node);
       // The drain may have been cancelled since, and the node may have got copies again.
       agreeOnRemoval(List.of(node), answeringNames, _ -> waitUntilDrained());

@@ -90,6 +90,25 @@ class LossWindowTest {
         .hasSizeLessThanOrEqualTo(schema.sharers().getFirst().undecidedCount());
   }
 
+  /** The first command may have ended before its checks. */
+  @Test
+  void laterRecoveryKeepsTheChecksOfAnEarlierOne() {
+    cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(6, 1));
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    createTable("damaged", 0, 1, 3);
+    cluster.runStatement(0, "INSERT INTO damaged VALUES (1)");
+    listNodes(0, 1).forEach(cluster::crashNode);
+    RecoveredSchema first = RecoveredSchema.decodeFrom(new SqlRecovery(cluster).recoverCluster());
+    assertThat(first.listAffectedNames()).contains("damaged");
+    runForMillis(10_000);
+    cluster.crashNode(listNodes(5).getFirst());
+
+    RecoveredSchema second = RecoveredSchema.decodeFrom(new SqlRecovery(cluster).recoverCluster());
+
+    assertThat(second.listAffectedNames()).isEmpty();
+    assertThat(second.listCheckedNames()).contains("damaged");
+  }
+
   /** The intact group has a prepare that names a group of which no copy remains. */
   @Test
   void prepareThatNamesALostGroupIsResolved() {
