@@ -69,6 +69,7 @@ class TellerSqlTest extends ClusterTestBase {
         "array-bounds",
         "repeated-patterns",
         "first-error",
+        "derived-types",
         "assumptions"
       })
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * A SQL type with its modifiers. {@link Values} lists the Java class of each type's values.
  *
  * @param precision digits of a numeric, characters of a varchar or char, fractional digits of a
- *     timestamp, or {@link #UNCONSTRAINED}
+ *     timestamp, the type modifier of an {@link IntervalField}, or {@link #UNCONSTRAINED}
  * @param scale fractional digits of a numeric that has a precision, otherwise 0
  * @param enumType that of an enum or of its array
  * @param rowType that of a composite type or of its array
@@ -117,6 +117,11 @@ public record SqlType(
       return new SqlType(kind, Math.min(first, MAX_TIMESTAMP_PRECISION), 0);
     }
     if (kind == TypeKind.INTERVAL) {
+      for (IntervalField field : IntervalField.values()) {
+        if (field.listModifiers().equals(modifiers)) {
+          return new SqlType(kind, field.getTypeModifier(), 0);
+        }
+      }
       throw new MuroException(
           SqlState.FEATURE_NOT_SUPPORTED, "a precision for type " + name + " is not supported");
     }
@@ -318,7 +323,7 @@ public record SqlType(
           new SqlType(
               kind, (typeModifier - 4) >> 16, (((typeModifier - 4) & 0x7ff) ^ 0x400) - 0x400);
       case VARCHAR, CHAR -> new SqlType(kind, typeModifier - 4, 0);
-      case TIME, TIMESTAMP, TIMESTAMPTZ -> new SqlType(kind, typeModifier, 0);
+      case TIME, TIMESTAMP, TIMESTAMPTZ, INTERVAL -> new SqlType(kind, typeModifier, 0);
       default ->
           kind.isArray() ? getElementType().withTypeModifier(typeModifier).getArrayType() : this;
     };
@@ -345,6 +350,10 @@ public record SqlType(
       case NUMERIC -> "numeric(" + precision + "," + scale + ")";
       case TIMESTAMP -> "timestamp(" + precision + ") without time zone";
       case TIMESTAMPTZ -> "timestamp(" + precision + ") with time zone";
+      case INTERVAL ->
+          IntervalField.findRestriction(this)
+              .map(field -> "interval " + field.getKeyword())
+              .orElse("interval");
       case TIME -> "time(" + precision + ") without time zone";
       default ->
           kind.isArray() ? getElementType() + "[]" : kind.getSqlName() + "(" + precision + ")";

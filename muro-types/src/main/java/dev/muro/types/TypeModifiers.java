@@ -48,6 +48,8 @@ public final class TypeModifiers {
           DateTimes.toTime(
               roundMicros(ROUNDING_ORIGIN_MICROS + DateTimes.toMicros(time), type.precision())
                   - ROUNDING_ORIGIN_MICROS);
+      case Interval interval ->
+          IntervalField.findRestriction(type).orElseThrow().truncateValue(interval);
       // A key has neither field names nor labels.
       case SqlArray fields when type.kind() == TypeKind.COMPOSITE ->
           fields.isComposite() ? fields : restoreComposite(fields, type);

@@ -417,7 +417,7 @@ final class ExpressionParser {
     TypeName type = TypeParser.parseType(tokens);
     Expr.StringLiteral literal = tokens.parseStringLiteral();
     if (type.name().equals("interval") && TypeParser.isAtIntervalField(tokens)) {
-      return TypeParser.parseIntervalField(tokens, literal);
+      return new Expr.Cast(literal, TypeParser.parseIntervalField(tokens));
     }
     return new Expr.Cast(literal, type);
   }

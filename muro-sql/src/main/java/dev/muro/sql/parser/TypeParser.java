@@ -1,5 +1,7 @@
 package dev.muro.sql.parser;
 
+import java.util.Locale;
+import dev.muro.types.IntervalField;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.sql.SqlErrors;
@@ -17,51 +19,20 @@ final class TypeParser {
   static final Set<String> INTERVAL_FIELDS =
       Set.of("year", "month", "day", "hour", "minute", "second");
 
-  private static final String YEARS = "([+-]?\\d+ years? ?)?";
-  private static final String MONTHS = YEARS + "([+-]?\\d+ mons? ?)?";
-  private static final String DAYS = MONTHS + "([+-]?\\d+ days? ?)?";
-
-  /** By field, PostgreSQL's output for the intervals that a restriction to it does not change. */
-  private static final Map<String, String> RESTRICTED_INTERVAL_PATTERNS =
-      Map.of(
-          "year",
-          YEARS + "|00:00:00",
-          "month",
-          MONTHS + "|00:00:00",
-          "day",
-          DAYS + "|00:00:00",
-          "hour",
-          DAYS + "([+-]?\\d+:00:00)?",
-          "minute",
-          DAYS + "([+-]?\\d+:\\d+:00)?",
-          "second",
-          DAYS + "([+-]?\\d+:\\d+:[\\d.]+)?");
-
   private TypeParser() {}
 
   /** Parses the target type of a cast of {@code operand}. */
   static Expr parseCast(TokenStream tokens, Expr operand) {
-    if (operand instanceof Expr.StringLiteral literal
-        && tokens.isAt("interval")
-        && isIntervalField(tokens.peek(1))) {
-      tokens.next();
-      return parseIntervalField(tokens, literal);
-    }
     return new Expr.Cast(operand, parseType(tokens));
   }
 
-  /** Parses the field to which the interval constant {@code literal} is restricted. */
-  static Expr parseIntervalField(TokenStream tokens, Expr.StringLiteral literal) {
-    String field = tokens.next().text();
-    String value = literal.value().strip();
-    boolean isNumber = value.matches("[+-]?[0-9]+");
-    if (tokens.isAt("to")
-        || !(isNumber || value.matches(requireNonNull(RESTRICTED_INTERVAL_PATTERNS.get(field))))) {
-      throw SqlErrors.createUnsupported("interval constant with a field restriction");
+  /** Parses the field to which an interval is restricted, and returns that type. */
+  static TypeName parseIntervalField(TokenStream tokens) {
+    IntervalField field = IntervalField.valueOf(tokens.next().text().toUpperCase(Locale.ROOT));
+    if (tokens.isAt("to") || tokens.isAt("(")) {
+      throw SqlErrors.createUnsupported("an interval with a range of fields or a precision");
     }
-    return new Expr.Cast(
-        new Expr.StringLiteral(isNumber ? value + " " + field : value),
-        new TypeName("interval", List.of()));
+    return new TypeName("interval", field.listModifiers());
   }
 
   /** Parses a type. The name of an array type ends with {@code []}. */
@@ -115,17 +86,14 @@ final class TypeParser {
       }
     }
     if (name.equals("interval") && isAtIntervalField(tokens)) {
-      throw SqlErrors.createUnsupported("interval type with a field restriction");
+      return parseIntervalField(tokens);
     }
 
     return new TypeName(schema, name, modifiers);
   }
 
   static boolean isAtIntervalField(TokenStream tokens) {
-    return isIntervalField(tokens.peek());
-  }
-
-  private static boolean isIntervalField(Token token) {
+    Token token = tokens.peek();
     return token.kind() == Kind.WORD && INTERVAL_FIELDS.contains(token.text());
   }
 

@@ -423,7 +423,7 @@ public final class ExpressionBuilder {
     SqlType common = SqlType.UNKNOWN;
     for (SqlType type : types) {
       common = CommonRowTypes.findCommonType(common, type);
-      if (Casts.canCast(type.kind(), common.kind(), CastContext.IMPLICIT)) {
+      if (Casts.keepsCommonType(common.kind(), type.kind())) {
         continue;
       }
       if (!Casts.canCast(common.kind(), type.kind(), CastContext.IMPLICIT)) {
@@ -459,7 +459,8 @@ public final class ExpressionBuilder {
         && kinds.stream().allMatch(TypeKind::isNumber)) {
       kind = TypeKind.FLOAT8;
     } else if (kinds.contains(TypeKind.CHAR) && kinds.stream().allMatch(TypeKind::isCharacter)) {
-      kind = kinds.contains(TypeKind.TEXT) ? TypeKind.TEXT : TypeKind.CHAR;
+      boolean isPadded = List.of(TypeKind.CHAR, TypeKind.VARCHAR).containsAll(kinds);
+      kind = isPadded ? TypeKind.CHAR : TypeKind.TEXT;
     } else if (kinds.stream().allMatch(TypeKind::isArray)
         && left.kind().isVector() != right.kind().isVector()) {
       throw createOperatorError(operator, left, right);
@@ -540,15 +541,15 @@ public final class ExpressionBuilder {
 
   /** Omits a cast that would not change the value. */
   private Expression coerceOperand(Expression operand, SqlType type) {
+    // Protocol version 8 cannot print the field restriction of an interval constant.
     return operand.type().kind().hasSameRepresentation(type.kind())
+            && !(operand instanceof Constant && type.kind() == TypeKind.INTERVAL)
         ? operand
         : coerce(operand, type, CastContext.IMPLICIT);
   }
 
   private List<Expression> coerceAll(List<Expression> expressions, SqlType type) {
-    return expressions.stream()
-        .map(element -> coerce(element, type, CastContext.IMPLICIT))
-        .toList();
+    return expressions.stream().map(each -> coerce(each, type, CastContext.IMPLICIT)).toList();
   }
 
   /** Truncates {@code literal} as an identifier if it is compared with a {@code name}. */

@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import dev.muro.types.DateTimeField;
 import dev.muro.types.DateTimes;
 import dev.muro.types.Interval;
+import dev.muro.types.IntervalField;
 import dev.muro.types.TypeKind;
 import java.math.BigDecimal;
 import java.math.RoundingMode;
@@ -62,17 +63,18 @@ final class IntervalText {
     return text.toString().trim();
   }
 
-  static Interval parse(String text) {
+  /** A final number without a unit counts in {@code lastField}. */
+  static Interval parse(String text, IntervalField lastField) {
     String trimmed = text.trim();
     try {
-      return trimmed.startsWith("P") ? parseIso(trimmed) : parseFields(trimmed);
+      return trimmed.startsWith("P") ? parseIso(trimmed) : parseFields(trimmed, lastField);
     } catch (ArithmeticException _) {
       throw new MuroException(
           SqlState.INTERVAL_FIELD_OVERFLOW, "interval field value out of range: \"" + text + "\"");
     }
   }
 
-  private static Interval parseFields(String text) {
+  private static Interval parseFields(String text, IntervalField lastField) {
     String body = text.toLowerCase(Locale.ROOT).replaceAll("[\\s\\p{Punct}&&[^-+.:/]]", " ").trim();
     boolean isNegated = false;
     Matcher matcher = FIELD.matcher(body);
@@ -87,7 +89,8 @@ final class IntervalText {
         isNegated |= matcher.group("word").equals("ago");
         continue;
       }
-      Set<DateTimeField> units = listUnits(matcher, end == body.length(), text);
+      String defaultUnit = end == body.length() ? lastField.getKeyword() : "day";
+      Set<DateTimeField> units = listUnits(matcher, defaultUnit, text);
       if (!Collections.disjoint(usedUnits, units)
           || (needsHours && !units.contains(DateTimeField.HOUR))) {
         throw TextFormat.createSyntaxError(text, TypeKind.INTERVAL);
@@ -95,7 +98,7 @@ final class IntervalText {
       usedUnits.addAll(units);
       // A number without a unit counts days only before hours.
       needsHours = "".equals(matcher.group("unit"));
-      Interval field = readField(matcher, end == body.length(), text);
+      Interval field = readField(matcher, defaultUnit, text);
       total = total.add(matcher.group("sign").equals("-") ? field.negate() : field);
     }
     if (usedUnits.isEmpty() || end != body.length()) {
@@ -123,22 +126,21 @@ final class IntervalText {
   }
 
   /** Returns the units that the matched field sets, and that no other field may set. */
-  private static Set<DateTimeField> listUnits(Matcher matcher, boolean isLast, String text) {
+  private static Set<DateTimeField> listUnits(Matcher matcher, String defaultUnit, String text) {
     if (matcher.group("amount") == null) {
       return matcher.group("years") != null
           ? EnumSet.of(DateTimeField.MONTH)
           : EnumSet.range(DateTimeField.MICROSECOND, DateTimeField.HOUR);
     }
     DateTimeField unit =
-        DateTimeField.findByName(getUnitName(matcher, isLast))
+        DateTimeField.findByName(getUnitName(matcher, defaultUnit))
             .orElseThrow(() -> TextFormat.createSyntaxError(text, TypeKind.INTERVAL));
     boolean hasFraction = Double.parseDouble(matcher.group("amount")) % 1 != 0;
     return EnumSet.range(
         (unit == DateTimeField.SECOND && hasFraction) ? DateTimeField.MICROSECOND : unit, unit);
   }
 
-  private static String getUnitName(Matcher matcher, boolean isLast) {
-    String defaultUnit = isLast ? "second" : "day";
+  private static String getUnitName(Matcher matcher, String defaultUnit) {
     return matcher.group("unit").isEmpty() ? defaultUnit : matcher.group("unit");
   }
 
@@ -164,7 +166,7 @@ final class IntervalText {
                     new BigDecimal(seconds), DateTimes.MICROS_PER_SECOND, RoundingMode.HALF_EVEN)));
   }
 
-  private static Interval readField(Matcher matcher, boolean isLast, String text) {
+  private static Interval readField(Matcher matcher, String defaultUnit, String text) {
     if (matcher.group("hours") != null) {
       return readTime(matcher, text);
     }
@@ -175,7 +177,7 @@ final class IntervalText {
       return toInterval(matcher.group("years"), "year", text)
           .add(toInterval(matcher.group("months"), "month", text));
     }
-    return toInterval(matcher.group("amount"), getUnitName(matcher, isLast), text);
+    return toInterval(matcher.group("amount"), getUnitName(matcher, defaultUnit), text);
   }
 
   private static Interval parseIso(String text) {

@@ -1,5 +1,6 @@
 package dev.muro.types.format;
 
+import dev.muro.types.IntervalField;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -91,7 +92,8 @@ public final class TextFormat {
           case FLOAT4 -> (float) NumberText.parseFloat(text, kind);
           case BOOLEAN -> parseBoolean(text);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, kind, context);
-          case INTERVAL -> IntervalText.parse(text);
+          case INTERVAL -> IntervalText.parse(
+                  text, IntervalField.findRestriction(type).orElse(IntervalField.SECOND));
           case INET, CIDR -> NetworkText.parseAddress(text, kind);
           case UUID -> parseUuid(text);
           case BYTEA -> parseBytea(text);

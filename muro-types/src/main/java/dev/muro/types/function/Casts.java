@@ -47,6 +47,18 @@ public final class Casts {
     return required != null && required.compareTo(context) <= 0;
   }
 
+  /**
+   * Returns whether {@code common} stays the type of a CASE or UNION that also has {@code next}.
+   * PostgreSQL casts {@code name} implicitly only to {@code text}.
+   */
+  public static boolean keepsCommonType(TypeKind common, TypeKind next) {
+    if (common.isArray() && next.isArray() && !common.isVector()) {
+      return keepsCommonType(common.getElementKind(), next.getElementKind());
+    }
+    return canCast(next, common, CastContext.IMPLICIT)
+        && !(next == TypeKind.NAME && (common == TypeKind.CHAR || common == TypeKind.VARCHAR));
+  }
+
   /** Returns STABLE if the cast depends on the session's time zone or the transaction's time. */
   public static Volatility getVolatility(SqlType source, SqlType target) {
     if (target.rowType() != null && source.rowType() == null && source.kind() != TypeKind.RECORD) {
@@ -93,6 +105,10 @@ public final class Casts {
     if (target.rowType() != null) {
       return convertComposite(
           value, target, source.hasRowType() && target.rowType().isAnonymous(), explicit, context);
+    }
+    if (source == TypeKind.UNKNOWN && target.kind() == TypeKind.INTERVAL) {
+      // Only a literal takes its default unit from the field restriction.
+      return TextFormat.parse((String) value, target, context);
     }
     if (source == TypeKind.BYTE_CHAR && target.kind() == TypeKind.INT4) {
       return (long) ((String) value).chars().findFirst().orElse(0);

@@ -135,7 +135,9 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
           type);
     }
     Expression coerced = context.getBuilder().coerceForAssignment(value, type, columnName);
-    if (!(coerced instanceof Expression.Constant folded)) {
+    // The field restriction of an interval decides the unit of a literal.
+    if (!(coerced instanceof Expression.Constant folded)
+        || (value.type().equals(SqlType.UNKNOWN) && type.kind() == TypeKind.INTERVAL)) {
       return coerced;
     }
     Expression typed =

@@ -278,6 +278,12 @@ public final class BlockPlanner {
   }
 
   Relation aggregate(Relation input, QueryBlock.Grouping grouping) {
+    for (int index = 0; index < grouping.keys().size(); index++) {
+      SqlType type = grouping.keys().get(index).type();
+      if (!type.streamNestedTypes().allMatch(nested -> nested.kind().isComparable())) {
+        return aggregateByText(input, grouping, index);
+      }
+    }
     Relation rows = addDeferredValues(input, grouping.getInputs());
     if (grouping.sets() != null) {
       return new GroupingSetPlanner(context, grouping, grouping.sets()).aggregate(rows);
@@ -286,6 +292,24 @@ public final class BlockPlanner {
         grouping.keys(),
         grouping.calls(),
         Relation.concatenate(grouping.keyColumns(), grouping.callColumns()));
+  }
+
+  /** Groups by the text of a key without equality, which depends on a grouped primary key. */
+  private Relation aggregateByText(Relation input, QueryBlock.Grouping grouping, int keyIndex) {
+    List<Expression> keys = new ArrayList<>(grouping.keys());
+    keys.set(keyIndex, new Expression.Cast(keys.get(keyIndex), SqlType.TEXT, true));
+    List<ColumnReference> keyColumns = new ArrayList<>(grouping.keyColumns());
+    ColumnReference original = keyColumns.set(keyIndex, context.createColumn(SqlType.TEXT));
+    return aggregate(
+            input,
+            new QueryBlock.Grouping(
+                keys,
+                keyColumns,
+                grouping.calls(),
+                grouping.callColumns(),
+                grouping.having(),
+                grouping.sets()))
+        .append(new Expression.Cast(keyColumns.get(keyIndex), original.type(), true), original);
   }
 
   public Relation project(Relation input, List<Expression> values) {

@@ -119,7 +119,11 @@ record Decorrelation(
     List<ColumnReference> groupColumns = new ArrayList<>(outerColumns);
     for (ColumnReference column : outerColumns) {
       if (!column.type().hasOneFormPerValue() && column.type().kind() != TypeKind.RECORD) {
-        keys.add(context.getBuilder().cast(column, SqlType.TEXT));
+        // A cast would remove the padding.
+        keys.add(
+            column.type().kind() == TypeKind.CHAR
+                ? context.getBuilder().buildFunction("bpcharout", List.of(column))
+                : context.getBuilder().cast(column, SqlType.TEXT));
         groupColumns.add(context.createColumn(SqlType.TEXT));
       }
     }
@@ -127,8 +131,7 @@ record Decorrelation(
     List<ColumnReference> keyColumns = context.createColumnsFor(keys);
     List<Expression> conditions = new ArrayList<>();
     for (int i = 0; i < keyColumns.size(); i++) {
-      TypeKind kind = keys.get(i).type().kind();
-      if ((kind.isArray() ? kind.getElementKind() : kind) == TypeKind.JSON) {
+      if (!keys.get(i).type().streamNestedTypes().allMatch(Decorrelation::hasEquality)) {
         // The type has no equality operator, and its text is another key.
         continue;
       }
@@ -142,6 +145,10 @@ record Decorrelation(
         List.copyOf(groupColumns),
         keyColumns,
         conditions);
+  }
+
+  private static boolean hasEquality(SqlType type) {
+    return (type.kind().isArray() ? type.kind().getElementKind() : type.kind()) != TypeKind.JSON;
   }
 
   /** Replaces the operands of the join's comparisons, other than the keys. */

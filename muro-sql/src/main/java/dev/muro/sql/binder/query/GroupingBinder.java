@@ -144,7 +144,10 @@ public final class GroupingBinder {
       throw new MuroException(
           SqlState.GROUPING_ERROR, "aggregate functions are not allowed in GROUP BY");
     }
-    SqlType type = context.getBuilder().requireComparable(key).type();
+    appendKey(key, context.getBuilder().requireComparable(key).type());
+  }
+
+  private void appendKey(Expression key, SqlType type) {
     if (Expressions.isVolatile(key) ? findIdenticalKey(key) < 0 : findKey(key) < 0) {
       keys.add(key);
       hasDeferredKey |= context.hasDeferredValue(key);
@@ -234,7 +237,8 @@ public final class GroupingBinder {
               .formatted(origin == null ? "?column?" : origin.tableAlias() + "." + origin.name()));
     }
     dependentColumns.add(origin);
-    addKey(column);
+    // The primary key decides the groups, so this type needs no equality.
+    appendKey(column, column.type());
     if (sets != null) {
       sets =
           new QueryBlock.GroupingSets(

@@ -192,7 +192,7 @@ CREATE VIEW information_schema.columns AS
     CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 8 * attlen WHEN typname = 'numeric' THEN (nullif(base_type_modifier, -1) - 4) / 65536
       WHEN typname = 'float4' THEN 24 WHEN typname = 'float8' THEN 53 END numeric_precision,
     CASE WHEN typname IN ('int2', 'int4', 'int8') THEN 0 WHEN typname = 'numeric' THEN (nullif(base_type_modifier, -1) - 4) % 65536 END numeric_scale,
-    CASE WHEN typname = 'date' THEN 0 WHEN typcategory IN ('D', 'T') THEN coalesce(nullif(base_type_modifier, -1), 6) END datetime_precision,
+    CASE WHEN typname = 'date' THEN 0 WHEN typcategory = 'T' THEN 6 WHEN typcategory = 'D' THEN coalesce(nullif(base_type_modifier, -1), 6) END datetime_precision,
     domain_schema, domain_name, CASE WHEN is_user_type THEN t.schema_name ELSE 'pg_catalog' END::name udt_schema, typname udt_name,
     CASE attidentity WHEN '' THEN 'NO' ELSE 'YES' END::varchar(3) is_identity,
     CASE attidentity WHEN 'a' THEN 'ALWAYS' WHEN 'd' THEN 'BY DEFAULT' END::varchar identity_generation, 'NEVER'::varchar is_generated

@@ -1,0 +1,34 @@
+CREATE TABLE terms AS SELECT interval '1' year y, interval '1' month m, interval '1' day d, '1'::interval hour h, interval '1' minute i, interval '1' second s,
+  interval '1' day + interval '1' day plain, coalesce(interval '1' day, interval '2' day) same, ARRAY[interval '1' day] list
+INSERT INTO terms SELECT v, v, v, v, v, v, v, v, ARRAY[v] FROM unnest('{"1 year 2 mons 3 days 04:05:06.7", "-14 mons -3 days -04:05:06.7"}'::interval[]) v
+INSERT INTO terms VALUES ('5', '5', '5', '5', '5', '5', '5', '5', '{5}'), ('1.5', '1.5', '1.5', '1 2', '1:30', '1.5', '1.5', '1.5', NULL)
+INSERT INTO terms (d, h) VALUES ({{5}}, {{1 day 02:30}})
+UPDATE terms SET d = d + interval '30 hours', h = h + interval '90 minutes' WHERE y = interval '5' year
+SELECT * FROM terms
+SELECT attname, format_type(atttypid, atttypmod), atttypmod FROM pg_attribute WHERE attrelid = 'terms'::regclass AND attnum > 0
+SELECT column_name::text, data_type::text, datetime_precision::int FROM information_schema.columns WHERE table_name = 'terms'
+ALTER TABLE terms ALTER plain TYPE interval day, ALTER d TYPE interval, ADD grace interval hour DEFAULT '36' CHECK (grace > interval '1' day)
+SELECT plain, d, grace FROM terms
+SELECT interval '1 day 2 hours' day, '5'::text::interval day, CAST('2 3' AS interval hour), interval '1-2' year, interval 'P1DT2H' day, pg_typeof(interval '1' day)::text
+SELECT interval '1 2' day
+CREATE FUNCTION truncate_term(term interval day) RETURNS text LANGUAGE plpgsql AS $$ DECLARE days interval day := term; BEGIN RETURN term || ' ' || days; END $$
+SELECT truncate_term('1 day 2 hours')
+DROP FUNCTION truncate_term
+DROP TABLE terms
+# The type name is preferred to char and varchar, and compares with char as text.
+CREATE TABLE labels AS SELECT 'a'::char(3) c, 'a '::name n, 'a '::varchar(5) v, 'a '::text t
+SELECT coalesce(c, n), coalesce(v, n), coalesce(n, c), coalesce(t, n), coalesce(n, t), CASE WHEN t > '' THEN n ELSE c END, ARRAY[c, n], greatest(c, n) FROM labels
+SELECT coalesce(ARRAY[c], ARRAY[n]), c = n, n = c, c < n, c IN (n, n), n = ANY (ARRAY[c]), nullif(c, n), nullif(n, c), c = v FROM labels
+SELECT c FROM labels UNION SELECT n FROM labels
+DROP TABLE labels
+# A column that depends on the grouped primary key needs no equality.
+CREATE TYPE envelope AS (body json)
+CREATE TABLE messages (id int PRIMARY KEY, body json, parts json[], wrapped envelope)
+INSERT INTO messages VALUES (1, '{"b": 1,  "a": 2, "a": 3}', ARRAY['1.0'::json], ROW('[ ]')), (2, '"\u0000"', NULL, NULL), (3, '1e999999', '{}', NULL), (4, NULL, NULL, NULL)
+SELECT body, parts, wrapped, count(*) FROM messages, generate_series(1, 3) GROUP BY id
+SELECT m, (SELECT body::text), count(*) FROM messages m, generate_series(1, 3) g GROUP BY id, ROLLUP (g)
+SELECT body FROM messages GROUP BY id, body
+DROP TABLE messages
+DROP TYPE envelope
+# A subquery tells equal outer values apart.
+SELECT (SELECT octet_length(c)), (SELECT r::text) FROM (VALUES ('a'::bpchar, ROW('[]'::json)), ('a ', ROW('[ ]'::json))) v (c, r)
