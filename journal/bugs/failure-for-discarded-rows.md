@@ -12,10 +12,12 @@
 - **Cost:** More subqueries read their outer rows twice.
 - **Batches:** A condition also failed for a later row of its batch. Filters, projections, seeks and joins now output the earlier rows
   first (`RowFailures`, `teller-first-error.sql`).
-- **Still open:** A subquery that becomes a join runs for all outer rows before the first is output
-  (`PostgresDifferenceTest.runsNoSubqueryBeyondTheLimit`, an expected failure). Running it per row would take a round trip for each. A volatile condition guards only a subquery with side effects,
-  since computing it ahead would reorder the calls of the select list.
-  A `FOR` loop likewise computes all rows before its first iteration (`OpenDifferenceTest.loopComputesNoRowFarBeyondItsExit`).
+- **Joined subqueries:** A subquery that becomes a join runs for all outer rows before the first is output. Running it per row would take a round trip for each,
+  so the binder adds that form only as a fallback. `QueryOutput` uses it if the join fails before the first row, and a limit or the caller can stop the subquery's runs.
+  A failure that PostgreSQL also has is then reported later, after one run for each earlier outer row.
+  A volatile condition guards only a subquery with side effects, since computing it ahead would reorder the calls of the select list.
+- **Loops:** A `FOR` loop computed all rows first. It now reads a cursor as far ahead as PostgreSQL does (`LoopRows`). A query without side effects still reads its
+  tables at once, and reports a row's failure when that row is fetched. Both are in `teller-routine-evaluation.sql`.
 - **First attempt:** Each restriction copied the earlier ones, so the tester of this change got 54001 for ten
   subqueries. Those against overflow now copy only the plain input, and at most 100 operators per statement
   (`PlanGrowthTest`).

@@ -17,8 +17,10 @@ public final class IntervalRestrictions {
           return type;
         };
     catalog.tables().values().forEach(table -> EnumTypes.mapTypes(table, visitor));
-    catalog.listObjects(CompositeDescriptor.class).forEach(type -> visitor.apply(type.toSqlType()));
-    return isFound[0];
+    return isFound[0]
+        || catalog.listObjects(CompositeDescriptor.class).stream()
+            .flatMap(type -> type.toSqlType().streamNestedTypes())
+            .anyMatch(IntervalRestrictions::isRestricted);
   }
 
   private static boolean isRestricted(SqlType type) {

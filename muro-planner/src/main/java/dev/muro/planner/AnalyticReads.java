@@ -46,6 +46,11 @@ public final class AnalyticReads {
   private record Replay(
       StatementPlan plan, PlanNode root, Bytes evaluation, List<Span> keySpaces) {}
 
+  /** An attachment that learns if a cursor's first fetch has the settings of its start. */
+  interface FirstFetch {
+    void confirmSettings();
+  }
+
   private final QueryEngine engine;
   private final ReadSpanRecorder recorder = new ReadSpanRecorder();
   private final Queue<Replay> replays = new ArrayDeque<>();
@@ -76,7 +81,13 @@ public final class AnalyticReads {
     // A routine's statements can be distributed too.
     if (plan.isDistributed() || plan.callsRoutines()) {
       planReplays(gatewayPlan, evaluation.encode());
-      return engine.executeOnSnapshot(plan, snapshot, evaluation, cancellationCheck);
+      EvaluationContext context = evaluation;
+      if (plan.getQueryOutput().mayRestartIn(evaluation)) {
+        // With other settings it reads other rows than the replays do.
+        openPlans.add(plan);
+        context = evaluation.attach((FirstFetch) () -> openPlans.remove(plan));
+      }
+      return engine.executeOnSnapshot(plan, snapshot, context, cancellationCheck);
     }
     openPlans.add(plan);
     return engine

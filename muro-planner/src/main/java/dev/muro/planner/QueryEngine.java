@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.ExecutionLimits;
@@ -43,6 +44,7 @@ import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.RoundReader;
 import dev.muro.txn.api.SnapshotRestartException;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.FetchMode;
 import dev.muro.types.RowSink;
 import dev.muro.types.SequenceAccess;
 import java.util.ArrayList;
@@ -163,7 +165,10 @@ public final class QueryEngine implements AutoCloseable {
       EvaluationContext evaluation) {
     StatementPlan plan =
         new StatementPlanner(
-                createEnvironment(catalog), evaluation.withoutBindings(), statement.effects())
+                createEnvironment(catalog),
+                evaluation.withoutBindings(),
+                statement.effects(),
+                FetchMode.isCursor(evaluation))
             .planStatement(statement, !inReadWriteTransaction);
     DeferredUpdate deferred = plan.getDeferredUpdate();
     if (deferred != null
@@ -236,6 +241,11 @@ public final class QueryEngine implements AutoCloseable {
                 : shipper.readRows(shippable, snapshot, evaluation, cancellationCheck, local);
         if (rows != null) {
           return openAccountedCursor(rows);
+        }
+      } catch (MuroException error) {
+        // Only an execution at the gateway can use the fallback.
+        if (plan.getShippablePlan() == null || !plan.getQueryOutput().mayAvoid(error)) {
+          throw error;
         }
       }
     }

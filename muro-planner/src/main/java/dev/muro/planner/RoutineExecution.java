@@ -13,6 +13,8 @@ import dev.muro.exec.ResultCursor;
 import dev.muro.exec.modify.DeferredConstraints;
 import dev.muro.exec.modify.ReferentialActionHost;
 import dev.muro.exec.modify.ReplacedRowTracker;
+import dev.muro.exec.operator.Operator;
+import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.routine.CompiledRoutine;
@@ -35,7 +37,9 @@ import dev.muro.types.RoutineAccess;
 import dev.muro.types.RoutineSearchPath;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
+import dev.muro.types.SessionHistory;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Predicate;
@@ -91,6 +95,11 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
    */
   private boolean isVolatile;
 
+  /**
+   * False only in procedures and DO blocks that a client has called outside a transaction block.
+   */
+  private boolean isAtomic;
+
   /** Counted by the outermost execution. */
   private int unverifiedStepCount;
 
@@ -116,6 +125,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
     this.parent = callerEvaluation.findAttachment(RoutineExecution.class);
     this.searchPath = callerEvaluation.findAttachment(RoutineSearchPath.class);
     this.callDepth = parent == null ? 0 : parent.callDepth;
+    SessionHistory history = callerEvaluation.findAttachment(SessionHistory.class);
+    this.isAtomic =
+        parent == null ? history == null || history.isInTransactionBlock() : parent.isAtomic;
     this.triggerDepth = parent == null ? 0 : parent.triggerDepth;
     this.evaluation =
         (parent == null
@@ -145,6 +157,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
   public @Nullable Object callRoutine(
       String routineKey, @Nullable Object[] arguments, EvaluationContext context) {
     boolean wasVolatile = isVolatile;
+    boolean wasAtomic = isAtomic;
     RoutineSearchPath callerPath = searchPath;
     RoutineCache callerCache = cache;
     int callerTriggerDepth = triggerDepth;
@@ -173,6 +186,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
       callDepth--;
       triggerDepth = callerTriggerDepth;
       isVolatile = wasVolatile;
+      isAtomic = wasAtomic;
       searchPath = callerPath;
       cache = callerCache;
       definer = callerDefiner;
@@ -187,6 +201,9 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
             ? context.findAttachment(CurrentRole.class)
             : describeRole(header.definerId());
     String pathText = header.descriptor().searchPath();
+    boolean isCalledAlone =
+        header.descriptor().isProcedure() || header.descriptor().name().isEmpty();
+    isAtomic |= !isCalledAlone || pathText != null || header.definerId() != null;
     searchPath =
         pathText == null
             ? context.findAttachment(RoutineSearchPath.class)
@@ -293,7 +310,7 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
   @Override
   public Result runStatement(
       EmbeddedStatement statement, @Nullable Object[] values, int maxRowCount) {
-    EvaluationContext arguments = createEvaluation(values);
+    EvaluationContext arguments = statement.applyLiterals(createEvaluation(values));
     statement.checkPrivileges(arguments);
     StatementPlan plan = cache.getPlan(statement, engine, arguments);
     try (ResultCursor cursor = openCursor(plan, arguments)) {
@@ -309,13 +326,53 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
       memory.free(heapBytes);
       return new Result(rows, Math.max(rows.size(), cursor.getAffectedRowCount()));
     } catch (MuroException error) {
-      if (error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
-          || error.getSqlState() == SqlState.OUT_OF_MEMORY) {
-        // The session does not replay after these, although the branch may be a wrong one.
-        verifyAssumptions();
-      }
-      throw error;
+      throw verifyBranchOf(error);
     }
+  }
+
+  /**
+   * Returns {@code error}. The session does not replay after some, although the branch may be
+   * wrong.
+   */
+  private MuroException verifyBranchOf(MuroException error) {
+    if (error.getSqlState() == SqlState.LOCK_NOT_AVAILABLE
+        || error.getSqlState() == SqlState.OUT_OF_MEMORY) {
+      verifyAssumptions();
+    }
+    return error;
+  }
+
+  @Override
+  public ResultCursor openCursor(EmbeddedStatement statement, @Nullable Object[] values) {
+    EvaluationContext arguments =
+        statement
+            .applyLiterals(createEvaluation(values))
+            .attach(
+                statement.getBound().action() instanceof BoundStatement.Query
+                    ? FetchMode.CURSOR
+                    : FetchMode.ON_DEMAND);
+    statement.checkPrivileges(arguments);
+    ResultCursor cursor;
+    try {
+      cursor = openCursor(cache.getPlan(statement, engine, arguments), arguments);
+    } catch (MuroException error) {
+      throw verifyBranchOf(error);
+    }
+    Operator rows =
+        () -> {
+          try {
+            @Nullable Object[] row = cursor.nextRow();
+            return row == null ? null : new RowBatch(Collections.singletonList(row));
+          } catch (MuroException error) {
+            throw verifyBranchOf(error);
+          }
+        };
+    return new ResultCursor(rows, 0, cursor::close);
+  }
+
+  @Override
+  public boolean isAtomic() {
+    return isAtomic;
   }
 
   private ResultCursor openCursor(StatementPlan plan, EvaluationContext arguments) {

@@ -5,6 +5,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
 import dev.muro.exec.distributed.DistributedExecution;
@@ -39,7 +40,9 @@ import dev.muro.txn.api.LockingReader;
 import dev.muro.txn.api.StatementSnapshot;
 import dev.muro.types.AttemptAccess;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.FetchMode;
 import dev.muro.types.SessionAccess;
+import dev.muro.types.SettingsFollower;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
@@ -108,15 +111,60 @@ final class StatementExecution {
         release,
         () -> {
           checkReadOnly(plan);
-          Operator rows =
-              plan.isDistributed()
-                  ? distribute(snapshot)
-                  : plan.getRoot().createOperator(createContext(snapshot));
+          Operator rows = startRows(() -> createRows(snapshot), () -> {});
           ResultCursor cursor = new ResultCursor(rows, 0, release);
           if (distributed != null) {
             cursor.setWideAreaBytes(distributed.getWideAreaBytes());
           }
           return cursor;
+        });
+  }
+
+  private Operator createRows(KvSnapshot snapshot) {
+    if (distributed != null) {
+      distributed.close();
+    }
+    QueryOutput output = plan.getQueryOutput();
+    if (plan.isDistributed() && output.equals(QueryOutput.PLAIN)) {
+      return distribute(snapshot);
+    }
+    TaskContext context = createContext(snapshot);
+    return output.createResult(
+        plan.isDistributed() ? distribute(snapshot) : plan.getRoot().createOperator(context),
+        context,
+        false);
+  }
+
+  /** Returns whether the settings that the plan reads can change before its first fetch. */
+  private boolean mayRestart() {
+    return plan.getQueryOutput().mayRestartIn(evaluation);
+  }
+
+  /**
+   * Calls {@code starter}, and again at the first fetch if that has other settings. {@code
+   * afterStart} follows the last call.
+   */
+  private Operator startRows(Supplier<Operator> starter, Runnable afterStart) {
+    if (!mayRestart()) {
+      Operator rows = starter.get();
+      afterStart.run();
+      return rows;
+    }
+    SettingsFollower settings = new SettingsFollower(evaluation);
+    return QueryOutput.mapAtFirstFetch(
+        QueryOutput.postponeFailure(starter),
+        started -> {
+          Operator rows = started;
+          AnalyticReads.FirstFetch reads =
+              evaluation.findAttachment(AnalyticReads.FirstFetch.class);
+          if (!settings.getEvaluation().equals(evaluation)) {
+            evaluation = settings.getEvaluation();
+            rows = starter.get();
+          } else if (reads != null) {
+            reads.confirmSettings();
+          }
+          afterStart.run();
+          return rows;
         });
   }
 
@@ -139,10 +187,20 @@ final class StatementExecution {
       checkAccessMode(plan, evaluation);
     }
     // A routine takes the rows that it needs before its next statement.
-    boolean isInRoutine = evaluation.findAttachment(RoutineExecution.class) != null;
-    boolean runsOnDemand = isInRoutine || plan.getEffects().hasSideEffects();
-    if (!(reader instanceof StatementSnapshot) && needsOwnSnapshot(isInRoutine)) {
-      ownSnapshot = transaction.openStatementSnapshot(plan.getSnapshotSpans());
+    boolean isCursor = FetchMode.isCursor(evaluation) && plan.listModifiers().isEmpty();
+    boolean isInRoutine = !isCursor && evaluation.findAttachment(RoutineExecution.class) != null;
+    boolean runsOnDemand =
+        isInRoutine
+            || plan.getEffects().hasSideEffects()
+            || (isCursor && plan.getReadSpans().isEmpty());
+    List<Span> hiddenSpans =
+        (needsOwnSnapshot(isInRoutine) || mayRestart())
+            ? plan.getSnapshotSpans()
+            : plan.getQueryOutput().callsRoutineAtFetch()
+                ? plan.getEffects().stableReadSpans()
+                : List.of();
+    if (!(reader instanceof StatementSnapshot) && !hiddenSpans.isEmpty()) {
+      ownSnapshot = transaction.openStatementSnapshot(hiddenSpans);
       ReplacedRowTracker.Owner owner = evaluation.findAttachment(ReplacedRowTracker.Owner.class);
       if (owner != null && plan.getEffects().hasLockingClause()) {
         replacedRows =
@@ -292,13 +350,13 @@ final class StatementExecution {
       closeSnapshot();
       return result;
     }
-    Operator source = plan.getRoot().createOperator(context);
     RowModifier modifier = plan.getModifier();
     if (modifier == null) {
-      return runsOnDemand
-          ? new ResultCursor(source, 0, this::releaseResources)
-          : ResultCursor.ofRows(Rows.readAll(source, context), 0, memory::close);
+      return openQueryCursor(reader, runsOnDemand);
     }
+
+    Operator source =
+        plan.getQueryOutput().createResult(plan.getRoot().createOperator(context), context, false);
     TableWriter writer = modifier.openWriter(pipeline, plan.getEffects());
     RowChanges changes =
         modifier.computeChanges(
@@ -316,6 +374,24 @@ final class StatementExecution {
     pipeline.finishStatement();
     closeSnapshot();
     return ResultCursor.ofRows(changes.getReturnedRows(), changes.getRowCount(), memory::close);
+  }
+
+  private ResultCursor openQueryCursor(KvReader reader, boolean runsOnDemand) {
+    QueryOutput output = plan.getQueryOutput();
+    boolean isCursor = FetchMode.isCursor(evaluation);
+    Operator rows =
+        startRows(
+            () -> {
+              TaskContext context = createContext(reader);
+              return output.createResult(
+                  plan.getRoot().createOperator(context), context, isCursor && !runsOnDemand);
+            },
+            (runsOnDemand || !isCursor || output.callsRoutineAtFetch())
+                ? () -> {}
+                : this::closeSnapshot);
+    return (runsOnDemand || isCursor)
+        ? new ResultCursor(rows, 0, this::releaseResources)
+        : ResultCursor.ofRows(Rows.readAll(rows, createContext(reader)), 0, memory::close);
   }
 
   private ResultCursor run(Runnable release, Supplier<ResultCursor> starter) {

@@ -50,6 +50,7 @@ public final class StatementPlan {
   private final @Nullable StepPlans steps;
   private final FunctionEffects effects;
   private final Output output;
+  private final QueryOutput queryOutput;
   private final boolean isDistributed;
   private final boolean locksRows;
   private final boolean isRepeatable;
@@ -71,7 +72,9 @@ public final class StatementPlan {
       FunctionEffects effects,
       Output output,
       boolean isRepeatable,
-      EvaluationContext evaluation) {
+      EvaluationContext evaluation,
+      QueryOutput queryOutput) {
+    this.queryOutput = queryOutput;
     this.isRepeatable = isRepeatable;
     this.effects = effects;
     this.steps = steps;
@@ -105,13 +108,18 @@ public final class StatementPlan {
     this.readProgram =
         output == Output.ROWS
                 && physical.isShort()
+                && !queryOutput.followsSettings()
                 && !effects.hasLockingClause()
                 && !needsTransaction()
                 && !effects.needsGateway()
             ? ReadProgram.compile(physical.root(), catalog)
             : null;
     this.shippablePlan =
-        output == Output.ROWS && modifier == null && !locksRows && !effects.needsGateway()
+        output == Output.ROWS
+                && modifier == null
+                && !locksRows
+                && !effects.needsGateway()
+                && !queryOutput.followsSettings()
             ? ShippablePlan.create(physical, catalog)
             : null;
   }
@@ -274,6 +282,10 @@ public final class StatementPlan {
       return steps.steps().stream().flatMap(step -> step.plan().listModifiers().stream()).toList();
     }
     return modifier == null ? List.of() : List.of(modifier);
+  }
+
+  QueryOutput getQueryOutput() {
+    return queryOutput;
   }
 
   Output getOutput() {

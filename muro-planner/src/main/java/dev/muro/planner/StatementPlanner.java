@@ -3,6 +3,7 @@ package dev.muro.planner;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.exec.modify.RowModifier;
+import dev.muro.exec.plan.PlanNode;
 import dev.muro.planner.physical.PhysicalPlan;
 import dev.muro.planner.physical.PhysicalPlanner;
 import dev.muro.planner.physical.PlanningEnvironment;
@@ -12,11 +13,17 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.expr.Expressions;
+import java.util.List;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Plans one statement, for the parameters and settings of {@code evaluation}. */
 record StatementPlanner(
-    PlanningEnvironment environment, EvaluationContext evaluation, FunctionEffects effects) {
+    PlanningEnvironment environment,
+    EvaluationContext evaluation,
+    FunctionEffects effects,
+    boolean isCursor) {
   /**
    * Plans a query, a modification or EXPLAIN. Only with {@code mayDistribute} do operators leave
    * the gateway.
@@ -34,12 +41,15 @@ record StatementPlanner(
     if (action instanceof BoundStatement.RoutineCall call) {
       action = new BoundStatement.Query(call.plan(), call.writesRows());
     }
+    StepPlans steps = StepPlans.create(action, this);
+    BoundStatement.Action fallback = steps == null ? statement.fallbackAction() : null;
     return createPlan(
         action instanceof BoundStatement.ModifyingWith with ? with.getMainAction() : action,
         output,
         mayDistribute && !effects.needsGateway(),
         false,
-        StepPlans.create(action, this));
+        steps,
+        fallback == null ? null : () -> planFallback(fallback));
   }
 
   /**
@@ -47,7 +57,7 @@ record StatementPlanner(
    * groups that it leaves unchanged.
    */
   StatementPlan planStep(BoundStatement.Action action, boolean loadsWholeRows) {
-    return createPlan(action, StatementPlan.Output.ROWS, false, loadsWholeRows, null);
+    return createPlan(action, StatementPlan.Output.ROWS, false, loadsWholeRows, null, null);
   }
 
   private StatementPlan createPlan(
@@ -55,21 +65,13 @@ record StatementPlanner(
       StatementPlan.Output output,
       boolean mayDistribute,
       boolean loadsWholeRows,
-      @Nullable StepPlans steps) {
+      @Nullable StepPlans steps,
+      @Nullable Supplier<PlanNode> fallback) {
     if (action instanceof BoundStatement.Query query) {
-      PhysicalPlan physical =
-          PhysicalPlanner.plan(
-              query.plan(),
-              environment,
-              mayDistribute && !query.locksRows() && steps == null,
-              evaluation);
-      boolean isRepeatable =
-          LogicalPlans.isRepeatable(query.plan())
-              && LogicalPlans.streamOperators(query.plan())
-                  .noneMatch(LogicalPlan.Shared.class::isInstance);
-      return new StatementPlan(
-          environment, physical, null, null, steps, effects, output, isRepeatable, evaluation);
+      return planQuery(
+          query, output, mayDistribute && !query.locksRows() && steps == null, steps, fallback);
     }
+
     BoundStatement.Modification modification = (BoundStatement.Modification) action;
     boolean isPlain = modification.listTriggeredActions(environment.catalog()).isEmpty();
     UpdateProjection projection =
@@ -102,7 +104,43 @@ record StatementPlanner(
         effects,
         output,
         false,
-        evaluation);
+        evaluation,
+        new QueryOutput(List.of(), false, fallback));
+  }
+
+  private StatementPlan planQuery(
+      BoundStatement.Query query,
+      StatementPlan.Output output,
+      boolean mayDistribute,
+      @Nullable StepPlans steps,
+      @Nullable Supplier<PlanNode> fallback) {
+    boolean followsSettings = isCursor && steps == null && output == StatementPlan.Output.ROWS;
+    FetchProjection projection = followsSettings ? FetchProjection.extractFrom(query.plan()) : null;
+    LogicalPlan logical = projection == null ? query.plan() : projection.input();
+    PhysicalPlan physical = PhysicalPlanner.plan(logical, environment, mayDistribute, evaluation);
+
+    boolean isRepeatable =
+        LogicalPlans.isRepeatable(query.plan())
+            && LogicalPlans.streamOperators(query.plan())
+                .noneMatch(LogicalPlan.Shared.class::isInstance);
+    QueryOutput rows =
+        new QueryOutput(
+            projection != null && projection.readsSettings() ? projection.outputs() : List.of(),
+            followsSettings
+                && LogicalPlans.streamOperators(logical)
+                    .flatMap(LogicalPlans::streamExpressions)
+                    .anyMatch(Expressions::readsSettings),
+            fallback);
+    return new StatementPlan(
+        environment, physical, null, null, steps, effects, output, isRepeatable, evaluation, rows);
+  }
+
+  /** Returns a plan with the whole result of a query, or with the source of a modification. */
+  private PlanNode planFallback(BoundStatement.Action action) {
+    return new StatementPlanner(environment, evaluation, effects, false)
+        .planStep(action, false)
+        .getPhysicalPlan()
+        .root();
   }
 
   private PhysicalPlan planAtGateway(LogicalPlan plan) {

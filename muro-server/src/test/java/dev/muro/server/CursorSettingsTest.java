@@ -2,8 +2,11 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
+import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -32,6 +35,23 @@ class CursorSettingsTest extends ClusterTestBase {
   }
 
   @Test
+  void portalUsesTheSettingsOfEachExecute() throws SQLException {
+    executeSql("INSERT INTO postings SELECT * FROM postings", "COMMIT");
+    connection.setAutoCommit(false);
+    try (Statement query = connection.createStatement()) {
+      query.setFetchSize(1);
+      ResultSet rows = query.executeQuery("SELECT booked_at::date FROM postings");
+      List<String> days = new ArrayList<>();
+      while (rows.next()) {
+        days.add(rows.getString(1));
+        executeSql("SET LOCAL TimeZone = 'Asia/Tokyo'");
+      }
+
+      assertThat(days).containsExactly("2027-01-31", "2027-02-01");
+    }
+  }
+
+  @Test
   void changedSettingsShowNoLaterWrite() throws SQLException {
     executeSql(DECLARE, "INSERT INTO postings VALUES (now())", CHANGE_SETTINGS);
 
@@ -39,7 +59,6 @@ class CursorSettingsTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "cursor-keeps-old-settings", message = "2027-01-31.head office.1")
   void fetchAfterAWriteUsesItsOwnSettings() throws SQLException {
     executeSql(DECLARE, "INSERT INTO postings VALUES (now())", CHANGE_SETTINGS);
 

@@ -87,36 +87,12 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "routine-rereads-time-literal", message = ANSWER + "-32400")
-  void routineKeepsTheTimeLiteralOfItsFirstCall() {
-    first.runSetup(
-        "CREATE FUNCTION get_epoch() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RETURN extract(epoch FROM timestamptz '1970-01-01'); END $$",
-        "SELECT get_epoch()",
-        "SET TimeZone = 'Asia/Tokyo'");
-    first.assertSameAnswer("SELECT get_epoch()");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "failure-for-discarded-rows", message = ANSWER + "error 22012")
-  void loopComputesNoRowFarBeyondItsExit() {
-    first.assertSameAnswer(
-        "DO $$ DECLARE r record; BEGIN FOR r IN SELECT 1 / (1000 - g) FROM generate_series(1, 1000) g LOOP EXIT; END LOOP; END $$");
-  }
-
-  @Test
   @ExpectedFailure(bug = "rolled-back-alter-keeps-setval", message = ANSWER + "\\[51]")
   void rollbackOfAlterSequenceUndoesALaterSetval() {
     first.runSetup(
         "CREATE SEQUENCE numbers",
         "BEGIN; ALTER SEQUENCE numbers INCREMENT 2; SELECT setval('numbers', 50); ROLLBACK");
     first.assertSameAnswer("SELECT nextval('numbers')");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "interval-loses-field-restriction", message = ANSWER + "1 day 02:00:00")
-  void columnKeepsTheFieldRestrictionOfAnInterval() {
-    first.runSetup("CREATE TABLE terms AS SELECT interval '1' day AS term");
-    first.assertSameAnswer("INSERT INTO terms VALUES ('1 day 2 hours') RETURNING term::text");
   }
 
   @ParameterizedTest
@@ -185,19 +161,6 @@ class OpenDifferenceTest extends ClusterTestBase {
         "BEGIN", "SAVEPOINT attempt", "CREATE TABLE drafts (id int)", "ROLLBACK TO attempt");
     second.runSetup("SET lock_timeout = 200");
     second.assertSameAnswer("CREATE TABLE letters (id int)");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "dependent-json-column-is-refused", message = ANSWER + "error 42883")
-  void groupByAPrimaryKeyAllowsAJsonColumn() {
-    first.runSetup("CREATE TABLE messages (id int PRIMARY KEY, body json)");
-    first.assertSameAnswer("SELECT body FROM messages GROUP BY id");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "common-type-of-char-and-name", message = ANSWER + "\\[character]")
-  void commonTypeOfCharAndNameIsName() {
-    first.assertSameAnswer("SELECT pg_typeof(coalesce('a'::char(3), 'b'::name))::text");
   }
 
   /** "Aa" and "BB" have one hash. */

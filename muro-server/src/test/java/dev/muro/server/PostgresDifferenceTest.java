@@ -2,7 +2,6 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.PreparedStatement;
@@ -137,7 +136,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "failure-for-discarded-rows", message = "division by zero")
   void runsNoSubqueryBeyondTheLimit() throws SQLException {
     assertThat(
             executeSql(

@@ -70,11 +70,17 @@ class TellerSqlTest extends ClusterTestBase {
         "repeated-patterns",
         "first-error",
         "derived-types",
+        "routine-evaluation",
         "assumptions"
       })
   void agreesWithAndWithoutDeferredChecks(String name) throws Exception {
     assertAgreement(
         SqlScript.repeatInBlocks(RecordedAnswersTest.readResource("teller-" + name + ".sql")));
+  }
+
+  @Test
+  void agreesOnTheSettingsOfCursors() throws Exception {
+    assertAgreement(RecordedAnswersTest.readResource("cursor-settings.sql").lines().toList());
   }
 
   @Test

@@ -113,8 +113,17 @@ public final class EvaluationContext {
 
   /** Returns a copy whose time literals are interpreted in {@code newLiteralContext}. */
   public EvaluationContext withLiteralContext(LiteralContext newLiteralContext) {
-    return new EvaluationContext(
-        parameters, transactionTime, statementTime, timeZone, settings, newLiteralContext, binding);
+    EvaluationContext copy =
+        new EvaluationContext(
+            parameters,
+            transactionTime,
+            statementTime,
+            timeZone,
+            settings,
+            newLiteralContext,
+            binding);
+    copy.cancellation = cancellation;
+    return copy;
   }
 
   /** Returns the context that interprets the time literals. */

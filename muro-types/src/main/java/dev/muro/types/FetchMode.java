@@ -6,5 +6,15 @@ package dev.muro.types;
  */
 public enum FetchMode {
   /** A portal with a row limit, or a routine, may stop or pause after any row. */
-  ON_DEMAND
+  ON_DEMAND,
+  /** As above, and other statements can run between the rows. */
+  CURSOR,
+  /** As above, and other statements can also run before the first row. */
+  DECLARED_CURSOR;
+
+  /** Returns whether other statements can run while the query of {@code context} is open. */
+  public static boolean isCursor(EvaluationContext context) {
+    FetchMode mode = context.findAttachment(FetchMode.class);
+    return mode == CURSOR || mode == DECLARED_CURSOR;
+  }
 }

@@ -68,7 +68,9 @@ public final class Values {
       case NamedOid value -> NamedOid.ORDER.compare(value, (NamedOid) right);
       case NetworkAddress value ->
           value.toSortKey().compareTo(((NetworkAddress) right).toSortKey());
-      case Json value -> value.toSortKey().compareTo(((Json) right).toSortKey());
+      // Equal text needs no sort key, which not every json value has.
+      case Json value ->
+          value.equals(right) ? 0 : value.toSortKey().compareTo(((Json) right).toSortKey());
       case SqlArray value -> value.compareTo((SqlArray) right);
       default -> throw createUnsupportedClassError(left);
     };

@@ -36,6 +36,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.ResultColumn.Source;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.FetchMode;
 import dev.muro.types.RowSink;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
@@ -46,6 +47,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -61,8 +63,10 @@ public final class CompiledStatement implements PreparedStatement {
   private final List<ViewDescriptor> views;
   private final boolean needsAdmission;
   private final boolean hasUnfencedObjects;
-  private volatile @Nullable StatementPlan snapshotPlan;
-  private volatile @Nullable StatementPlan lockingPlan;
+
+  /** For a snapshot and for a read-write transaction, and then the same for a cursor. */
+  private final AtomicReferenceArray<@Nullable StatementPlan> plans = new AtomicReferenceArray<>(4);
+
   private volatile @Nullable CompiledStatement cursorForm;
   private volatile StatementRegistry.@Nullable Entry statistics;
 
@@ -440,16 +444,13 @@ public final class CompiledStatement implements PreparedStatement {
 
   /** Returns the plan, which is made again after the layout, statistics or settings change. */
   public StatementPlan getPlan(boolean inReadWriteTransaction, EvaluationContext evaluation) {
-    StatementPlan plan = inReadWriteTransaction ? lockingPlan : snapshotPlan;
+    int planIndex = (inReadWriteTransaction ? 1 : 0) + (FetchMode.isCursor(evaluation) ? 2 : 0);
+    StatementPlan plan = plans.get(planIndex);
     if (plan == null || !services.queries().isCurrent(plan, evaluation)) {
       plan = services.queries().plan(bound, schema.catalog(), inReadWriteTransaction, evaluation);
       getStatistics().recordPlan(source.text(), bound.parameterTypes(), plan);
       getStatistics().recordFirstExecution(source.text(), bound.parameterTypes(), evaluation);
-      if (inReadWriteTransaction) {
-        lockingPlan = plan;
-      } else {
-        snapshotPlan = plan;
-      }
+      plans.set(planIndex, plan);
     }
     return plan;
   }

@@ -25,6 +25,7 @@ final class ApplyOperator implements Operator {
   private @Nullable RowIterator matches;
   private boolean hasMatch;
   private int batchRunCount;
+  private @Nullable MuroException failure;
 
   private ApplyOperator(
       TaskContext context,
@@ -61,8 +62,25 @@ final class ApplyOperator implements Operator {
 
   @Override
   public @Nullable RowBatch nextBatch() {
+    RowFailures.throwIfPresent(failure);
     batchRunCount = 0;
-    return finishBatch(Rows.fillBatch(this::computeNextRow));
+    RowBatch batch = Rows.fillBatch(this::computeRowBeforeFailure);
+    if (batch == null) {
+      RowFailures.throwIfPresent(failure);
+    }
+    return finishBatch(batch);
+  }
+
+  private @Nullable Object @Nullable [] computeRowBeforeFailure() {
+    try {
+      return computeNextRow();
+    } catch (MuroException error) {
+      if (!RowFailures.isCausedByRow(error)) {
+        throw error;
+      }
+      failure = error;
+      return null;
+    }
   }
 
   private @Nullable RowBatch finishBatch(@Nullable RowBatch batch) {

@@ -9,6 +9,7 @@ import dev.muro.exec.operator.join.HashJoinOperator;
 import dev.muro.exec.operator.join.JoinMatcher;
 import dev.muro.exec.operator.join.LookupJoinOperator;
 import dev.muro.exec.operator.join.PathJoinOperator;
+import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.operator.scan.CompiledAccess;
 import dev.muro.exec.operator.scan.CompiledRead;
 import dev.muro.exec.operator.scan.IndexSeekOperator;
@@ -18,9 +19,11 @@ import dev.muro.exec.plan.PlanNode;
 import dev.muro.exec.plan.TableRead;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.ReplacedRowAccess;
+import dev.muro.types.SettingsFollower;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
+import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.SequenceDemand;
 import java.util.ArrayDeque;
@@ -257,8 +260,11 @@ public final class PlanCompiler {
                 && node.expressions().stream().anyMatch(GatewayFunctions::callsWritingRoutine)
             ? SharedRows.compileReadAhead(source)
             : source;
-    OperatorFactory input =
-        recordSideEffects(node.expressions().stream()) ? splitBatches(rows) : rows;
+    boolean hasSideEffects = recordSideEffects(node.expressions().stream());
+    if (hasSideEffects && node.expressions().stream().anyMatch(Expressions::readsSettings)) {
+      return compileFetchProjection(node.expressions(), rows);
+    }
+    OperatorFactory input = hasSideEffects ? splitBatches(rows) : rows;
     RowProjector projector = new RowProjector(node.expressions());
     if (projector.computesLargeRows()) {
       return context -> new ProjectOperator(context, input.createOperator(context), projector);
@@ -269,6 +275,23 @@ public final class PlanCompiler {
         return ColumnMapper.createProjection(columns, node.expressions(), context.evaluation());
       }
       return new RowMapper(operator, row -> projector.project(row, context.evaluation()));
+    };
+  }
+
+  /** Compiles a projection that computes each row on demand, with the settings of that time. */
+  public static OperatorFactory compileFetchProjection(
+      List<Expression> expressions, OperatorFactory source) {
+    RowProjector projector = new RowProjector(expressions);
+    OperatorFactory input = splitBatches(source);
+    return context -> {
+      SettingsFollower settings = new SettingsFollower(context.evaluation());
+      return new RowMapper(
+          input.createOperator(context),
+          row -> {
+            @Nullable Object[] output = projector.project(row, settings);
+            context.memory().recordComputedBatch(MemoryAccount.estimateRowBytes(output));
+            return output;
+          });
     };
   }
 

@@ -4,6 +4,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.SettingsFollower;
 import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
 import dev.muro.types.expr.Evaluator;
@@ -39,10 +40,21 @@ public final class RowProjector {
 
   /** Returns the value of each expression for {@code row}. */
   public @Nullable Object[] project(@Nullable Object[] row, EvaluationContext context) {
+    return project(row, context, null);
+  }
+
+  /** As above, with the settings that the session has at each expression. */
+  public @Nullable Object[] project(@Nullable Object[] row, SettingsFollower settings) {
+    return project(row, settings.getEvaluation(), settings);
+  }
+
+  private @Nullable Object[] project(
+      @Nullable Object[] row, EvaluationContext context, @Nullable SettingsFollower settings) {
     @Nullable Object[] values = new Object[evaluators.length];
     long rowBytes = 0;
     for (int index = 0; index < values.length; index++) {
-      values[index] = evaluators[index].evaluate(row, context);
+      values[index] =
+          evaluators[index].evaluate(row, settings == null ? context : settings.getEvaluation());
       if (computesStrings) {
         long valueBytes = Values.estimateHeapBytes(values[index]);
         HeapGuard.PROCESS.checkRoomFor(valueBytes);

@@ -98,7 +98,7 @@ record SequencePrefetch(int nodeId, PlanNode node, SequenceDemand demand, Condit
     return context -> {
       Operator rows = input.createOperator(context);
       if (condition == Condition.IF_FULLY_FETCHED
-          && context.evaluation().findAttachment(FetchMode.class) == FetchMode.ON_DEMAND) {
+          && context.evaluation().findAttachment(FetchMode.class) != null) {
         return rows;
       }
       return new Operator() {

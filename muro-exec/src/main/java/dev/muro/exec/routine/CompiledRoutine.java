@@ -2,6 +2,7 @@ package dev.muro.exec.routine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
@@ -28,6 +29,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
@@ -128,20 +130,45 @@ public final class CompiledRoutine {
       }
     }
     Map<Integer, List<ResultColumn>> fieldsBySlot = new HashMap<>();
+    boolean[] hasTimeLiteral = {false};
+    BoundStatement bound =
+        checkVolatility(
+            Binder.bindInRoutine(
+                sql.statement(),
+                createResolver(frame.getCatalog(), frame),
+                slotTypes,
+                descriptor.boundBody(),
+                createScope(sql, frame, fieldsBySlot, () -> hasTimeLiteral[0] = true)));
+    // PostgreSQL parses a SQL routine again for each query that calls it.
+    boolean keepsLiterals =
+        (hasTimeLiteral[0] || sql.isStringLiteral())
+            && descriptor.language() != RoutineDescriptor.Language.SQL;
     EmbeddedStatement statement =
         new EmbeddedStatement(
-            checkVolatility(
-                Binder.bindInRoutine(
-                    sql.statement(),
-                    createResolver(frame.getCatalog(), frame),
-                    slotTypes,
-                    descriptor.boundBody(),
-                    createScope(sql, frame, fieldsBySlot))),
+            bound,
             path,
             fieldsBySlot,
-            sql.setsRowCount());
+            sql.setsRowCount(),
+            keepsLiterals ? createLiteralKey(sql, bound, frame) : null);
     variants.add(statement);
     return statement;
+  }
+
+  /**
+   * PostgreSQL parses a statement again after a change of its routine, relations or search path.
+   */
+  private EmbeddedStatement.LiteralKey createLiteralKey(
+      RoutineBody.Sql sql, BoundStatement bound, Frame frame) {
+    Catalog current = frame.getCatalog();
+    List<Object> definitions = new ArrayList<>(List.of(descriptor.body(), frame.getSearchPath()));
+    for (String name : bound.dependencies().streamRelationNames().sorted().toList()) {
+      definitions.add(Optional.ofNullable(current.views().get(name)));
+      definitions.add(current.findTable(name).map(TableDescriptor::columns));
+    }
+    return new EmbeddedStatement.LiteralKey(
+        descriptor.name().isEmpty() ? "" : descriptor.getSignature(),
+        sql.index(),
+        definitions.hashCode());
   }
 
   /** Binds a statement of EXECUTE, which sees no variable. */
@@ -153,7 +180,8 @@ public final class CompiledRoutine {
       throw new MuroException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + bound.parameterTypes().size());
     }
-    return new EmbeddedStatement(checkVolatility(bound), frame.getSearchPath(), Map.of(), false);
+    return new EmbeddedStatement(
+        checkVolatility(bound), frame.getSearchPath(), Map.of(), false, null);
   }
 
   NameResolver createResolver(Catalog current, Frame frame) {
@@ -165,8 +193,16 @@ public final class CompiledRoutine {
    * fieldsBySlot}.
    */
   VariableScope createScope(
-      RoutineBody.Sql sql, Frame frame, Map<Integer, List<ResultColumn>> fieldsBySlot) {
+      RoutineBody.Sql sql,
+      Frame frame,
+      Map<Integer, List<ResultColumn>> fieldsBySlot,
+      Runnable onTimeLiteral) {
     return new VariableScope() {
+      @Override
+      public void recordTimeLiteral() {
+        onTimeLiteral.run();
+      }
+
       @Override
       public @Nullable Expression findVariable(Expr.Column name) {
         Integer slot = sql.findSlot(name);

@@ -5,6 +5,7 @@ import dev.muro.sql.plan.LogicalPlan;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
+import dev.muro.types.SessionHistory;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.ExpressionCompiler;
@@ -17,7 +18,11 @@ import org.jspecify.annotations.Nullable;
  * Compared by identity.
  */
 public final class EmbeddedStatement {
+  /** Identifies a statement whose time literals a session keeps, and what it was bound to. */
+  record LiteralKey(String routineKey, int statementIndex, long definitionHash) {}
+
   private final BoundStatement bound;
+  private final @Nullable LiteralKey literalKey;
   private final SearchPath searchPath;
   private final Map<Integer, List<ResultColumn>> fieldsBySlot;
   private final @Nullable Evaluator evaluator;
@@ -27,7 +32,9 @@ public final class EmbeddedStatement {
       BoundStatement bound,
       SearchPath searchPath,
       Map<Integer, List<ResultColumn>> fieldsBySlot,
-      boolean setsRowCount) {
+      boolean setsRowCount,
+      @Nullable LiteralKey literalKey) {
+    this.literalKey = literalKey;
     this.bound = bound;
     this.setsRowCount = setsRowCount;
     this.searchPath = searchPath;
@@ -45,6 +52,28 @@ public final class EmbeddedStatement {
 
   public BoundStatement getBound() {
     return bound;
+  }
+
+  /**
+   * Returns {@code context} with the time literals of this statement's first run in its session.
+   */
+  public EvaluationContext applyLiterals(EvaluationContext context) {
+    SessionHistory history =
+        literalKey == null ? null : context.findAttachment(SessionHistory.class);
+    if (literalKey == null || history == null) {
+      return context;
+    }
+    // Each DO statement is a new routine.
+    long executionHash =
+        literalKey.routineKey().isEmpty() ? context.getStatementTime().hashCode() : 0;
+    return context.withLiteralContext(
+        history
+            .getRoutineLiterals()
+            .getContext(
+                literalKey.routineKey(),
+                literalKey.statementIndex(),
+                literalKey.definitionHash() ^ (executionHash << Integer.SIZE),
+                context));
   }
 
   /** Fails with 42501 unless the current role of {@code context} may run it. */

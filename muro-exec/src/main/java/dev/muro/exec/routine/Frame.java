@@ -139,6 +139,24 @@ final class Frame {
     setValue(slot, SqlArray.of(Arrays.asList(row)));
   }
 
+  /** PostgreSQL gives a literal the type of its target when it parses an assignment. */
+  void assignLiteral(RoutineBody.Target target, Object text, EvaluationContext context) {
+    int slot = target.slot();
+    SqlType type =
+        target.field() == null
+            ? routine.slotTypes.get(slot)
+            : getFields(slot).get(getFieldIndex(slot, target.field())).type();
+    if (type.kind() == TypeKind.RECORD || type.rowType() != null) {
+      assignValue(target, text, SqlType.TEXT);
+      return;
+    }
+    SqlType baseType = type.toBaseType();
+    assignValue(
+        target,
+        Casts.castValue(text, TypeKind.UNKNOWN, baseType, false, context.getContextOfLiterals()),
+        baseType);
+  }
+
   /**
    * Assigns {@code row} to one record or to several variables. Targets beyond its end get NULL,
    * which their domains check.

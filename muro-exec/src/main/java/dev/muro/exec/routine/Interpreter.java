@@ -64,6 +64,7 @@ final class Interpreter {
   private final RoutineHost host;
   private final List<@Nullable Object> results = new ArrayList<>();
   private long lastRowCount;
+  private boolean isDeclaring;
   private @Nullable MuroException handledError;
 
   Interpreter(CompiledRoutine routine, Frame frame, RoutineHost host) {
@@ -125,7 +126,12 @@ final class Interpreter {
   }
 
   private @Nullable Step runBlock(RoutineBody.Block block) {
-    runSteps(block.declarations());
+    isDeclaring = true;
+    try {
+      runSteps(block.declarations());
+    } finally {
+      isDeclaring = false;
+    }
     Step outcome = block.handlers().isEmpty() ? runSteps(block.steps()) : runWithHandlers(block);
     return outcome instanceof RoutineBody.Jump(var _, String label)
             && label != null
@@ -262,20 +268,12 @@ final class Interpreter {
           loop.label(),
           loop.steps());
     }
-    List<@Nullable Object[]> rows = source.run(ALL_ROWS).rows();
-    if (rows.isEmpty()) {
-      frame.assignRow(loop.targets(), Rows.EMPTY, columns);
-    }
-    long heapBytes = rows.stream().mapToLong(MemoryAccount::estimateRowBytes).sum();
-    frame.changeHeapBytes(heapBytes);
-    try {
+    try (LoopRows rows = new LoopRows(source.opener().get(), frame, host.isAtomic())) {
+      if (!rows.hasNext()) {
+        frame.assignRow(loop.targets(), Rows.EMPTY, columns);
+      }
       return iterateOver(
-          rows.iterator(),
-          row -> frame.assignRow(loop.targets(), row, columns),
-          loop.label(),
-          loop.steps());
-    } finally {
-      frame.changeHeapBytes(-heapBytes);
+          rows, row -> frame.assignRow(loop.targets(), row, columns), loop.label(), loop.steps());
     }
   }
 
@@ -288,7 +286,12 @@ final class Interpreter {
     }
     EmbeddedStatement statement = routine.bindStatement(value, frame);
     Object result = evaluate(statement);
-    frame.assignValue(target, result, statement.getBound().resultColumns().getFirst().type());
+    if (result != null && value.isStringLiteral() && !isDeclaring) {
+      frame.assignLiteral(
+          target, result, statement.applyLiterals(host.createEvaluation(Rows.EMPTY)));
+    } else {
+      frame.assignValue(target, result, statement.getBound().resultColumns().getFirst().type());
+    }
   }
 
   private StatementRunner.Invocation prepareStatement(Sql sql) {
@@ -535,7 +538,8 @@ final class Interpreter {
   private @Nullable Object evaluate(EmbeddedStatement statement) {
     Evaluator evaluator = statement.getEvaluator();
     if (evaluator != null) {
-      EvaluationContext context = host.createEvaluation(frame.copyValues());
+      EvaluationContext context =
+          statement.applyLiterals(host.createEvaluation(frame.copyValues()));
       statement.checkPrivileges(context);
       Object value = evaluator.evaluate(Rows.EMPTY, context);
       if (statement.setsRowCount()) {

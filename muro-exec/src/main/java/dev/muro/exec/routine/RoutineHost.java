@@ -2,6 +2,7 @@ package dev.muro.exec.routine;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
+import dev.muro.exec.ResultCursor;
 import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.EvaluationContext;
@@ -24,6 +25,12 @@ public interface RoutineHost {
    * rows.
    */
   Result runStatement(EmbeddedStatement statement, @Nullable Object[] values, int maxRowCount);
+
+  /** Starts {@code statement}, whose rows the statements between its fetches do not change. */
+  ResultCursor openCursor(EmbeddedStatement statement, @Nullable Object[] values);
+
+  /** Returns whether PostgreSQL would forbid the running routine to end its transaction. */
+  boolean isAtomic();
 
   /**
    * Runs {@code body}. If it fails with an error that {@code isHandled}, undoes its writes and

@@ -3,6 +3,7 @@ package dev.muro.exec.routine;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.exec.ResultCursor;
 import dev.muro.sql.ast.RoutineBody;
 import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
@@ -19,6 +20,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the SQL statements of one call: written or dynamic ones, and schema changes. */
@@ -28,8 +30,19 @@ record StatementRunner(CompiledRoutine routine, Frame frame, RoutineHost host) {
    *
    * @param bound null for a schema change, which is bound when it runs
    * @param runner runs it, up to the given number of rows
+   * @param opener starts it for a loop
    */
-  record Invocation(@Nullable BoundStatement bound, IntFunction<RoutineHost.Result> runner) {
+  record Invocation(
+      @Nullable BoundStatement bound,
+      IntFunction<RoutineHost.Result> runner,
+      Supplier<ResultCursor> opener) {
+    Invocation(@Nullable BoundStatement bound, IntFunction<RoutineHost.Result> runner) {
+      this(
+          bound,
+          runner,
+          () -> ResultCursor.ofRows(runner.apply(Integer.MAX_VALUE).rows(), 0, () -> {}));
+    }
+
     boolean returnsRows() {
       return bound != null && bound.returnsRows();
     }
@@ -48,7 +61,7 @@ record StatementRunner(CompiledRoutine routine, Frame frame, RoutineHost host) {
         ? prepareChange(
             change,
             routine.slotTypes,
-            routine.createScope(sql, frame, new HashMap<>()),
+            routine.createScope(sql, frame, new HashMap<>(), () -> {}),
             frame.copyValues())
         : createInvocation(routine.bindStatement(sql, frame), frame.copyValues());
   }
@@ -80,7 +93,9 @@ record StatementRunner(CompiledRoutine routine, Frame frame, RoutineHost host) {
 
   private Invocation createInvocation(EmbeddedStatement statement, @Nullable Object[] values) {
     return new Invocation(
-        statement.getBound(), maxRowCount -> host.runStatement(statement, values, maxRowCount));
+        statement.getBound(),
+        maxRowCount -> host.runStatement(statement, values, maxRowCount),
+        () -> host.openCursor(statement, values));
   }
 
   private Invocation prepareChange(

@@ -46,9 +46,6 @@ final class Portal {
   /** The time of the result's stale snapshot; empty for a fresh one. */
   private String readTimestamp = "";
 
-  /** Null unless this is a cursor that can start again for its first FETCH. */
-  private @Nullable CursorStart cursorStart;
-
   /** Null unless DECLARE has created this portal. */
   private Statement.@Nullable DeclareCursor declaration;
 
@@ -117,17 +114,6 @@ final class Portal {
 
   void setReadTimestamp(String timestamp) {
     readTimestamp = timestamp;
-  }
-
-  void setCursorStart(CursorStart start) {
-    cursorStart = start;
-  }
-
-  /** Returns the state at DECLARE to the first caller, and null to later ones. */
-  @Nullable CursorStart takeCursorStart() {
-    CursorStart start = cursorStart;
-    cursorStart = null;
-    return start;
   }
 
   long getNumber() {

@@ -22,7 +22,6 @@ import dev.muro.sql.ast.CopyOptions;
 import dev.muro.sql.ast.Statement;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.FetchMode;
-import dev.muro.types.LiteralContext;
 import dev.muro.types.SqlType;
 import java.nio.ByteBuffer;
 import java.time.Duration;
@@ -52,9 +51,7 @@ final class PortalExecutor {
   private final Cancellation cancellation = new Cancellation();
   private final StatementTimer timer;
   private final ActivityTracker tracker;
-
-  /** The statements and fetches so far after which a query could see other rows. */
-  private long writeCount;
+  private final ClientHistory history;
 
   PortalExecutor(
       SessionServices services,
@@ -71,6 +68,7 @@ final class PortalExecutor {
     this.batch = batch;
     this.objects = objects;
     this.transactions = transactions;
+    this.history = new ClientHistory(transactions, batch);
     this.notifier = new ClientNotifier(writer, transactions);
     this.commands = new SessionCommands(services.engine(), transactions, objects, notifier, batch);
     this.functions =
@@ -298,8 +296,7 @@ final class PortalExecutor {
   }
 
   private void requireBlock(String commandName) {
-    if (transactions.getState().status() == SessionState.Status.NO_BLOCK
-        && !batch.isInMultiStatementQuery()) {
+    if (!history.isInTransactionBlock()) {
       throw new MuroException(
           SqlState.NO_ACTIVE_SQL_TRANSACTION,
           commandName + " can only be used in transaction blocks");
@@ -312,19 +309,10 @@ final class PortalExecutor {
       requireBlock("DECLARE CURSOR");
     }
     Portal portal = declaring.createCursorPortal(objects.allocatePortalNumber(), declaration);
-    long earlierWriteCount = writeCount;
     StatementResult rows;
     try {
       rows = startInEngine(portal, declaration, statementTime, true);
       portal.setReadTimestamp(notifier.getReadTimestamp());
-      if (writeCount == earlierWriteCount && !transactions.isSingleStatement()) {
-        portal.setCursorStart(
-            new CursorStart(
-                transactions.getState().settings(),
-                LiteralContext.of(
-                    createEvaluation(portal, new Object[0], statementTime).getContextOfLiterals()),
-                writeCount));
-      }
     } catch (MuroException error) {
       // The engine may compute the rows at once, but the error of a row belongs to its FETCH.
       if (!error.getSqlState().getCode().matches("2[12].*")) {
@@ -351,20 +339,6 @@ final class PortalExecutor {
         declaration.isScrollable());
   }
 
-  /** Runs a cursor's query again, since PostgreSQL evaluates it with the settings of its FETCH. */
-  private void restartCursor(Portal portal, CursorStart start, Instant statementTime) {
-    portal.replaceResult(FailedResult.REPORTED);
-    PreparedStatement prepared = portal.getCurrentPrepared();
-    admitExecution(prepared);
-    EvaluationContext evaluation =
-        createStatementContext(portal, prepared, statementTime, true).getEvaluationContext();
-    StatementResult rows =
-        transactions
-            .getEngineTransaction()
-            .execute(prepared, new Context(evaluation.withLiteralContext(start.literals()), true));
-    portal.replaceResult(createCursor(rows, Objects.requireNonNull(portal.getDeclaration())));
-  }
-
   private StatementResult startFetch(Statement.Fetch fetch, Instant statementTime) {
     Portal portal = objects.getPortal(fetch.cursorName());
     Statement syntax = portal.getStatement().getSyntax();
@@ -373,15 +347,10 @@ final class PortalExecutor {
         || portal.getResultColumns().isEmpty()) {
       throw FailedResult.createRerunError();
     }
-    CursorStart start = portal.takeCursorStart();
     if (portal.getResult() == null) {
       portal.replaceResult(FailedResult.REPORTED);
       portal.replaceResult(startStatement(portal, syntax, statementTime, true));
       portal.setReadTimestamp(usesEngine(syntax) ? notifier.getReadTimestamp() : "");
-    } else if (start != null
-        && portal.getResult() instanceof SqlCursor
-        && start.needsRestart(transactions.getState().settings(), writeCount)) {
-      restartCursor(portal, start, statementTime);
     } else {
       resumePortal(portal, statementTime);
     }
@@ -424,7 +393,9 @@ final class PortalExecutor {
       portal.setMayWrite(prepared.writesWhenFetched());
       startBoundQueries(portal, statementTime);
     }
-    StatementContext context = createStatementContext(portal, prepared, statementTime, maySuspend);
+    FetchMode mode = portal.getDeclaration() == null ? FetchMode.CURSOR : FetchMode.DECLARED_CURSOR;
+    StatementContext context =
+        createStatementContext(portal, prepared, statementTime, maySuspend ? mode : null);
     if (syntax instanceof Statement.CopyFrom copy) {
       CopySink sink = transaction.beginCopy(prepared, context);
       long rowCount = receiveCopy(copy, sink, context.getEvaluationContext());
@@ -441,14 +412,16 @@ final class PortalExecutor {
   }
 
   private StatementContext createStatementContext(
-      Portal portal, PreparedStatement prepared, Instant statementTime, boolean maySuspend) {
+      Portal portal, PreparedStatement prepared, Instant statementTime, @Nullable FetchMode mode) {
     portal.retainResultColumns();
     @Nullable Object[] parameters =
         ParameterCodec.convertValues(portal, prepared.getParameterTypes());
     EvaluationContext evaluation = createEvaluation(portal, parameters, statementTime);
-    return new Context(
-        maySuspend ? evaluation.attach(FetchMode.ON_DEMAND) : evaluation,
-        maySuspend && !transactions.isSingleStatement());
+    if (mode == null) {
+      return new Context(evaluation, false);
+    }
+    boolean isCursor = !transactions.isSingleStatement();
+    return new Context(evaluation.attach(isCursor ? mode : FetchMode.ON_DEMAND), isCursor);
   }
 
   private EvaluationContext createEvaluation(
@@ -456,6 +429,7 @@ final class PortalExecutor {
     return portal
         .getStatement()
         .applyLiteralContext(createContext(parameters, statementTime))
+        .attach(history)
         .attach(functions);
   }
 
@@ -464,7 +438,6 @@ final class PortalExecutor {
    * writingPortal}. A query's own error is kept for its execution.
    */
   private void startBoundQueries(Portal writingPortal, Instant statementTime) {
-    writeCount++;
     if (objects.getPortalCount() == 1 || transactions.isSingleStatement()) {
       return;
     }
@@ -485,7 +458,9 @@ final class PortalExecutor {
               transactions
                   .getEngineTransaction()
                   .execute(
-                      prepared, createStatementContext(portal, prepared, statementTime, true)));
+                      prepared,
+                      createStatementContext(
+                          portal, prepared, statementTime, FetchMode.DECLARED_CURSOR)));
         }
       } catch (MuroException error) {
         if (FailureKind.of(error) != FailureKind.DATA

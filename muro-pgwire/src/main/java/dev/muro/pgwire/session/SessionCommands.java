@@ -305,6 +305,9 @@ final class SessionCommands {
       transactions.setState(
           transactions.getState().withSettings(initialSettings::withNamesOf, false));
     }
+    if (target.equals("ALL") || target.equals("PLANS")) {
+      objects.getRoutineLiterals().clear();
+    }
     if (target.equals("ALL") || target.equals("SEQUENCES")) {
       objects.getSequenceValues().clear();
     }

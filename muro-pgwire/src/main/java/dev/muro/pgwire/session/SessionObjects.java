@@ -11,6 +11,7 @@ import dev.muro.pgwire.engine.StatementResult;
 import dev.muro.pgwire.protocol.SessionMemory;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Statement;
+import dev.muro.types.RoutineLiterals;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SequenceValues;
 import java.util.HashMap;
@@ -51,6 +52,7 @@ final class SessionObjects {
       new NameTable<>(
           "portal", MAX_PORTAL_COUNT, SqlState.INVALID_CURSOR_NAME, SqlState.DUPLICATE_CURSOR);
 
+  private final RoutineLiterals routineLiterals = new RoutineLiterals();
   private SequenceValues sequenceValues = new SequenceValues();
 
   /** Whether a {@link Version} has {@link #sequenceValues}, so that a change must copy them. */
@@ -105,6 +107,10 @@ final class SessionObjects {
   }
 
   /** Returns values that the caller may change. */
+  RoutineLiterals getRoutineLiterals() {
+    return routineLiterals;
+  }
+
   SequenceValues getSequenceValues() {
     if (areSequenceValuesShared) {
       sequenceValues = sequenceValues.createCopy();

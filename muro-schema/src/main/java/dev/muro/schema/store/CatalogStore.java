@@ -5,6 +5,7 @@ import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.DomainDescriptor;
 import dev.muro.catalog.ForeignKeySuspension;
+import dev.muro.catalog.IntervalRestrictions;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesReader;
@@ -218,6 +219,9 @@ public final class CatalogStore {
     CatalogValidator.checkChange(() -> lockCatalog(transaction).catalog(), changed.catalog());
     if (!changed.catalog().listObjects(DomainDescriptor.class).isEmpty()) {
       topology.requireActiveVersion(9, "a domain");
+    }
+    if (!topology.isVersionActive(9) && IntervalRestrictions.areStoredIn(changed.catalog())) {
+      topology.requireActiveVersion(9, "an interval type with a field restriction");
     }
     if (ForeignKeySuspension.isUsedIn(changed.catalog())) {
       topology.requireActiveVersion(9, "DISABLE TRIGGER ALL on a table of a foreign key");

@@ -41,6 +41,16 @@ public record RoutineBody(List<Variable> variables, int foundSlot, List<Step> st
       return slots.get(name.table() == null ? name.name() : name.table() + "." + name.name());
     }
 
+    /** Returns whether this expression is only a string literal. */
+    public boolean isStringLiteral() {
+      return statement instanceof Statement.Select(Query query)
+          && query.body() instanceof Query.SelectBlock select
+          && select.from().isEmpty()
+          && select.items().size() == 1
+          && select.items().getFirst() instanceof SelectItem.Value item
+          && item.expression() instanceof Expr.StringLiteral;
+    }
+
     /** Returns whether PostgreSQL runs this expression as a query, which sets ROW_COUNT. */
     public boolean setsRowCount() {
       return hasSubquery

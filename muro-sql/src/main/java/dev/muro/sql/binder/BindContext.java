@@ -23,6 +23,7 @@ import dev.muro.sql.binder.expression.TimeLiterals;
 import dev.muro.sql.binder.query.LockedRows;
 import dev.muro.sql.binder.query.QueryBlock;
 import dev.muro.sql.binder.query.Relation;
+import dev.muro.sql.binder.query.SubqueryJoins;
 import dev.muro.sql.binder.routine.RoutineUsage;
 import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.sql.parser.SqlParser;
@@ -102,6 +103,7 @@ public final class BindContext {
   private final OuterAggregates outerAggregates = new OuterAggregates();
   private final UnsupportedColumns unsupportedColumns = new UnsupportedColumns();
   private final WholeRows wholeRows = new WholeRows();
+  private final SubqueryJoins subqueryJoins = new SubqueryJoins();
   private final LockedRows lockedRows;
   private final RoutineUsage routineUsage;
   private @Nullable VariableScope variables;
@@ -129,6 +131,9 @@ public final class BindContext {
   private Expression resolveTimeLiteral(Expression.Cast cast) {
     if (view != null) {
       return StoredLiterals.resolveLiteral(cast);
+    }
+    if (variables != null) {
+      variables.recordTimeLiteral();
     }
     return timeLiterals == null ? cast : timeLiterals.resolveLiteral(cast);
   }
@@ -158,6 +163,10 @@ public final class BindContext {
 
   public TimeLiterals getTimeLiterals() {
     return requireNonNull(timeLiterals, "timeLiterals");
+  }
+
+  public SubqueryJoins getSubqueryJoins() {
+    return subqueryJoins;
   }
 
   public NameResolver getNames() {
@@ -412,7 +421,7 @@ public final class BindContext {
                         : 0)));
   }
 
-  private void addPlanHeapBytes(long byteCount) {
+  void addPlanHeapBytes(long byteCount) {
     planHeapBytes += byteCount;
     if (planHeapBytes - checkedHeapBytes > HEAP_CHECK_INTERVAL_BYTES) {
       HeapGuard.PROCESS.checkRoomFor(planHeapBytes - checkedHeapBytes);

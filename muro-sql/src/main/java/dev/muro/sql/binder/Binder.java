@@ -21,13 +21,17 @@ import dev.muro.sql.binder.expression.TimeLiterals;
 import dev.muro.sql.binder.routine.RoutineCallBinder;
 import dev.muro.sql.binder.routine.VariableScope;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.sql.plan.ResultColumn;
 import dev.muro.sql.plan.SystemView;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlType;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -110,6 +114,8 @@ public final class Binder {
       typedContext.setCursor(isCursor);
       bound = bindStatement(statement, typedContext);
     }
+    BoundStatement.Action fallback =
+        bindFallback(bound, context, perRow -> bindStatement(statement, perRow));
     return new BoundStatement(
         bound.action(),
         bound.parameterTypes(),
@@ -117,7 +123,8 @@ public final class Binder {
         List.copyOf(context.getNamedRelations()),
         resolver.getDependencies(),
         context.getRoutineUsage().getEffects(),
-        context.getPlanHeapBytes());
+        context.getPlanHeapBytes(),
+        fallback);
   }
 
   /** Returns the statement that calls {@code triggers} for a TRUNCATE. */
@@ -125,7 +132,7 @@ public final class Binder {
       List<TriggerDescriptor> triggers, NameResolver resolver) {
     BindContext context = new BindContext(resolver, List.of(), null);
     return addEffects(
-        new RoutineCallBinder(context).bindTruncateTriggers(triggers), List.of(), context);
+        new RoutineCallBinder(context).bindTruncateTriggers(triggers), List.of(), context, null);
   }
 
   /** Binds a statement of a routine, whose parameters are the slots of its {@code variables}. */
@@ -137,15 +144,58 @@ public final class Binder {
       VariableScope variables) {
     BindContext context = new BindContext(resolver, slotTypes, null);
     context.setVariables(variables);
-    BoundStatement bound =
-        boundBody == null
-            ? bindStatement(statement, context)
-            : context.bindRoutineBody(boundBody, () -> bindStatement(statement, context));
-    return addEffects(bound, slotTypes, context);
+    Function<BindContext, BoundStatement> binder =
+        target ->
+            boundBody == null
+                ? bindStatement(statement, target)
+                : target.bindRoutineBody(boundBody, () -> bindStatement(statement, target));
+    BoundStatement bound = binder.apply(context);
+    return addEffects(bound, slotTypes, context, bindFallback(bound, context, binder));
+  }
+
+  /** Returns the {@link BoundStatement#fallbackAction} of {@code bound}. */
+  private static BoundStatement.@Nullable Action bindFallback(
+      BoundStatement bound, BindContext context, Function<BindContext, BoundStatement> binder) {
+    LogicalPlan source =
+        switch (bound.action()) {
+          case BoundStatement.Query query -> query.plan();
+          case BoundStatement.Modification modification -> modification.source();
+          default -> null;
+        };
+    if (source == null || !context.getSubqueryJoins().mayFail() || hasEffectBeforeOutput(source)) {
+      return null;
+    }
+    BindContext perRow = new BindContext(context.getNames(), bound.parameterTypes(), null);
+    perRow.setVariables(context.getVariables());
+    perRow.getSubqueryJoins().disallow();
+    try {
+      BoundStatement.Action fallback = binder.apply(perRow).action();
+      context.addPlanHeapBytes(perRow.getPlanHeapBytes());
+      return fallback;
+    } catch (MuroException error) {
+      // Only this form of the statement exceeds a limit or is not supported.
+      if (error.getSqlState().getCode().matches("54.*|0A000")) {
+        return null;
+      }
+      throw error;
+    }
+  }
+
+  /** Returns whether a run of {@code plan} that fails before its first row can leave an effect. */
+  private static boolean hasEffectBeforeOutput(LogicalPlan plan) {
+    return (plan instanceof LogicalPlan.Project(var input, var expressions)
+            && expressions.stream().noneMatch(GatewayFunctions::callsRoutine))
+        ? hasEffectBeforeOutput(input)
+        : LogicalPlans.streamOperators(plan)
+            .flatMap(LogicalPlans::streamExpressions)
+            .anyMatch(GatewayFunctions::hasSideEffects);
   }
 
   private static BoundStatement addEffects(
-      BoundStatement bound, List<SqlType> parameterTypes, BindContext context) {
+      BoundStatement bound,
+      List<SqlType> parameterTypes,
+      BindContext context,
+      BoundStatement.@Nullable Action fallback) {
     return new BoundStatement(
         bound.action(),
         parameterTypes,
@@ -153,7 +203,8 @@ public final class Binder {
         List.of(),
         context.getNames().getDependencies(),
         context.getRoutineUsage().getEffects(),
-        context.getPlanHeapBytes());
+        context.getPlanHeapBytes(),
+        fallback);
   }
 
   /**
@@ -206,7 +257,7 @@ public final class Binder {
         || !context.getParameterTypes().equals(outer.getParameterTypes())) {
       throw SqlErrors.createUnsupported("CREATE TABLE AS with parameters or a data-modifying WITH");
     }
-    return addEffects(bound, outer.getParameterTypes(), context);
+    return addEffects(bound, outer.getParameterTypes(), context, null);
   }
 
   private static BoundStatement bindStatement(Statement statement, BindContext context) {

@@ -1,17 +1,14 @@
 package dev.muro.sql.parser;
 
-import java.util.Locale;
-import dev.muro.types.IntervalField;
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.parser.Token.Kind;
 import dev.muro.types.Identifiers;
+import dev.muro.types.IntervalField;
 import dev.muro.types.SearchPath;
 import java.util.List;
-import java.util.Map;
+import java.util.Locale;
 import java.util.Set;
 
 /** Parses type names. */

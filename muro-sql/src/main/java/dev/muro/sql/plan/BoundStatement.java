@@ -34,6 +34,8 @@ import org.jspecify.annotations.Nullable;
  * @param resultColumns the columns of the result set
  * @param relationNames the tables and views that its own FROM clauses name
  * @param planHeapBytes the estimated heap of the bound form and its plan, with views expanded
+ * @param fallbackAction runs each subquery per outer row. Present if {@code action} can fail for an
+ *     outer row that its caller or a limit does not need
  */
 public record BoundStatement(
     Action action,
@@ -42,7 +44,28 @@ public record BoundStatement(
     List<String> relationNames,
     Dependencies dependencies,
     FunctionEffects effects,
-    long planHeapBytes) {
+    long planHeapBytes,
+    @Nullable Action fallbackAction) {
+
+  /** Creates a statement without a {@code fallbackAction}. */
+  public BoundStatement(
+      Action action,
+      List<SqlType> parameterTypes,
+      List<ResultColumn> resultColumns,
+      List<String> relationNames,
+      Dependencies dependencies,
+      FunctionEffects effects,
+      long planHeapBytes) {
+    this(
+        action,
+        parameterTypes,
+        resultColumns,
+        relationNames,
+        dependencies,
+        effects,
+        planHeapBytes,
+        null);
+  }
 
   /**
    * Creates a statement without {@code relationNames}, {@code dependencies} and {@code effects}.

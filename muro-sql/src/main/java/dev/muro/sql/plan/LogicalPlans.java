@@ -86,6 +86,26 @@ public final class LogicalPlans {
         .anyMatch(Expressions::isVolatile);
   }
 
+  /** Returns whether an output of {@code plan} is the first column of an index of its table. */
+  public static boolean leadsIndex(LogicalPlan plan, int columnIndex) {
+    return switch (plan) {
+      case LogicalPlan.Scan scan ->
+          scan.table().indexes().stream()
+              .anyMatch(index -> index.columns().indexOf(columnIndex) == 0);
+      case LogicalPlan.Project(var input, var expressions) ->
+          expressions.get(columnIndex) instanceof Expression.ColumnReference column
+              && leadsIndex(input, column.index());
+      case LogicalPlan.Filter filter -> leadsIndex(filter.input(), columnIndex);
+      case LogicalPlan.Join(var type, var left, var right, var _) -> {
+        int rightIndex = columnIndex - left.outputTypes().size();
+        yield rightIndex < 0
+            ? leadsIndex(left, columnIndex)
+            : type == JoinType.INNER && leadsIndex(right, rightIndex);
+      }
+      default -> false;
+    };
+  }
+
   /** Returns the outer references that {@code plan} reads and does not bind. */
   public static Set<Expression.Parameter> collectOuterReferences(LogicalPlan plan) {
     Set<Expression.Parameter> references = new LinkedHashSet<>();

@@ -4,6 +4,7 @@ import dev.muro.common.CancellationScope;
 import dev.muro.common.MuroException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.Values;
 import dev.muro.types.expr.Expression.And;
 import dev.muro.types.expr.Expression.Call;
@@ -192,6 +193,17 @@ public final class Expressions {
   /** Returns whether {@code expression} calls a volatile function. */
   public static boolean isVolatile(Expression expression) {
     return getVolatility(expression) == Volatility.VOLATILE;
+  }
+
+  /** Returns whether the value of {@code expression} may depend on the session's settings. */
+  public static boolean readsSettings(Expression expression) {
+    return containsNode(
+        expression,
+        node ->
+            getNodeVolatility(node) == Volatility.STABLE
+                && !(node instanceof Parameter)
+                && !(node instanceof Cast cast
+                    && cast.operand().type().kind() == TypeKind.UNKNOWN));
   }
 
   /** Returns whether {@code expression} has one value during an execution of its statement. */

@@ -1,6 +1,5 @@
 package dev.muro.types.format;
 
-import dev.muro.types.IntervalField;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
@@ -8,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Interval;
+import dev.muro.types.IntervalField;
 import dev.muro.types.NamedOid;
 import dev.muro.types.NetworkAddress;
 import dev.muro.types.PaddedString;
@@ -92,7 +92,8 @@ public final class TextFormat {
           case FLOAT4 -> (float) NumberText.parseFloat(text, kind);
           case BOOLEAN -> parseBoolean(text);
           case DATE, TIMESTAMP, TIMESTAMPTZ -> DateTimeParser.parse(text, kind, context);
-          case INTERVAL -> IntervalText.parse(
+          case INTERVAL ->
+              IntervalText.parse(
                   text, IntervalField.findRestriction(type).orElse(IntervalField.SECOND));
           case INET, CIDR -> NetworkText.parseAddress(text, kind);
           case UUID -> parseUuid(text);

@@ -48,15 +48,15 @@ public final class Casts {
   }
 
   /**
-   * Returns whether {@code common} stays the type of a CASE or UNION that also has {@code next}.
+   * Returns whether {@code common} stays the type of a CASE or UNION that also has {@code other}.
    * PostgreSQL casts {@code name} implicitly only to {@code text}.
    */
-  public static boolean keepsCommonType(TypeKind common, TypeKind next) {
-    if (common.isArray() && next.isArray() && !common.isVector()) {
-      return keepsCommonType(common.getElementKind(), next.getElementKind());
+  public static boolean keepsCommonType(TypeKind common, TypeKind other) {
+    if (common.isArray() && other.isArray() && !common.isVector()) {
+      return keepsCommonType(common.getElementKind(), other.getElementKind());
     }
-    return canCast(next, common, CastContext.IMPLICIT)
-        && !(next == TypeKind.NAME && (common == TypeKind.CHAR || common == TypeKind.VARCHAR));
+    return canCast(other, common, CastContext.IMPLICIT)
+        && !(other == TypeKind.NAME && (common == TypeKind.CHAR || common == TypeKind.VARCHAR));
   }
 
   /** Returns STABLE if the cast depends on the session's time zone or the transaction's time. */

@@ -4,6 +4,7 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.expression.EvaluationGuard;
 import dev.muro.sql.plan.JoinType;
 import dev.muro.sql.plan.LogicalPlan;
+import dev.muro.sql.plan.LogicalPlans;
 import dev.muro.sql.plan.SortKey;
 import dev.muro.types.SqlType;
 import dev.muro.types.expr.ComparisonOperator;
@@ -14,8 +15,10 @@ import dev.muro.types.expr.ExpressionBuilder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.IntUnaryOperator;
 import java.util.function.ToIntFunction;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Turns the clauses of a query block into operators, in SQL's order of evaluation. */
@@ -35,9 +38,44 @@ public final class BlockPlanner {
    * As above. The {@code rechecks} of a locking block filter its rows between ORDER BY and LIMIT.
    */
   public Relation planBlock(QueryBlock block, List<Expression> rechecks) {
-    Relation rows = planClauses(block, rechecks);
+    Relation rows =
+        planClauses(
+            context.getSubqueryJoins().areAllowed() ? block : sortByIndexFirst(block), rechecks);
     context.getColumnSources().addProjection(block.getOutputValues(), rows.columns());
     return rows;
+  }
+
+  /** Moves an ORDER BY that an index can serve before the subqueries, which a limit then stops. */
+  private QueryBlock sortByIndexFirst(QueryBlock block) {
+    QueryBlock.Ordering ordering = block.ordering();
+    List<SortKey> keys =
+        ordering.keys().stream()
+            .map(
+                key ->
+                    new SortKey(
+                        block.from().columns().indexOf(key.value()),
+                        key.descending(),
+                        key.nullsFirst()))
+            .toList();
+    if (keys.isEmpty()
+        || keys.stream().anyMatch(key -> key.columnIndex() < 0)
+        || !LogicalPlans.leadsIndex(block.from().plan(), keys.getFirst().columnIndex())
+        || block.grouping() != null
+        || block.distinct()
+        || !ordering.distinctOn().isEmpty()
+        || !context.collectRowSetValues(block.getOutputValues()).isEmpty()) {
+      return block;
+    }
+    Map<Boolean, List<Expression>> conjuncts =
+        block.where().stream().collect(Collectors.partitioningBy(context::hasDeferredValue));
+    return new QueryBlock(
+        block.firstColumnId(),
+        sortRows(filter(block.from(), conjuncts.getOrDefault(false, List.of())), keys),
+        conjuncts.getOrDefault(true, List.of()),
+        null,
+        block.outputs(),
+        false,
+        new QueryBlock.Ordering(List.of(), List.of(), ordering.limit(), ordering.offset()));
   }
 
   private Relation planClauses(QueryBlock block, List<Expression> rechecks) {

@@ -40,7 +40,9 @@ record Decorrelation(
   /** Returns whether {@code query} is correlated in a way that no join can express. */
   static boolean isImpossible(BindContext context, QueryBlock query) {
     return !OuterReferences.collectUnbound(query.from().plan()).isEmpty()
-        || ((query.dependsOnOtherRows(context) || context.hasStatePerEvaluation(query))
+        || ((query.dependsOnOtherRows(context)
+                || context.hasStatePerEvaluation(query)
+                || !context.getSubqueryJoins().areAllowed())
             && !context.collectOuterColumns(query).isEmpty());
   }
 

@@ -67,6 +67,7 @@ final class SubqueryPlanner {
     this.planner = new BlockPlanner(context);
     this.input = input;
     this.relation = input;
+    this.runsPerRow = !context.getSubqueryJoins().areAllowed();
     this.hasLimitedInput = input.plan() instanceof LogicalPlan.Limit;
   }
 
@@ -385,6 +386,9 @@ final class SubqueryPlanner {
             ? Objects.requireNonNull(query.grouping()).getInputs()
             : query.getExpressionsAfterWhere());
     List<ColumnReference> outerColumns = context.collectOuterColumns(query);
+    if (!outerColumns.isEmpty() && EvaluationGuard.mayFail(context, expressions)) {
+      context.getSubqueryJoins().recordPossibleFailure();
+    }
     boolean isRequired = EvaluationGuard.hasPartialDomain(context, expressions);
     List<Expression> guardConjuncts =
         (isRequired ? guard : guard.limitToColumns(input.columns())).getConjuncts();

@@ -18,4 +18,7 @@ public interface VariableScope {
   default boolean isReturnBody() {
     return false;
   }
+
+  /** Reports that the statement has a literal whose value depends on the session or the time. */
+  default void recordTimeLiteral() {}
 }
