@@ -23,7 +23,7 @@ of which 0.2% are dead, 60% of all restarts of the cluster would block every gro
 | No witnesses if all voters have empty logs | Images from just before the first election look the same after a move. |
 | Three quarters in any cluster | With under eight sites, or a large one, the loss of a site or two would block the system group's repair. |
 
-**Cost.** A move takes two more commits, one of them in the system group, and waits while that is unavailable. A move to three voters fails if one of them is lost during the copy.
+**Cost.** A move takes two more commits, one of them in the system group, and waits while that is unavailable. A move to three voters failed if one of them was lost during the copy, which [is fixed](move-fails-without-retained-voter.md).
 
 **Still open** if the system group is unavailable too. The voters then have the same disks and messages as after a move to the silent sites, so serving could lose
 commits. Removing the silent nodes ends the wait.

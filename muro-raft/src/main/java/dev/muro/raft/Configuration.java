@@ -16,13 +16,16 @@ import java.util.stream.Stream;
  * @param absentProcessIds the last known processes of new voters that are promoted without a
  *     replica. Such a process has promised nothing in this group, so its first replica needs no
  *     recovery
+ * @param informedVoters the voters that have stored an entry with all these {@code learners}; see
+ *     {@link RaftGroup#recordInformedVoters}
  */
 public record Configuration(
     List<NodeId> voters,
     List<NodeId> outgoingVoters,
     List<NodeId> learners,
     @AddedField boolean copying,
-    @AddedField List<Long> absentProcessIds) {
+    @AddedField List<Long> absentProcessIds,
+    @AddedField List<NodeId> informedVoters) {
 
   /** The configuration of a node that has never held a replica of the group. */
   public static final Configuration EMPTY = ofVoters(List.of());
@@ -33,16 +36,19 @@ public record Configuration(
     learners = List.copyOf(learners);
     copying = copying && !learners.isEmpty();
     absentProcessIds = List.copyOf(absentProcessIds);
+    informedVoters =
+        learners.isEmpty() || !outgoingVoters.isEmpty() ? List.of() : List.copyOf(informedVoters);
   }
 
   public Configuration(List<NodeId> voters, List<NodeId> outgoingVoters, List<NodeId> learners) {
-    this(voters, outgoingVoters, learners, false, List.of());
+    this(voters, outgoingVoters, learners, false, List.of(), List.of());
   }
 
   /** Returns the next step of the same change. */
   public Configuration withMembers(
       List<NodeId> newVoters, List<NodeId> newOutgoingVoters, List<NodeId> newLearners) {
-    return new Configuration(newVoters, newOutgoingVoters, newLearners, copying, absentProcessIds);
+    return new Configuration(
+        newVoters, newOutgoingVoters, newLearners, copying, absentProcessIds, informedVoters);
   }
 
   /** Returns the learners that the next entry may make voters. */

@@ -119,19 +119,22 @@ public interface RaftGroup {
   Proposal removeLearner(NodeId node);
 
   /**
-   * Logs that the learners may become voters. Recovery waits for no learner before that entry, so
-   * it must be applied before {@link #changeVoters}.
+   * Logs that {@code voters} have stored an entry with all current learners, so that a later leader
+   * knows it without reaching them. The next {@link #addLearner} clears the list.
+   */
+  Proposal recordInformedVoters(List<NodeId> voters);
+
+  /**
+   * Logs that the learners may become voters. Recovery can skip a learner before that entry, so it
+   * must be applied before {@link #changeVoters}.
    *
    * @param absentLearners those that are promoted without a replica, and have never voted in this
    *     group
    */
   Proposal preparePromotion(List<NodeId> absentLearners);
 
-  /**
-   * Returns the learners that a leader may have promoted without this replica, according to its
-   * unapplied entries too.
-   */
-  List<NodeId> listPromotableLearners();
+  /** Returns the applied configuration and those of the unapplied entries. */
+  List<Configuration> listConfigurations();
 
   /**
    * Replaces the voters through a joint configuration, which the leader leaves by itself. Each new

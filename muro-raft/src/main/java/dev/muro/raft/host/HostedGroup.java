@@ -303,7 +303,7 @@ final class HostedGroup implements RaftGroup {
           return current.isVoter(node)
               ? null
               : new Configuration(
-                  current.voters(), List.of(), learners, /* copying= */ true, List.of());
+                  current.voters(), List.of(), learners, /* copying= */ true, List.of(), List.of());
         });
   }
 
@@ -316,20 +316,35 @@ final class HostedGroup implements RaftGroup {
   }
 
   @Override
+  public Proposal recordInformedVoters(List<NodeId> voters) {
+    return proposeConfiguration(
+        current ->
+            new Configuration(
+                current.voters(),
+                List.of(),
+                current.learners(),
+                current.copying(),
+                current.absentProcessIds(),
+                voters));
+  }
+
+  @Override
   public Proposal preparePromotion(List<NodeId> absentLearners) {
     List<Long> processIds = host.listProcessIds(absentLearners);
     return proposeConfiguration(
         current ->
             new Configuration(
-                current.voters(), List.of(), current.learners(), /* copying= */ false, processIds));
+                current.voters(),
+                List.of(),
+                current.learners(),
+                /* copying= */ false,
+                processIds,
+                current.informedVoters()));
   }
 
   @Override
-  public List<NodeId> listPromotableLearners() {
-    return log.streamConfigurationsFrom(getAppliedIndex())
-        .flatMap(configuration -> configuration.getPromotableLearners().stream())
-        .distinct()
-        .toList();
+  public List<Configuration> listConfigurations() {
+    return log.streamConfigurationsFrom(getAppliedIndex()).toList();
   }
 
   @Override

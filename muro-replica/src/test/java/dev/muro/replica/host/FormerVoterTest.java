@@ -77,6 +77,37 @@ final class FormerVoterTest {
     cluster.checkConvergence();
   }
 
+  /**
+   * Node 1 leads. A rollback of the two others leaves only {@code lostNode} to report the
+   * destination, and its log ends during the copy.
+   */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void moveThatOutlastsARetainedVoterIsNotForgotten(int lostNode) {
+    SimulatedCluster cluster = new SimulatedCluster(1, 5);
+    // The final restart blocks the system group, which has the record.
+    cluster.await(cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, 0, toNodeIds(3, 4, 5)));
+    cluster.runForSeconds(3);
+    Runnable rollback = cluster.prepareRollback(3 - lostNode, 3);
+    cluster.crashNode(5);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(4));
+    var move = cluster.getAdmin(3).changeReplicas(INITIAL_USER_GROUP, 0, toNodeIds(1, 2, 4));
+    cluster.runForSeconds(2);
+    cluster.crashNode(lostNode);
+    cluster.getSimulation().getNetwork().heal();
+
+    assertThat(cluster.await(move).descriptor().voters()).isEqualTo(toNodeIds(1, 2, 4));
+
+    cluster.runForSeconds(3);
+    cluster.crashAllNodes();
+    rollback.run();
+    cluster.startStoppedNodesExcept(toNodeIds(4));
+    cluster.runForSeconds(30);
+    assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start())).isFalse();
+    cluster.startStoppedNodes();
+    cluster.checkConvergence();
+  }
+
   /** Only node 4 would know of that move after a rollback of the nodes 1 and 2. */
   @Test
   void groupOfThreeDoesNotMoveWithoutARetainedVoter() {

@@ -56,15 +56,11 @@ final class SnapshotDelegationTest {
     CompletableFuture<?> move = moveCopy();
     simulation.runUntil(() -> sentBytesByNode[2] > TOTAL_BYTES * 2 / 3, SimulatedCluster.TIMEOUT);
     cluster.crashNode(2);
-    simulation.runUntil(
-        () -> cluster.getManager(4).findReplica(GroupDescriptor.INITIAL_USER_GROUP) != null,
-        SimulatedCluster.TIMEOUT);
 
-    assertThat(sentBytesByNode[1]).isBetween(TOTAL_BYTES / 10, TOTAL_BYTES * 3 / 4);
-    // The promotion needs all three voters.
-    cluster.startStoppedNodes();
     cluster.await(move);
 
+    assertThat(sentBytesByNode[1]).isBetween(TOTAL_BYTES / 10, TOTAL_BYTES * 3 / 4);
+    cluster.startStoppedNodes();
     cluster.checkConvergence();
   }
 

@@ -100,6 +100,7 @@ final class ChangeReplicasOperation implements GroupOperation {
         listVoters(
             follower ->
                 follower.silenceNanos() > SILENCE_TIMEOUT_NANOS
+                    && !configuration.informedVoters().contains(follower.node())
                     && (configuration.isVoter(follower.node())
                         || absentVoters.contains(follower.node())));
     if (!isDiscoverableWithout(silentVoters)) {
@@ -114,6 +115,30 @@ final class ChangeReplicasOperation implements GroupOperation {
       membershipIndex = replica.getRaftGroup().getAppliedIndex();
     }
     return promoteIfCaughtUp(configuration);
+  }
+
+  /**
+   * Logs the voters that know the learners, once they suffice. The promotion then needs none of
+   * them, also under a later leader.
+   */
+  private void recordInformedVoters(Configuration configuration) {
+    List<NodeId> uninformedVoters =
+        listVoters(
+            follower ->
+                configuration.isVoter(follower.node()) && follower.matchIndex() < membershipIndex);
+    if (configuration.informedVoters().isEmpty()
+        && context.topology().isVersionActive(9)
+        && replica.getWitnesses().countsCopyingLearners()
+        && !replica.getDescriptor().provisional()
+        && isDiscoverableWithout(uninformedVoters)) {
+      List<NodeId> informedVoters =
+          voters.stream()
+              .filter(voter -> configuration.isVoter(voter) && !uninformedVoters.contains(voter))
+              .toList();
+      if (!informedVoters.isEmpty()) {
+        replica.getRaftGroup().recordInformedVoters(informedVoters);
+      }
+    }
   }
 
   private List<NodeId> listVoters(Predicate<FollowerStatus> condition) {
@@ -176,6 +201,9 @@ final class ChangeReplicasOperation implements GroupOperation {
       replica.getRaftGroup().changeVoters(voters);
       return null;
     }
+    if (!learnersCaughtUp) {
+      recordInformedVoters(configuration);
+    }
     if (getCopiedBytes() > observedCopiedBytes) {
       observedCopiedBytes = getCopiedBytes();
       progressNanos = context.getNowNanos();
@@ -206,7 +234,11 @@ final class ChangeReplicasOperation implements GroupOperation {
       promotionIndex = replica.getAppliedIndex();
     }
     return replica.getWitnesses().ensureRecord(promotionIndex)
-        && isDiscoverableWithout(listVoters(follower -> follower.matchIndex() < promotionIndex));
+        && isDiscoverableWithout(
+            listVoters(
+                follower ->
+                    follower.matchIndex() < promotionIndex
+                        && !configuration.informedVoters().contains(follower.node())));
   }
 
   /** A learner's log is paced, so it would trail a load until the load's end. */

@@ -23,6 +23,10 @@ import org.jspecify.annotations.Nullable;
  * the move or been rolled back to before it, so the answer comes from outside the group: from its
  * {@link VoterRecord}, which a leader stores before each promotion, or else from all nodes but
  * those of one failure domain; see {@link SiteRule#isChangeDiscoverable}.
+ *
+ * <p>A voter that was lost during a copy knows only the learners, and not whether they were
+ * promoted. So without the record, each learner counts as a possible voter. The system group is
+ * exempt, since it may have no record: its promotions wait for such a voter instead.
  */
 public final class MoveWitnesses {
   /** All nodes usually answer within this time, which spares the system group the reads. */
@@ -35,6 +39,7 @@ public final class MoveWitnesses {
   private List<NodeId> awaitedNodes = List.of();
   private @Nullable VoterRecord readRecord;
   private @Nullable VoterRecord writtenRecord;
+  private boolean isRecordNeeded;
   private boolean isReading;
   private boolean isWriting;
   private boolean isClusterNew;
@@ -62,20 +67,34 @@ public final class MoveWitnesses {
       return List.of();
     }
     awaitedNodes = readRecord == null ? fetchFromSilentNodes() : List.of();
-    if (!awaitedNodes.isEmpty()) {
+    List<NodeId> nodes = awaitedNodes.isEmpty() ? findReportedNodes() : null;
+    isRecordNeeded =
+        !awaitedNodes.isEmpty()
+            || (countsCopyingLearners() && readRecord == null && nodes != null && !nodes.isEmpty());
+    if (isRecordNeeded) {
       scheduleRead();
-      return null;
     }
+    return nodes;
+  }
+
+  /** Returns whether a voter that knows only the learners of a move can report it. */
+  public boolean countsCopyingLearners() {
+    return !replica.getGroupId().equals(GroupDescriptor.SYSTEM_GROUP);
+  }
+
+  private @Nullable List<NodeId> findReportedNodes() {
     GroupRoute newest = context.directory().findNewestRoute(replica.getGroupId());
     if (newest == null) {
       return null;
     }
-    Set<NodeId> nodes = new LinkedHashSet<>(replica.getRaftGroup().listPromotableLearners());
+    // The record names each learner before its promotion, so it overrides the reported copies.
+    boolean skipsCopies = countsCopyingLearners() && readRecord != null;
+    Set<NodeId> nodes = new LinkedHashSet<>(listLearners(countsCopyingLearners() && !skipsCopies));
     if (newest.descriptor().generation() > replica.getDescriptor().generation()) {
       nodes.addAll(newest.descriptor().voters());
     }
     for (PendingMove move : context.directory().listPendingMoves(replica.getGroupId())) {
-      if (move.lastIndex() > replica.getAppliedIndex()) {
+      if (!skipsCopies && move.lastIndex() > replica.getAppliedIndex()) {
         nodes.addAll(move.members());
       }
     }
@@ -83,6 +102,14 @@ public final class MoveWitnesses {
       nodes.addAll(readRecord.nodes());
     }
     return List.copyOf(nodes);
+  }
+
+  /** Returns the learners that a leader may have promoted without this replica. */
+  private List<NodeId> listLearners(boolean includesCopying) {
+    return replica.getRaftGroup().listConfigurations().stream()
+        .map(includesCopying ? Configuration::learners : Configuration::getPromotableLearners)
+        .flatMap(List::stream)
+        .toList();
   }
 
   /** Returns the nodes for which the last {@link #findPossibleVoters} waited. */
@@ -115,7 +142,7 @@ public final class MoveWitnesses {
   }
 
   private void fetchRecord() {
-    if (awaitedNodes.isEmpty()) {
+    if (!isRecordNeeded) {
       isReading = false;
       return;
     }
@@ -147,7 +174,7 @@ public final class MoveWitnesses {
     List<NodeId> members =
         Stream.concat(
                 replica.getRaftGroup().getConfiguration().voters().stream(),
-                replica.getRaftGroup().listPromotableLearners().stream())
+                listLearners(countsCopyingLearners()).stream())
             .distinct()
             .toList();
     return members.equals(replica.getDescriptor().voters())
