@@ -23,4 +23,4 @@ These options were compared by reasoning.
 
 A clean stop uses the same transfer. It had left its groups to the election timeout, so each step of a rolling upgrade stalled them for 1.5 s.
 
-**Not detected:** a disk of which only some syncs are slow, and a process that is slowed evenly, without stalls of 150 ms.
+Intermittent slowness [was added later](bugs/slow-leader-is-not-detected.md). **Not detected:** a process that is slowed evenly, without stalls of 60 ms.

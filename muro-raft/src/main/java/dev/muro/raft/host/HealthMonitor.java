@@ -30,7 +30,40 @@ final class HealthMonitor {
   private static final long MIN_HOLD_NANOS = SECONDS.toNanos(5);
   private static final long MAX_HOLD_NANOS = SECONDS.toNanos(320);
 
+  /** Stalls from this length on count in {@link #stallShare}. */
+  private static final long MIN_SHORT_STALL_NANOS = MILLISECONDS.toNanos(60);
+
+  /** The recent share of the time that delays have taken, also with fast periods between them. */
+  private static final class DelayShare {
+    private static final double MEMORY_NANOS = SECONDS.toNanos(10);
+
+    /** Keeps one long delay from counting as a lasting symptom. */
+    private static final long MAX_DELAY_NANOS = SECONDS.toNanos(1);
+
+    private double share;
+    private boolean wasJustDelayed;
+
+    void recordTick(long intervalNanos, long delayNanos) {
+      share =
+          share * StrictMath.exp(-intervalNanos / MEMORY_NANOS)
+              + Math.min(delayNanos, MAX_DELAY_NANOS) / MEMORY_NANOS;
+      wasJustDelayed = delayNanos > 0;
+    }
+
+    boolean isSymptom() {
+      return wasJustDelayed && share > 0.5;
+    }
+
+    /** Nodes that share a cause get here before the first of them has a symptom. */
+    boolean isSuspect() {
+      return share > 0.25;
+    }
+  }
+
+  private final DelayShare stallShare = new DelayShare();
+  private final DelayShare slowWriteShare = new DelayShare();
   private final NodeId self;
+  private long lastTickNanos;
   private NodeHealth health = NodeHealth.HEALTHY;
 
   // The present series of stalls.
@@ -60,9 +93,13 @@ final class HealthMonitor {
    * @param stallNanos the lateness of this tick less the loop's CPU time, so 0 for a merely busy
    *     loop
    */
-  void handleTick(long nowNanos, long stallNanos, DiskMonitor.SlowWrites slowWrites) {
+  void handleTick(long nowNanos, long stallNanos, DiskMonitor disk) {
     recordStall(nowNanos, stallNanos);
-    NodeHealth symptom = findSymptom(slowWrites);
+    long intervalNanos = Math.max(0, nowNanos - lastTickNanos);
+    lastTickNanos = nowNanos;
+    stallShare.recordTick(intervalNanos, stallNanos < MIN_SHORT_STALL_NANOS ? 0 : stallNanos);
+    slowWriteShare.recordTick(intervalNanos, disk.collectSlowNanos());
+    NodeHealth symptom = findSymptom(disk.getSlowWrites());
     if (symptom.isDegraded()) {
       if (!health.isDegraded()) {
         boolean isRelapse =
@@ -98,13 +135,21 @@ final class HealthMonitor {
   }
 
   private NodeHealth findSymptom(DiskMonitor.SlowWrites slowWrites) {
-    if (stallCount >= MIN_SYMPTOM_COUNT
-        && lastStallEndNanos - firstStallStartNanos >= DETECTION_NANOS) {
+    if (stallShare.isSymptom()
+        || (stallCount >= MIN_SYMPTOM_COUNT
+            && lastStallEndNanos - firstStallStartNanos >= DETECTION_NANOS)) {
       return NodeHealth.STARVED;
     }
-    if (slowWrites.count() >= MIN_SYMPTOM_COUNT && slowWrites.durationNanos() >= DETECTION_NANOS) {
+    if (slowWriteShare.isSymptom()
+        || (slowWrites.count() >= MIN_SYMPTOM_COUNT
+            && slowWrites.durationNanos() >= DETECTION_NANOS)) {
       return NodeHealth.SLOW_DISK;
     }
-    return stallCount > 0 || slowWrites.count() > 0 ? NodeHealth.SUSPECT : NodeHealth.HEALTHY;
+    return stallCount > 0
+            || slowWrites.count() > 0
+            || stallShare.isSuspect()
+            || slowWriteShare.isSuspect()
+        ? NodeHealth.SUSPECT
+        : NodeHealth.HEALTHY;
   }
 }

@@ -11,9 +11,6 @@ final class LogRetention {
   /** The segments that one truncation gives up for space: more than are written meanwhile. */
   private static final int RELEASED_SEGMENT_COUNT = 8;
 
-  /** A copy is held in memory. This exceeds the largest entry. */
-  private static final long MAX_COPY_BYTES = 48 << 20;
-
   private final SharedLog sharedLog;
   private final RaftOptions options;
   private final SegmentAges ages;
@@ -53,14 +50,10 @@ final class LogRetention {
       if (!group.isClosed()
           && group.getAppliedIndex() == log.getBaseIndex()
           && log.getOldestSegmentNumber() < firstRetained) {
-        long bytes =
+        totalBytes +=
             LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex())
                 .map(log::getSizeBytes)
                 .sum();
-        totalBytes += bytes;
-        if (bytes > MAX_COPY_BYTES) {
-          return;
-        }
         if (oldest == null || log.getOldestSegmentNumber() < oldest.getOldestSegmentNumber()) {
           oldest = log;
         }

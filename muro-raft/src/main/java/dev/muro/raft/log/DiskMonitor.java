@@ -47,6 +47,7 @@ public final class DiskMonitor {
 
   private SlowWrites slowWrites = SlowWrites.NONE;
   private long lastWriteEndNanos;
+  private long uncollectedSlowNanos;
   private boolean writeRunning;
   private long writeDurationNanos;
 
@@ -92,6 +93,13 @@ public final class DiskMonitor {
     return slowWrites;
   }
 
+  /** Returns the duration of the slow writes that have ended since the last call. */
+  public long collectSlowNanos() {
+    long nanos = uncollectedSlowNanos;
+    uncollectedSlowNanos = 0;
+    return nanos;
+  }
+
   /** {@code syncNanos} ends on the writing thread, so that it excludes a busy node loop. */
   void recordSyncDuration(long syncNanos) {
     long nowNanos = environment.clock().getMonotonicNanos();
@@ -101,6 +109,7 @@ public final class DiskMonitor {
             ? SlowWrites.NONE
             : new SlowWrites(slowWrites.count() + 1, slowWrites.durationNanos() + addedNanos);
     lastWriteEndNanos = nowNanos;
+    uncollectedSlowNanos += syncNanos < SLOW_WRITE_NANOS ? 0 : syncNanos;
   }
 
   void recordWriteEnd(boolean diskFull) {

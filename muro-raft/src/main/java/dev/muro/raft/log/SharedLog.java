@@ -250,7 +250,7 @@ public final class SharedLog implements AutoCloseable {
 
   /** Tries to move all entries of {@code log} to the current segment, in the background. */
   public void copyEntries(GroupLog log) {
-    copier.startCopy(log);
+    copier.startCopy(log, Math.min(segmentBytes, MAX_WRITE_BYTES));
   }
 
   private static long getEntryBytes(LogRecord record) {

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.NodeId;
 import dev.muro.raft.RaftGroup;
 import dev.muro.simenv.SimulatedNode;
-import dev.muro.testing.ExpectedFailure;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -45,19 +44,16 @@ final class GrayFailureTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "slow-leader-is-not-detected",
-      message = "leader after 30 s.*not to be equal")
   void leaderWithManyShortStallsHandsOver() {
     getNode(LEADER).starveProcess(ofMillis(120), 1000);
     writeForSeconds(30);
-    assertThat(cluster.findLeaseHolder(ROOT)).as("leader after 30 s").isNotEqualTo(LEADER);
+    assertThat(cluster.findLeaseHolder(ROOT))
+        .as("leader after 30 s")
+        .isNotNull()
+        .isNotEqualTo(LEADER);
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "slow-leader-is-not-detected",
-      message = "leader after 30 s.*not to be equal")
   void leaderWithSomeSlowSyncsHandsOver() {
     for (int period = 0; period < 10; period++) {
       getNode(LEADER).setOffloadTime(ofMillis(600));
@@ -65,7 +61,10 @@ final class GrayFailureTest {
       getNode(LEADER).setMaxOffloadTime(ofMillis(2));
       writeForSeconds(1);
     }
-    assertThat(cluster.findLeaseHolder(ROOT)).as("leader after 30 s").isNotEqualTo(LEADER);
+    assertThat(cluster.findLeaseHolder(ROOT))
+        .as("leader after 30 s")
+        .isNotNull()
+        .isNotEqualTo(LEADER);
   }
 
   @Test
@@ -73,6 +72,16 @@ final class GrayFailureTest {
     long term = getGroup(LEADER).getTerm();
     cluster.getNodeIds().forEach(node -> getNode(node).setOffloadTime(ofMillis(400)));
     writeForSeconds(20);
+    assertThat(getGroup(LEADER).getTerm()).isEqualTo(term);
+  }
+
+  @Test
+  void leaderStaysWhenAllNodesHaveManyShortStalls() {
+    long term = getGroup(LEADER).getTerm();
+    cluster.getNodeIds().forEach(node -> getNode(node).starveProcess(ofMillis(120), 1000));
+
+    writeForSeconds(60);
+
     assertThat(getGroup(LEADER).getTerm()).isEqualTo(term);
   }
 

@@ -7,7 +7,6 @@ import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.raft.ProposalOutcome;
 import dev.muro.raft.RaftGroup;
-import dev.muro.testing.ExpectedFailure;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -21,19 +20,24 @@ final class LeaderlessLogTest {
 
   @Test
   void logStaysBoundedWhileAnotherGroupHasNoMajority() throws IOException {
-    assertLogStaysBounded(1, 0);
+    assertLogStaysBounded(
+        TestCluster.SMALL_LOG, 1, 0, 100, 2 * TestCluster.SMALL_LOG.maxSegmentCount());
   }
 
+  /** A copy is made once the log has twice its size, and adds as much again: 150 MiB in all. */
   @Test
-  @ExpectedFailure(
-      bug = "leaderless-group-retains-log",
-      message = "log file count.*to be less than")
   void logStaysBoundedBesideLargeUnappliedEntries() throws IOException {
-    assertLogStaysBounded(7, 7 << 20);
+    assertLogStaysBounded(new RaftOptions(1 << 20, 2, 12, 400, 8 << 10), 49, 1 << 20, 400, 170);
   }
 
-  private static void assertLogStaysBounded(int entryCount, int entryBytes) throws IOException {
-    TestCluster cluster = new TestCluster(1, 5, 3, TestCluster.SMALL_LOG);
+  private static void assertLogStaysBounded(
+      RaftOptions options,
+      int entryCount,
+      int entryBytes,
+      int writtenSegmentCount,
+      int maxFileCount)
+      throws IOException {
+    TestCluster cluster = new TestCluster(1, 5, 3, options);
     cluster.commitWrite(ROOT, TIMEOUT);
     RaftGroup root = cluster.findGroup(LEADER, ROOT);
     cluster.await(cluster.proposeCommand(root, ChainMachine.encodeSplit(CHILD)), TIMEOUT);
@@ -52,16 +56,14 @@ final class LeaderlessLogTest {
         .limit(entryCount)
         .toList()
         .forEach(proposal -> cluster.await(proposal, TIMEOUT));
-    for (int count = 0; count < 100; count++) {
-      assertThat(cluster.await(cluster.proposeWrite(root, 4 << 10), TIMEOUT))
+    for (int count = 0; count < writtenSegmentCount; count++) {
+      assertThat(cluster.await(cluster.proposeWrite(root, options.segmentBytes()), TIMEOUT))
           .isEqualTo(ProposalOutcome.APPLIED);
     }
     cluster.runFor(TIMEOUT);
 
     int fileCount = cluster.getSimulation().getNode(LEADER).getDisk().list().size();
-    assertThat(fileCount)
-        .as("log file count")
-        .isLessThan(2 * TestCluster.SMALL_LOG.maxSegmentCount());
+    assertThat(fileCount).as("log file count").isLessThan(maxFileCount);
 
     long lastIndex = cluster.findGroup(LEADER, CHILD).getLastIndex();
     cluster.crashNode(LEADER);
