@@ -25,7 +25,7 @@ This assumes that a snapshot is a scalar timestamp. The other options were compa
 | Change | Effect |
 |---|---|
 | Leaders report their highest vote instead of waiting for outcomes. A commit's timestamp is its highest vote. | No disk is on the path. |
-| The round ends without unresponsive groups. | In `LateGroupTest`, on virtual time, 460 ms for the first round and under 130 ms for the next. |
+| The round ends without unresponsive groups. | In `LateGroupTest`, on virtual time, under 400 ms for the first round and under 130 ms for the next. |
 | Transactions share rounds. | The messages no longer grow with the transaction rate. |
 
 | Rejected | Why |

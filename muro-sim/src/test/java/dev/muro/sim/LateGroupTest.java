@@ -29,7 +29,7 @@ class LateGroupTest {
     cluster.crashNode(KvCluster.getNode(4, 1));
     cluster.startNode(FAR_LEADER);
 
-    assertThat(cluster.measureDuration(openSnapshot()).toMillis()).isLessThan(500);
+    assertThat(cluster.measureDuration(openSnapshot()).toMillis()).isLessThan(400);
     CompletableFuture<KvSnapshot> second = openSnapshot();
     assertThat(cluster.measureDuration(second).toMillis()).isLessThan(130);
     assertThat(cluster.await(readBalance(second.join(), HOME_ACCOUNT))).isEqualTo(1000);

@@ -167,10 +167,10 @@ public final class GroupCaller {
    */
   public boolean isUnresponsive(GroupRoute route, long nanos) {
     long nowNanos = node.getMonotonicNanos();
+    long roundTripNanos = node.getRoundTripNanos(route.leader());
     return !node.isReachable(route.leader())
-        || outages.getOutageNanos(route.getGroupId()) >= nanos
-        || silentPeers.getSilenceNanos(route.leader(), nowNanos)
-            >= nanos + node.getRoundTripNanos(route.leader());
+        || outages.getOngoingOutageNanos(route.getGroupId(), nowNanos, roundTripNanos) >= nanos
+        || silentPeers.getSilenceNanos(route.leader(), nowNanos) >= nanos + roundTripNanos;
   }
 
   private boolean lacksReachableMajority(GroupId group) {

@@ -74,6 +74,19 @@ final class GroupOutages {
     return outage == null ? 0 : outage.getDurationNanos();
   }
 
+  /**
+   * Like {@link #getOutageNanos}, but while repeated failures go on, it counts from the first
+   * rejection at the replica until {@code nowNanos}.
+   */
+  long getOngoingOutageNanos(GroupId group, long nowNanos, long roundTripNanos) {
+    Outage outage = outages.get(group);
+    return outage != null
+            && outage.getDurationNanos() > 0
+            && nowNanos - outage.lastFailureNanos() <= roundTripNanos + RETRY_INTERVAL_NANOS
+        ? nowNanos - outage.firstFailureNanos() + roundTripNanos / 2
+        : getOutageNanos(group);
+  }
+
   long findLongestOutageNanos() {
     return outages.values().stream().mapToLong(Outage::getDurationNanos).max().orElse(0);
   }
