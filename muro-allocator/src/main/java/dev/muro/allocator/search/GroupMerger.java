@@ -95,10 +95,14 @@ final class GroupMerger {
   }
 
   private boolean mayMerge(GroupState target, GroupState source) {
+    // Noise takes such a node over its limit, and the balancer then halves one of its groups.
+    boolean isNearLimit =
+        round.loads.isSpreadWidely(getLeaderSite(target))
+            && round.loads.countLeaderShares(target.assignment().leader()) > 1;
     return round.isIdle(target)
         && fitsOneGroup(target, source)
         && round.loads.countLeaderShares(target) + round.loads.countLeaderShares(source)
-            < MAX_MERGED_LEADER_SHARES;
+            < (isNearLimit ? LoadBalancer.MIN_HALVED_SHARES / 2 : MAX_MERGED_LEADER_SHARES);
   }
 
   private boolean isNeedlesslySpread(GroupWorkload group) {

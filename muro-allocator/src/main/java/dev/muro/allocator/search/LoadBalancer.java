@@ -24,7 +24,7 @@ final class LoadBalancer {
   private static final double MAX_NOISY_LEADER_SHARES = 1.6;
 
   /** Halving a lighter group would not let it fit on another node either. */
-  private static final double MIN_HALVED_SHARES = 0.4;
+  static final double MIN_HALVED_SHARES = 0.4;
 
   /** An uneven cut shows within this time. Later, only noise takes a part over the lower limit. */
   private static final double PART_CORRECTION_SECONDS = 120;

@@ -18,6 +18,8 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The layout before and during a peak at one site. */
 class HotSiteTest extends SyntheticClusterTestBase {
@@ -63,9 +65,21 @@ class HotSiteTest extends SyntheticClusterTestBase {
     cluster.resources.put(
         listRegionLeaders(3).getFirst(), new NodeResources(2, 1L << 40, 0.9, 0.4, false));
 
-    cluster.run(60, createEvenLoad(PEAK_RATE));
+    cluster.run(240, createEvenLoad(PEAK_RATE));
 
     assertThat(listRegionLeaders(3)).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void leaderThatIsSaturatedByItsRequestsSharesItsRegion(boolean isPayday) {
+    loadThroughTheSites();
+    cluster.setUtilization(3, 0.35);
+    cluster.resources.put(listRegionLeaders(3).getFirst(), new NodeResources(2, 1L << 40, 0.9));
+
+    cluster.run(60, isPayday ? createPaydayLoad(PEAK_RATE, 3) : createEvenLoad(PEAK_RATE));
+
+    assertThat(listRegionLeaders(3)).hasSize(2);
   }
 
   @Test

@@ -3,9 +3,13 @@ package dev.muro.allocator.search;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.allocator.search.SyntheticCluster.Source;
+import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
+import dev.muro.testing.ExpectedFailure;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -47,11 +51,7 @@ class LargeSiteTest extends SyntheticClusterTestBase {
 
   @Test
   void followersOfARegionThatRequestsSplitAreSpreadToo() {
-    cluster = new SyntheticCluster(3, 24, 200_000_000);
-    bank = new SyntheticBank(1, 3, true);
-    cluster.setCoreCount(1);
-
-    cluster.run(60, createEvenLoad(12_000));
+    splitByRequests(60);
 
     List<GroupState> parts =
         cluster.getGroups().stream()
@@ -65,6 +65,38 @@ class LargeSiteTest extends SyntheticClusterTestBase {
     }
     assertThat(cluster.run(60, createEvenLoad(12_000)))
         .noneMatch(move -> move.copiedBytes() > 1_000_000);
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "large-site-keeps-rebalancing",
+      message = "moves under steady load.*SPLIT: spread the load over 2 nodes")
+  void steadyLoadCausesNoMove() {
+    splitByRequests(90);
+
+    assertThat(cluster.run(60, createEvenLoad(12_000))).as("moves under steady load").isEmpty();
+  }
+
+  @Test
+  void steadyLoadSplitsNoMergedGroup() {
+    splitByRequests(90);
+
+    Set<GroupId> mergedGroups = new HashSet<>();
+    for (SyntheticCluster.Move move : cluster.run(900, createEvenLoad(12_000))) {
+      Decision decision = move.decision();
+      if (decision.kind() == Decision.Kind.MERGE) {
+        mergedGroups.add(decision.groupId());
+      } else if (decision.kind() == Decision.Kind.SPLIT) {
+        assertThat(mergedGroups).as("merged groups at %s", move).doesNotContain(decision.groupId());
+      }
+    }
+  }
+
+  private void splitByRequests(int seconds) {
+    cluster = new SyntheticCluster(3, 24, 200_000_000);
+    bank = new SyntheticBank(1, 3, true);
+    cluster.setCoreCount(1);
+    cluster.run(seconds, createEvenLoad(12_000));
   }
 
   private void loadThroughTheSites() {

@@ -9,6 +9,7 @@ import dev.muro.allocator.search.SyntheticCluster.Source;
 import dev.muro.common.SiteId;
 import dev.muro.cost.Demand;
 import dev.muro.cost.Placement;
+import dev.muro.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,6 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
 
   private record ScoreRatios(double actual, double neverMoving) {}
 
-  private int durationSeconds = 1800;
-
   @ParameterizedTest
   @CsvSource({"2, 2, 0", "3, 2, 0", "5, 2, 0", "2, 2, 1", "5, 2, 1", "2, 6, 0", "5, 6, 1"})
   void spikesScoreNearTheBestSchedule(int guestCount, double spikeFactor, int pauseFactor) {
@@ -40,19 +39,34 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
   }
 
   @ParameterizedTest
-  @CsvSource("5, 6, 0")
-  void threeCopiesScoreBetterThanNeverMoving(int guestCount, double spikeFactor, int pauseFactor) {
-    durationSeconds = 600;
-    ScoreRatios ratios = computeScoreRatios(Mode.JOINT, guestCount, spikeFactor, pauseFactor);
-    assertThat(ratios.actual()).isLessThan(ratios.neverMoving());
-    assertThat(getRegionPlacement(REGION).copies()).hasSize(3).contains(new SiteId(REGION));
+  @CsvSource({"2, 0", "3, 0", "5, 0", "2, 1"})
+  void threeCopiesScoreNearTheBestScheduleAtTwiceTheHomeRate(int guestCount, int pauseFactor) {
+    assertThreeCopiesScoreNearTheBestSchedule(guestCount, 2, pauseFactor);
   }
 
   @Test
-  void threeCopiesScoreNearTheBestScheduleAtTwiceTheHomeRate() {
-    assertThat(computeScoreRatios(Mode.JOINT, 2, 2, 0).actual())
-        .isLessThanOrEqualTo(MAX_SCORE_RATIO);
-    assertThat(getRegionPlacement(REGION).copies()).hasSize(3);
+  @ExpectedFailure(
+      bug = "three-copies-miss-large-spikes",
+      message = "score ratio.*actual:\\s+1\\.50")
+  void threeCopiesScoreNearTheBestScheduleWithPausesAtFiveSites() {
+    assertThreeCopiesScoreNearTheBestSchedule(5, 2, 1);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"2, 0", "5, 0", "5, 1"})
+  @ExpectedFailure(
+      bug = "three-copies-miss-large-spikes",
+      message = "score ratio.*actual:\\s+2\\.[0-7]")
+  void threeCopiesScoreNearTheBestScheduleAtSixTimesTheHomeRate(int guestCount, int pauseFactor) {
+    assertThreeCopiesScoreNearTheBestSchedule(guestCount, 6, pauseFactor);
+  }
+
+  private void assertThreeCopiesScoreNearTheBestSchedule(
+      int guestCount, double spikeFactor, int pauseFactor) {
+    ScoreRatios ratios = computeScoreRatios(Mode.JOINT, guestCount, spikeFactor, pauseFactor);
+    assertThat(getRegionPlacement(REGION).copies()).hasSize(3).contains(new SiteId(REGION));
+    assertThat(ratios.actual()).isLessThan(ratios.neverMoving());
+    assertThat(ratios.actual()).as("score ratio").isLessThanOrEqualTo(MAX_SCORE_RATIO);
   }
 
   @Test
@@ -82,7 +96,7 @@ class SpikeScoreTest extends SyntheticClusterTestBase {
     List<Move> moves = new ArrayList<>();
     double score = 0;
     double frozenScore = 0;
-    for (int second = 0, phase = 0; second < durationSeconds; phase++) {
+    for (int second = 0, phase = 0; second < 1800; phase++) {
       List<Source> sources = new ArrayList<>(createEvenLoad(OPERATIONS_PER_SECOND));
       List<Demand> demands = new ArrayList<>(List.of(toDemand(sources.get(REGION))));
       if (phase % (1 + pauseFactor) == 0) {
