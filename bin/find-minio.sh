@@ -10,6 +10,9 @@ export_minio() {
   fi
   if [ -x "$program" ]; then
     export MURO_MINIO="$program"
+  elif [ -n "${CI:-}" ]; then
+    echo "muro: neither minio nor micromamba was found, but CI must run the S3 test." >&2
+    return 1
   else
     echo "muro: neither minio nor micromamba was found, so the S3 test is skipped." >&2
   fi

@@ -11,9 +11,7 @@
   <artifactId>muro-server</artifactId>
 
   <properties>
-    <!-- TestCluster gives each fork its own ports. -->
     <forkCount>2</forkCount>
-    <test.jvmOptions>-Dmuro.test.forkNumber=${surefire.forkNumber}</test.jvmOptions>
   </properties>
 
   <dependencies>

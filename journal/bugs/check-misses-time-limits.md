@@ -4,9 +4,9 @@
 - **Symptom:** With all nodes and clients on six cores, some runs have a few late calls among about 200,000. No run lost an update or gave a wrong answer.
 - **State:** Partly open. [Shared waits](shared-waits-miss-deadline.md), [refusals after a start](late-refusal-after-start.md) and
   [slow prepares](slow-prepare-causes-refusal.md) are fixed.
-- **Test:** `FaultRoundTest`. Its full round lists what a loaded machine can cause: missed time limits, 57P03 and 40003 without a fault, and a reader's 40001,
-  which has open bugs. Any other anomaly fails it, as do an incomplete run, an unexplained SQLSTATE and a connection that is dropped before its timeout.
-  It once tolerated `NO_RECOVERY` and an unreadable final state, which skips the checks for lost updates. Its short run tolerates nothing.
+- **Test:** `FaultRoundTest`. Its round of ten faults is an expected failure only for late answers: at most 20 per anomaly, each during a fault or the 10 s after it.
+  A wrong SQLSTATE, a refusal without a fault, a connection that is dropped before its timeout and an incomplete run fail it.
+  It once tolerated `NO_RECOVERY` and an unreadable final state, which skips the checks for lost updates. Its short run, and its round of the two slow and the two joining faults, tolerate nothing.
 
 | Open report | Cause |
 |---|---|

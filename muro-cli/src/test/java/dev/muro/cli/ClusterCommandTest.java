@@ -10,6 +10,7 @@ import dev.muro.cli.cluster.ProcessState;
 import dev.muro.cli.topology.LinkProfile;
 import dev.muro.cli.topology.Topology;
 import dev.muro.cli.topology.TopologyFile;
+import dev.muro.testing.TestPorts;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -99,18 +100,9 @@ class ClusterCommandTest {
     assertThat(file).exists();
   }
 
-  /**
-   * The offset from the pid keeps concurrent builds apart, and that from {@code
-   * MURO_TEST_BASE_PORT} concurrent modules.
-   */
   static String findBasePort() throws IOException {
-    String basePort = System.getenv("MURO_TEST_BASE_PORT");
-    int minBasePort =
-        basePort == null
-            ? 23_000 + (int) (ProcessHandle.current().pid() % 90) * 20
-            : Integer.parseInt(basePort) + 200;
     Topology topology = Topology.generate(3, 1, LinkProfile.STANDARD, TopologyFile.EMPTY);
-    return Integer.toString(PortLayout.findFree(minBasePort, topology).basePort());
+    return Integer.toString(PortLayout.findFree(TestPorts.getFirstPort(), topology).basePort());
   }
 
   private LocalCluster openCluster() throws IOException {

@@ -3,7 +3,12 @@ package dev.muro.cli;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import dev.muro.check.checker.Anomaly;
+import dev.muro.check.history.Call;
+import dev.muro.check.history.FaultEvent;
 import dev.muro.testing.ExpectedFailure;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -13,30 +18,60 @@ import java.util.List;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Runs {@code muro check} against real processes. */
+/**
+ * Runs {@code muro check} against real processes. {@code bin/test} runs this class beside the other
+ * modules, so the rounds that tolerate nothing come last, when most of those have ended.
+ */
+@Tag("fault-round")
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class FaultRoundTest {
-  private static final Pattern ANOMALY_HEADING = Pattern.compile("(?m)^\\w+, ([A-Z_]+): \\d+$");
+  /** An anomaly, its count and its listed occurrences. */
+  private static final Pattern ANOMALY_SECTION =
+      Pattern.compile("(?m)^\\w+, ([A-Z_]+): (\\d+)\\n((?:  .*\\n)*)");
 
-  /** A reported call with an SQLSTATE that no missed time limit or open bug explains. */
-  private static final String UNEXPLAINED_FAILURE =
-      "(?m)^  call \\d+ of \\S+ \\(\\S+ s, \\w+, (?!08|40001|40003|53|55P03|57014|57P03)";
+  private static final Pattern LISTED_CALL = Pattern.compile("(?m)^  call (\\d+) of ");
 
-  /** A reported loss of a connection, with the call's start and end in seconds. */
-  private static final Pattern CONNECTION_LOSS =
-      Pattern.compile("\\(([\\d.]+)-([\\d.]+) s, \\w+, 08006 ");
+  /** The report lists this many occurrences of an anomaly, so each tolerated one is checked. */
+  private static final int MAX_LATE_CALL_COUNT = 20;
+
+  private static final long RECOVERY_MICROS = 10_000_000;
+
+  /** Just below the clients' timeout of 20 s. */
+  private static final long TIMEOUT_MICROS = 19_000_000;
+
+  private record Finding(Anomaly anomaly, int count, List<Long> callIds) {}
 
   private record CheckResult(int exitCode, String report) {
-    List<Anomaly> listAnomalies() {
-      return ANOMALY_HEADING
+    List<Finding> listFindings() {
+      return ANOMALY_SECTION
           .matcher(report)
           .results()
-          .map(heading -> Anomaly.valueOf(heading.group(1)))
+          .map(
+              section ->
+                  new Finding(
+                      Anomaly.valueOf(section.group(1)),
+                      Integer.parseInt(section.group(2)),
+                      LISTED_CALL
+                          .matcher(section.group(3))
+                          .results()
+                          .map(call -> Long.valueOf(call.group(1)))
+                          .toList()))
           .toList();
     }
   }
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record RecordedOperation(Call call) {}
+
+  @JsonIgnoreProperties(ignoreUnknown = true)
+  private record RecordedHistory(List<RecordedOperation> operations, List<FaultEvent> faults) {}
 
   @TempDir Path directory;
 
@@ -46,6 +81,7 @@ class FaultRoundTest {
   }
 
   @Test
+  @Order(1)
   @ExpectedFailure(
       bug = "check-misses-time-limits",
       message = "exit code of muro check",
@@ -57,26 +93,15 @@ class FaultRoundTest {
             "--tellers=1",
             "--faults=kill,pause,restart,wipe,rollback,partition,partition-restart,kill-all,old-majority,outage-restart");
 
-    assertThat(result.listAnomalies())
-        .isSubsetOf(
-            Anomaly.LATE_REFUSAL,
-            Anomaly.LATE_INTERRUPTION,
-            Anomaly.SLOW_RECOVERY,
-            Anomaly.UNJUSTIFIED_REFUSAL,
-            Anomaly.UNEXPECTED_SQLSTATE,
-            Anomaly.CONNECTION_LOST);
-    assertThat(result.report()).doesNotContain("XX000").doesNotContainPattern(UNEXPLAINED_FAILURE);
-    assertThat(
-            CONNECTION_LOSS
-                .matcher(result.report())
-                .results()
-                .map(call -> Double.parseDouble(call.group(2)) - Double.parseDouble(call.group(1))))
-        .as("durations of calls whose connection was lost before the client's timeout")
-        .noneMatch(seconds -> seconds < 19);
+    assertThat(result.report()).doesNotContain("XX000");
+    for (Finding finding : result.listFindings()) {
+      assertIsOnlyLate(finding);
+    }
     assertThat(result.exitCode()).as("exit code of muro check").isZero();
   }
 
   @Test
+  @Order(2)
   void checkPassesWithARolledBackDisk() throws IOException {
     CheckResult result =
         runCheck(
@@ -86,6 +111,55 @@ class FaultRoundTest {
             "--workloads=core,ledger,interruptions");
 
     assertThat(result.exitCode()).as("exit code of muro check").isZero();
+  }
+
+  @Test
+  @Order(3)
+  void checkPassesOneRoundOfSlowAndChangingMembers() throws IOException {
+    CheckResult result =
+        runCheck(
+            "--workers=2", "--tellers=1", "--faults=slow-disk,slow-node,join-drain,join-remove");
+
+    assertThat(result.exitCode()).as("exit code of muro check").isZero();
+  }
+
+  /** Accepts only a bounded number of answers that a fault has delayed. */
+  private void assertIsOnlyLate(Finding finding) throws IOException {
+    assertThat(finding.anomaly())
+        .isIn(
+            Anomaly.LATE_REFUSAL,
+            Anomaly.LATE_INTERRUPTION,
+            Anomaly.CONNECTION_LOST,
+            Anomaly.SLOW_RECOVERY);
+    if (finding.anomaly() == Anomaly.SLOW_RECOVERY) {
+      // It occurs once at most, and a recovery of over 60 s is NO_RECOVERY.
+      return;
+    }
+    assertThat(finding.count()).as("count of %s", finding).isLessThanOrEqualTo(MAX_LATE_CALL_COUNT);
+    assertThat(finding.callIds()).hasSize(finding.count());
+    RecordedHistory history =
+        new ObjectMapper()
+            .setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+            .readValue(directory.resolve("history.json").toFile(), RecordedHistory.class);
+    List<Call> calls =
+        history.operations().stream()
+            .map(RecordedOperation::call)
+            .filter(call -> finding.callIds().contains(call.id()))
+            .toList();
+    assertThat(calls).extracting(Call::id).containsAll(finding.callIds());
+    for (Call call : calls) {
+      assertThat(history.faults())
+          .as("faults during %s", call)
+          .anyMatch(
+              fault ->
+                  fault.startMicros() <= call.endMicros()
+                      && call.startMicros() <= fault.endMicros() + RECOVERY_MICROS);
+      if (finding.anomaly() == Anomaly.CONNECTION_LOST) {
+        assertThat(call.endMicros() - call.startMicros())
+            .as("duration of %s, which only the client's timeout may end", call)
+            .isGreaterThanOrEqualTo(TIMEOUT_MICROS);
+      }
+    }
   }
 
   private CheckResult runCheck(String... options) throws IOException {
@@ -112,7 +186,7 @@ class FaultRoundTest {
       if (exitCode == 1) {
         // An exception in the checker has that exit code too.
         assertThat(result.report()).endsWith("FAILED\n");
-        assertThat(result.listAnomalies()).isNotEmpty();
+        assertThat(result.listFindings()).isNotEmpty();
       }
       return result;
     } finally {

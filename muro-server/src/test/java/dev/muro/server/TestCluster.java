@@ -6,9 +6,8 @@ import dev.muro.net.netty.TlsFiles;
 import dev.muro.net.operator.OperatorSession;
 import dev.muro.server.differential.SqlClient;
 import dev.muro.server.membership.ClusterCreation;
+import dev.muro.testing.TestPorts;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -235,26 +234,8 @@ final class TestCluster implements AutoCloseable {
         password);
   }
 
-  /**
-   * Searches below the ephemeral range, from which the nodes' own connections take ports.
-   * Concurrent builds on one machine set MURO_TEST_BASE_PORT to stay apart.
-   */
   static int[] findFreePorts(int count) {
-    String basePort = System.getenv("MURO_TEST_BASE_PORT");
-    int firstPort =
-        basePort == null
-            ? 12_000 + (int) (ProcessHandle.current().pid() % 15) * 200
-            : Integer.parseInt(basePort);
-    firstPort += 100 * (Integer.parseInt(System.getProperty("muro.test.forkNumber", "1")) % 2);
-    return IntStream.range(firstPort, 32_000).filter(TestCluster::isFree).limit(count).toArray();
-  }
-
-  private static boolean isFree(int port) {
-    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getByName(HOST))) {
-      return true;
-    } catch (IOException _) {
-      return false;
-    }
+    return TestPorts.findFreePorts(count);
   }
 
   @Override

@@ -1,4 +1,4 @@
-/** Owns the JUnit extension for tests of open bugs. */
+/** Owns the JUnit extension for tests of open bugs, and the ports of test clusters. */
 @NullMarked
 package dev.muro.testing;
 

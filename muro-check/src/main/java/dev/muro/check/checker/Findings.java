@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Counts anomalies and keeps the first examples of each. Not thread-safe. */
 public final class Findings {
-  private static final int MAX_EXAMPLES = 5;
+  private static final int MAX_EXAMPLES = 20;
 
   private final Map<Anomaly, Integer> counts = new EnumMap<>(Anomaly.class);
   private final Map<Anomaly, List<String>> examples = new EnumMap<>(Anomaly.class);
