@@ -5,4 +5,4 @@
 - **Fix:** a node ingests runs only if the member record that it starts with has protocol version 9, with which the previous release refuses the directory.
 - **Cost:** an upgraded node loads wide rows through the memtables, as the previous release does, until its first start after `--finalize`.
 - **Test:** `UnfinalizedUpgradeTest`.
-  It had a control that required an ingested file at version 9, which failed once under load. Ingestion is optional, and is skipped for a batch that also has a range deletion, for example, so the control is gone.
+  Its control at version 9 failed in 5 of 65 runs under load. It looked for the ingested file, which RocksDB sometimes rewrote 6 ms later, in a compaction of bottommost files. It now reads RocksDB's log.

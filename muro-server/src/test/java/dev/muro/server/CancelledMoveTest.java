@@ -1,7 +1,6 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.junit.jupiter.api.Assumptions.assumeFalse;
 
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -22,7 +21,6 @@ class CancelledMoveTest extends ClusterTestBase {
             "CALL muro.move_group(2, 's" + timeoutMillis % 3 + "', 's0,s1,s2')");
         expectedCount++;
       } catch (SQLException error) {
-        assumeFalse("40003".equals(error.getSQLState()), "the move's outcome is unknown");
         assertThat(error.getSQLState()).isEqualTo("57014");
       }
       assertThat(executeSql(countMoves)).containsExactly(Integer.toString(expectedCount));

@@ -52,12 +52,15 @@ class PlainBeginTest extends ClusterTestBase {
     assertThat(executeSql("SELECT id FROM wallets WHERE id = 3")).hasSize(changedId == 0 ? 1 : 0);
   }
 
-  @Test
-  void largeReadDoesNotConflictWithAdjacentRow() throws SQLException {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void largeReadDoesNotConflictWithAdjacentRow(boolean isRangeSelective) throws SQLException {
     createPostings(2000, 10_000);
-    // These rows make the range selective, so that the plan is a seek.
-    executeSql(
-        "INSERT INTO postings SELECT -i, '' FROM generate_series(1, 50000) i", "ANALYZE postings");
+    if (isRangeSelective) {
+      executeSql(
+          "INSERT INTO postings SELECT -i, '' FROM generate_series(1, 50000) i",
+          "ANALYZE postings");
+    }
     executeSql("BEGIN", "SELECT sum(length(memo)) FROM postings WHERE id > 0");
     try (Connection writer = cluster.connect(0)) {
       TestCluster.executeSql(writer, "UPDATE postings SET memo = '' WHERE id = 0");

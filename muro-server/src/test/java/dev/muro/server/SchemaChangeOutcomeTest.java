@@ -70,6 +70,11 @@ class SchemaChangeOutcomeTest {
     Future<?> change = startUntilSwitched("accounts", "ADD credit_limit int");
     executeSql(first, "UPDATE accounts SET credit_limit = 5000 WHERE id = 1");
     cancelMigration();
+    // The statement's own attempt has no visible effect, and it polls, so load can skip it.
+    Thread.sleep(500);
+    assertThatThrownBy(
+            () -> executeSql(first, "CALL muro.cancel_job(%s)".formatted(findRunningJobId())))
+        .hasMessageContaining("its change has taken effect");
     executeSql(second, "ROLLBACK");
     change.get();
     assertThat(executeSql(first, "SELECT credit_limit FROM accounts")).containsExactly("5000");
@@ -225,10 +230,13 @@ class SchemaChangeOutcomeTest {
     executeSql(connection, "BEGIN", "SELECT FROM " + table + " WHERE id = 0 FOR SHARE");
   }
 
-  private void cancelMigration() throws Exception {
+  /** Returns once the node has received the cancel request. */
+  private void cancelMigration() throws SQLException {
     migration.unwrap(PGConnection.class).cancelQuery();
-    // The statement polls its cancellation.
-    Thread.sleep(500);
+  }
+
+  private String findRunningJobId() throws SQLException {
+    return executeSql(first, "SELECT max(job_id) FROM muro.jobs WHERE kind = 'rewrite'").getFirst();
   }
 
   private static void awaitPhase(String table, String phase) throws Exception {

@@ -16,14 +16,17 @@ import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Until an upgrade is finalized, the cluster stores only what the previous release can read. */
 class UnfinalizedUpgradeTest {
   @TempDir Path directory;
 
-  @Test
-  void storeIngestsNoRun() throws Exception {
-    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, 8);
+  @ParameterizedTest
+  @CsvSource({"8, false", "9, true"})
+  void onlyFinalizedStoreIngestsRuns(int activeVersion, boolean isIngested) throws Exception {
+    try (TestCluster cluster = TestCluster.createAtVersion(directory, 1, activeVersion);
         Connection connection = cluster.connect(0)) {
       executeSql(
           connection,
@@ -34,12 +37,12 @@ class UnfinalizedUpgradeTest {
 
     boolean hasIngestedFile = false;
     try (Stream<Path> files = Files.walk(directory)) {
-      for (Path file : files.filter(path -> path.toString().endsWith(".sst")).toList()) {
-        // The name of a table property, without the prefix that it shares with others.
-        hasIngestedFile |= Files.readString(file, ISO_8859_1).contains("ternal_sst_file");
+      for (Path file : files.filter(path -> path.endsWith("LOG")).toList()) {
+        // RocksDB can compact an ingested file at once, so only its log shows every ingestion.
+        hasIngestedFile |= Files.readString(file, ISO_8859_1).contains("\"ingest_finished\"");
       }
     }
-    assertThat(hasIngestedFile).isFalse();
+    assertThat(hasIngestedFile).isEqualTo(isIngested);
   }
 
   @Test

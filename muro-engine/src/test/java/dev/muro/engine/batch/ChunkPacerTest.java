@@ -14,10 +14,12 @@ final class ChunkPacerTest {
   @Test
   void rateSettlesWhereCommitsStartToQueue() {
     recordCommits(1000, rate -> rate > 60);
+    assertThat(measureMeanRate(rate -> rate > 60)).isBetween(52.0, 60.0);
     assertThat(getChunksPerSecond()).isBetween(45.0, 61.0);
 
     recordCommits(30, rate -> rate > 20);
     assertThat(getChunksPerSecond()).isBetween(15.0, 21.0);
+    assertThat(measureMeanRate(rate -> rate > 20)).isBetween(17.0, 20.0);
   }
 
   @Test
@@ -40,6 +42,16 @@ final class ChunkPacerTest {
 
     recordCommits(450, _ -> true);
     assertThat(getChunksPerSecond()).isGreaterThan(100);
+  }
+
+  /** Returns the mean over many cycles of the rate's rise and fall. */
+  private double measureMeanRate(DoublePredicate isDelayedAtRate) {
+    double sum = 0;
+    for (int index = 0; index < 1000; index++) {
+      recordCommits(1, isDelayedAtRate);
+      sum += getChunksPerSecond();
+    }
+    return sum / 1000;
   }
 
   private void recordCommits(int commitCount, DoublePredicate isDelayedAtRate) {

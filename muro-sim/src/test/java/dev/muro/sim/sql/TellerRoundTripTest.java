@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -31,29 +33,28 @@ class TellerRoundTripTest {
   private final SqlCluster cluster = new SqlCluster(1);
   private int lastTransferId;
 
+  /** Not the simulation's generator, whose sequence shifts with every change of a message. */
+  private final RandomGenerator gatewayRandom = new SplittableRandom(1);
+
   @Test
   void concurrentSalariesAndOtherUpdatesTakeOnlyTheirBaselines() {
     createBank();
-    cluster
-        .getSimulation()
-        .getNodes()
-        .forEach(node -> node.setMaxOffloadTime(Duration.ofNanos(50_000)));
+    setDiskTime(Duration.ofNanos(25_000));
     cluster.getSimulation().runFor(Duration.ofMillis(10));
 
     assertThat(measureSalaryExcessMillis()).allMatch(excess -> excess >= 0 && excess < 3);
   }
 
   /**
-   * A commit has at most two log writes in sequence. Each takes up to 2 ms, and can wait as long
-   * for the previous one, so a rare commit needs 8 ms for them.
+   * A commit has at most two log writes in sequence. Each takes 1 ms, and can wait as long for the
+   * previous one.
    */
   @Test
   void concurrentSalariesWaitForNoAdditionalLogWrite() {
     createBank();
     List<Long> excessMillis = measureSalaryExcessMillis();
 
-    assertThat(excessMillis).allMatch(excess -> excess >= 0 && excess <= 8);
-    assertThat(excessMillis).filteredOn(excess -> excess >= LOCAL_MILLIS).hasSizeLessThan(3);
+    assertThat(excessMillis).allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
     assertThat(excessMillis.stream().mapToLong(Long::longValue).average().orElseThrow())
         .isLessThan(2);
     for (int formIndex = 0; formIndex < SALARY_FORMS.size(); formIndex++) {
@@ -127,8 +128,8 @@ class TellerRoundTripTest {
         "WITH e AS (INSERT INTO entries VALUES (0, %2$d), (%1$d, %2$d) ON CONFLICT DO NOTHING RETURNING account_id)"
             + " UPDATE accounts SET balance = balance + CASE account_id WHEN 0 THEN -1 ELSE 1 END FROM e WHERE id = account_id";
     // Gives both nodes of the site their first block of the sequence.
-    for (int round = 0; round < 8; round++) {
-      cluster.runStatement(0, call.formatted(HOME_ACCOUNT));
+    for (int round = 0; round < 4; round++) {
+      runAtEachGateway(call.formatted(HOME_ACCOUNT));
     }
     List<CompletableFuture<Long>> excessMillis = new ArrayList<>();
     for (int round = 0; round < 120; round++) {
@@ -205,8 +206,9 @@ class TellerRoundTripTest {
       List<String> statements = new ArrayList<>(listTransfer(payee));
       statements.subList(0, 2).replaceAll(update -> update + " RETURNING balance::int8");
       balances.add(
-          cluster.submitTask(
-              0, node -> SqlSession.runWrites(node, false, statements).rows().getFirst()[0]));
+          pickGateway()
+              .submitTask(
+                  node -> SqlSession.runWrites(node, false, statements).rows().getFirst()[0]));
     }
 
     // createBank() has paid 16 times.
@@ -274,7 +276,28 @@ class TellerRoundTripTest {
         .isLessThan(LOCAL_MILLIS);
   }
 
+  private void setDiskTime(Duration duration) {
+    cluster.getSimulation().getNodes().forEach(node -> node.setOffloadTime(duration));
+  }
+
+  /** Returns the nodes of site 0. */
+  private List<SqlNode> listGateways() {
+    return cluster.listRunningNodes().subList(0, cluster.listSiteNodes(0).size());
+  }
+
+  private SqlNode pickGateway() {
+    return listGateways().get(gatewayRandom.nextInt(listGateways().size()));
+  }
+
+  private void runAtEachGateway(String sql) {
+    for (SqlNode gateway : listGateways()) {
+      cluster.await(gateway.submitTask(node -> SqlSession.runTransaction(node, false, sql)));
+    }
+  }
+
   private void createBank() {
+    setDiskTime(Duration.ofMillis(1));
+    cluster.getSimulation().getNetwork().setMaxJitter(Duration.ZERO);
     for (int site = 1; site < SqlCluster.SITE_COUNT; site++) {
       for (int other = 0; other < site; other++) {
         // The sites 0 and 1 are close, and so are the others.
@@ -303,16 +326,16 @@ class TellerRoundTripTest {
     for (int round = 0; round < 8; round++) {
       cluster.await(measureExcess(0, false, listTransfer(HOME_ACCOUNT)));
       cluster.await(measureExcess(0, false, listTransfer(REMOTE_ACCOUNT)));
-      cluster.runStatement(0, "SELECT * FROM customers WHERE id = " + EMPLOYER);
+      runAtEachGateway("SELECT * FROM customers WHERE id = " + EMPLOYER);
     }
   }
 
-  /** Creates accounts from 100 on, and reads each twice so that the site's nodes have its hint. */
+  /** Creates accounts from 100 on, and gives each gateway their hints. */
   private void createRemotePayees(int count) {
     cluster.runStatement(
         0, "INSERT INTO accounts SELECT 99 + id, 10, 0 FROM generate_series(1, " + count + ") id");
-    for (int index = 0; index < 2 * count; index++) {
-      cluster.runStatement(0, "SELECT balance FROM accounts WHERE id = " + (100 + index / 2));
+    for (int index = 0; index < count; index++) {
+      runAtEachGateway("SELECT balance FROM accounts WHERE id = " + (100 + index));
     }
   }
 
@@ -329,8 +352,8 @@ class TellerRoundTripTest {
   private CompletableFuture<Long> measureExcess(
       long baselineMillis, boolean isInteractive, List<String> statements) {
     long startNanos = cluster.getSimulation().getNowNanos();
-    return cluster
-        .submitTask(0, node -> SqlSession.runWrites(node, isInteractive, statements))
+    return pickGateway()
+        .submitTask(node -> SqlSession.runWrites(node, isInteractive, statements))
         .thenApply(
             _ -> (cluster.getSimulation().getNowNanos() - startNanos) / 1_000_000 - baselineMillis);
   }
