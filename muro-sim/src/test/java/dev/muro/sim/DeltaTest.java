@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.common.Bytes;
 import dev.muro.common.Futures;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
 import dev.muro.net.Service;
 import dev.muro.sim.bank.BankKeys;
@@ -168,6 +169,8 @@ class DeltaTest {
     var far = bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, FAR_ACCOUNT, 7, Method.DELTA);
     // Both prepares have their timestamps by then.
     cluster.runFor(Duration.ofMillis(50));
+    // The far vote has yet to be sent. At its usual speed, it would race with the leader change.
+    cluster.getNetwork().setRoundTrip(new SiteId(0), new SiteId(3), Duration.ofMillis(200));
     long laterTimestamp =
         cluster.await(bank.runTransfer(HOME_NEIGHBOR, HOME_ACCOUNT, 1, 3, Method.DELTA));
     NodeId leader = changesLeader ? KvCluster.getNode(1, 0) : HOME_LEADER;
