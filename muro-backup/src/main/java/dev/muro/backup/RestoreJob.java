@@ -12,6 +12,7 @@ import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TablePlacement;
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Futures;
@@ -61,10 +62,15 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   /**
    * The first {@code fileCount} files of {@code snapshot}, and all changes up to {@code timestamp},
-   * are written.
+   * are written to the cluster {@code clusterId}. A recovery changes that, and may lose the rows.
    */
-  record Checkpoint(ManifestName snapshot, int fileCount, long timestamp) {
+  record Checkpoint(
+      ManifestName snapshot, int fileCount, long timestamp, @AddedField long clusterId) {
     static final Codec<Checkpoint> CODEC = Codec.ofStored(Checkpoint.class);
+
+    static Checkpoint createInitial(ManifestName snapshot, long clusterId) {
+      return new Checkpoint(snapshot, 0, snapshot.timestamp(), clusterId);
+    }
   }
 
   @Override
@@ -93,7 +99,28 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
     }
   }
 
+  /**
+   * A recovery can keep the catalog with which the job has ended, and lose that end. Clients may
+   * have written since, so the job must change nothing.
+   */
+  private boolean hasEndedBeforeRecovery(JobContext job) {
+    return job.findCheckpoint(Checkpoint.CODEC)
+            .filter(saved -> saved.clusterId() != node.getClusterId())
+            .isPresent()
+        && node.catalogs()
+            .readFresh(SystemKeys.CATALOG)
+            .value()
+            .map(StoredCatalog::decode)
+            .filter(stored -> stored.catalog().nextKeySpaceId() < Catalog.RESTORING_KEY_SPACE)
+            .isPresent();
+  }
+
   private void restoreBackup(JobContext job) {
+    if (hasEndedBeforeRecovery(job)) {
+      throw new MuroException(
+          SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
+          "the restore ended in the loss window of a recovery; its tables may lack rows");
+    }
     Request request = Request.CODEC.decode(job.getJob().payload());
     try (BackupRepository repository = node.openRepository(request.location())) {
       Optional<Checkpoint> saved = job.findCheckpoint(Checkpoint.CODEC);
@@ -109,6 +136,9 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       Manifest snapshot = repository.readManifest(chain.snapshot());
       repository.checkPresent(snapshot);
       Checkpoint start = saved.orElseGet(() -> claimCluster(job, chain.snapshot()));
+      if (start.clusterId() != node.getClusterId()) {
+        start = Checkpoint.createInitial(start.snapshot(), node.getClusterId());
+      }
       if (start.fileCount() == 0 && start.timestamp() == start.snapshot().timestamp()) {
         // An emptied cluster still has its batches and the counters of its sequences.
         var _ = clearSpans(job, List.of(Span.USER));
@@ -134,7 +164,8 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
             writtenTimestamp = endTimestamp;
             job.saveCheckpoint(
                 Checkpoint.CODEC.encode(
-                    new Checkpoint(start.snapshot(), files.size(), writtenTimestamp)),
+                    new Checkpoint(
+                        start.snapshot(), files.size(), writtenTimestamp, start.clusterId())),
                 0);
           }
         }
@@ -145,7 +176,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
 
   private Checkpoint claimCluster(JobContext job, ManifestName snapshot) {
     releaseAbandonedReservations(job);
-    Checkpoint start = new Checkpoint(snapshot, 0, snapshot.timestamp());
+    Checkpoint start = Checkpoint.createInitial(snapshot, node.getClusterId());
     job.saveCheckpoint(
         Checkpoint.CODEC.encode(start),
         0,
@@ -267,7 +298,8 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
       int endIndex = Math.min(files.size(), firstIndex + batchSize);
       importBatch(location, files.subList(firstIndex, endIndex), version);
       job.saveCheckpoint(
-          Checkpoint.CODEC.encode(new Checkpoint(start.snapshot(), endIndex, start.timestamp())),
+          Checkpoint.CODEC.encode(
+              new Checkpoint(start.snapshot(), endIndex, start.timestamp(), start.clusterId())),
           endIndex / (files.size() + 1.0));
     }
   }
@@ -364,7 +396,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
   /** Removes what was written, so that another restore can follow. */
   @Override
   public void revertJob(JobContext job) {
-    if (job.findCheckpoint(Checkpoint.CODEC).isEmpty()) {
+    if (job.findCheckpoint(Checkpoint.CODEC).isEmpty() || hasEndedBeforeRecovery(job)) {
       return;
     }
     var _ = clearSpans(job, List.of(Span.USER));

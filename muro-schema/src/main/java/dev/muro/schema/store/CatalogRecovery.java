@@ -150,13 +150,18 @@ public final class CatalogRecovery {
                 findHighestFence(List.of(Span.ALL)));
     // Each recovery skips further, since the counters that an earlier one has raised can be lost.
     int skippedCount = SKIPPED_KEY_SPACE_COUNT * plan.membership().predecessorIds().size();
+    int nextKeySpaceId = newest.catalog().nextKeySpaceId();
     Bytes encoded =
         repaired
             .withCatalog(
                 repaired
                     .catalog()
                     .withVersion(version)
-                    .raiseNextKeySpaceId(newest.catalog().nextKeySpaceId() + skippedCount))
+                    // A running restore keeps its marker, and clears all key spaces.
+                    .raiseNextKeySpaceId(
+                        nextKeySpaceId == Catalog.RESTORING_KEY_SPACE
+                            ? nextKeySpaceId
+                            : nextKeySpaceId + skippedCount))
             .raiseMinimumTimestamp(timestamp)
             .encode();
 

@@ -2,9 +2,12 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.muro.backup.BackupService;
+import dev.muro.backup.repository.BackupLocation;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
@@ -12,14 +15,18 @@ import dev.muro.schema.store.RecoveredSchema;
 import dev.muro.table.delta.RowTransformer;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.state.OfflineGroupState;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -107,6 +114,61 @@ class LossWindowTest {
 
     assertThat(second.listAffectedNames()).isEmpty();
     assertThat(second.listCheckedNames()).contains("damaged");
+  }
+
+  @Test
+  void restoreStartsAgainAfterARecovery(@TempDir Path directory) {
+    BackupLocation location = new BackupLocation(directory.toString(), Map.of());
+    cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(6, 1));
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    createTable("damaged", 3, 4, 5);
+    cluster.runStatement(0, "INSERT INTO damaged VALUES (1), (2)");
+    runBackupCommand(backups -> backups.takeSnapshot(location, Set.of()));
+    Span rows = cluster.getFirstNode().getCatalog().getTable("damaged").listSpans().getFirst();
+    cluster.runStatement(0, "DROP TABLE damaged");
+    var _ =
+        cluster
+            .getFirstNode()
+            .submitTask(node -> node.getData().backups().restoreBackup(location, null, Set.of()));
+    while (cluster
+        .await(cluster.getFirstNode().submitTask(node -> node.getData().jobs().listJobs()))
+        .stream()
+        .noneMatch(job -> job.kind().equals("restore") && job.progress().fractionCompleted() > 0)) {
+      runForMillis(1);
+    }
+    assertThat(cluster.getFirstNode().getCatalog().tables()).isEmpty();
+    List<NodeId> voters =
+        cluster
+            .getFirstNode()
+            .getData()
+            .replicas()
+            .getDirectory()
+            .getLayout()
+            .locateKey(rows.start())
+            .descriptor()
+            .voters();
+    assertThat(voters).containsExactlyInAnyOrderElementsOf(listNodes(3, 4, 5));
+    voters.forEach(cluster::crashNode);
+
+    new SqlRecovery(cluster).recoverCluster();
+
+    cluster
+        .getSimulation()
+        .runUntil(
+            () -> !cluster.getFirstNode().getCatalog().tables().isEmpty(),
+            SqlCluster.AWAIT_TIMEOUT);
+    assertThat(cluster.runStatement(0, "SELECT id FROM damaged").rows()).hasSize(2);
+  }
+
+  private void runBackupCommand(Consumer<BackupService> command) {
+    cluster.await(
+        cluster
+            .getFirstNode()
+            .submitTask(
+                node -> {
+                  command.accept(node.getData().backups());
+                  return true;
+                }));
   }
 
   /** The intact group has a prepare that names a group of which no copy remains. */
