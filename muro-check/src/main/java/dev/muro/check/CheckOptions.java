@@ -90,7 +90,8 @@ public final class CheckOptions {
   }
 
   boolean usesLedger() {
-    return workloads.stream().anyMatch(workload -> workload != Workload.CORE);
+    return workloads.stream()
+        .anyMatch(workload -> workload != Workload.CORE && workload != Workload.QUEUE);
   }
 
   /** Returns the faults to inject, and fails on an invalid option. */

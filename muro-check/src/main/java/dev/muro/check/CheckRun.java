@@ -121,6 +121,7 @@ public final class CheckRun {
         case INTERRUPTIONS -> load.startInterruptingClients();
         case IDLE_AUDITOR -> load.startIdleAuditor();
         case MOVES -> load.startRegionMover();
+        case QUEUE -> load.startQueueWorkers();
       }
     }
     boolean isComplete = true;

@@ -310,7 +310,7 @@ class BankSimulationTest {
     return runBank(fixture, seed, faults, changesLayout, duration, () -> awaitSettling(fixture));
   }
 
-  private static BankFixture runBank(
+  static BankFixture runBank(
       BankFixture fixture,
       long seed,
       List<Fault> faults,

@@ -8,6 +8,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Codec;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.sim.bank.AccountTransformer;
 import dev.muro.simenv.Simulation;
 import dev.muro.storage.Store;
@@ -47,7 +48,7 @@ class OutcomeRecordsTest {
     GroupState target = loadState(TARGET);
     applyCommand(target, createAdvance(HORIZON, List.of(), 0));
     WriteBatch merge = store.createBatch();
-    target.applyMerge(SOURCE, 8, merge);
+    target.applyMerge(SOURCE, 8, List.of(Span.ALL), merge);
     store.write(merge);
 
     applyCommand(target, createAdvance(2 * HORIZON, List.of(), HORIZON));

@@ -40,6 +40,7 @@ public final class HistoryChecker {
       TransferChecker.checkFinalState(history, state, findings);
       InsertChecker.checkBookings(history, state, findings);
       InsertChecker.checkClaims(history, state, findings);
+      InsertChecker.checkPayouts(history, state, findings);
       BatchChecker.check(history, state, findings);
       if (state.ledger() != null) {
         new LedgerChecker(history, state.ledger(), toleranceMicros, findings).check();

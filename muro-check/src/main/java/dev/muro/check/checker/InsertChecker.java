@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 
-/** Checks the inserts that depend on the absence of rows: bookings and unique names. */
+/** Checks the inserts that depend on the absence of rows: bookings, unique names and payouts. */
 final class InsertChecker {
   private static final String UNIQUE_VIOLATION = "23505";
 
@@ -60,6 +60,22 @@ final class InsertChecker {
             Anomaly.UNIQUE_KEY_VIOLATION, "%s did not exist for %s", claim.name(), claim.call());
       }
     }
+  }
+
+  /** An order has at most one payout. */
+  static void checkPayouts(History history, FinalState state, Findings findings) {
+    checkPresence(
+        history.listOperations(Operation.Payout.class),
+        state.payouts().stream().map(FinalState.PayoutRow::callId).toList(),
+        findings);
+    state.payouts().stream()
+        .collect(groupingBy(FinalState.PayoutRow::orderId))
+        .forEach(
+            (orderId, rows) -> {
+              if (orderId != 0 && rows.size() > 1) {
+                findings.add(Anomaly.PREDICATE_WRITE_SKEW, "order %d has %s", orderId, rows);
+              }
+            });
   }
 
   /** Checks operations that insert one row each against the call identifiers in the rows. */

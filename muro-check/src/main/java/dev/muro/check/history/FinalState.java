@@ -17,6 +17,7 @@ public record FinalState(
     List<EntryRow> entries,
     List<BookingRow> bookings,
     List<ClaimRow> claims,
+    List<PayoutRow> payouts,
     Map<Long, Integer> batchRowCounts,
     List<String> indexMismatches,
     @Nullable LedgerState ledger) {
@@ -29,4 +30,7 @@ public record FinalState(
 
   /** The winner of a name. */
   public record ClaimRow(long callId, String name) {}
+
+  /** {@code orderId} is 0 if the call found no order. */
+  public record PayoutRow(long callId, long orderId) {}
 }

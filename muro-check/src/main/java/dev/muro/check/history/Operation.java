@@ -18,7 +18,8 @@ public sealed interface Operation
         Operation.BatchAudit,
         Operation.GroupMove,
         Operation.SchemaChange,
-        Operation.Claim {
+        Operation.Claim,
+        Operation.Payout {
   Call call();
 
   /** Returns whether the operation writes when it succeeds. */
@@ -143,6 +144,14 @@ public sealed interface Operation
 
   /** Inserts a row with a unique name that clients at other sites insert at the same time. */
   record Claim(Call call, String name) implements Operation {
+    @Override
+    public boolean hasWrites() {
+      return true;
+    }
+  }
+
+  /** Claims an order that has no payout, and inserts one. */
+  record Payout(Call call) implements Operation {
     @Override
     public boolean hasWrites() {
       return true;

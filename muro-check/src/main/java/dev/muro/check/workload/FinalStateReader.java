@@ -77,6 +77,10 @@ public final class FinalStateReader {
         entries,
         bookings,
         claims,
+        select(
+            "SELECT call_id, order_id FROM muro_check_payouts",
+            List.of(),
+            row -> new FinalState.PayoutRow(row.getLong(1), row.getLong(2))),
         batchRowCounts,
         mismatches,
         ledger == null ? null : readLedger(ledger));

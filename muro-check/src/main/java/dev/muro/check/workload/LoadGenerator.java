@@ -122,6 +122,19 @@ public final class LoadGenerator {
     }
   }
 
+  /** Starts the clients of {@link Workload#QUEUE}. */
+  public void startQueueWorkers() {
+    for (int site = 0; site < regionCount; site++) {
+      startClient(
+          "payer-",
+          site,
+          0,
+          PROBE_THINK_TIME,
+          (session, callId, random) ->
+              QueueWorkload.runPayout(session, callId, clock.getMicros(), random));
+    }
+  }
+
   /** Starts the client of {@link Workload#MOVES}. */
   public void startRegionMover() {
     startClient(

@@ -28,6 +28,13 @@ public final class Schema {
           "DROP TABLE IF EXISTS muro_check_bookings",
           "DROP TABLE IF EXISTS muro_check_claims",
           "DROP TABLE IF EXISTS muro_check_shared_lists",
+          "DROP TABLE IF EXISTS muro_check_orders, muro_check_payouts",
+          "CREATE TABLE muro_check_orders (id bigint PRIMARY KEY)",
+          "CREATE TABLE muro_check_payouts (call_id bigint PRIMARY KEY, order_id bigint)",
+          "CREATE INDEX ON muro_check_payouts (order_id)",
+          "INSERT INTO muro_check_orders SELECT generate_series(1, "
+              + QueueWorkload.ORDER_COUNT
+              + ")",
           "DROP TABLE IF EXISTS muro_check_batch_rows",
           """
           CREATE TABLE muro_check_batch_rows (

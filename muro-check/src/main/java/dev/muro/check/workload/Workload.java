@@ -13,7 +13,9 @@ public enum Workload {
   /** An auditor of the ledger whose transaction stays open. */
   IDLE_AUDITOR,
   /** Forced splits and moves of the ledger's regions, one after another. */
-  MOVES;
+  MOVES,
+  /** Workers that claim unpaid orders with SKIP LOCKED, and pay them. */
+  QUEUE;
 
   /** Returns the name in {@code --workloads}. */
   @Override

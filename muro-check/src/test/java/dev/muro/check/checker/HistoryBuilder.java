@@ -34,6 +34,7 @@ final class HistoryBuilder {
             new ArrayList<>(),
             new ArrayList<>(),
             new ArrayList<>(),
+            new ArrayList<>(),
             new HashMap<>(),
             new ArrayList<>(),
             ledger);

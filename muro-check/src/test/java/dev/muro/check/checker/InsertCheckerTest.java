@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.check.history.Call;
 import dev.muro.check.history.FinalState.BookingRow;
 import dev.muro.check.history.FinalState.ClaimRow;
+import dev.muro.check.history.FinalState.PayoutRow;
 import dev.muro.check.history.Operation.Booking;
 import dev.muro.check.history.Operation.Claim;
+import dev.muro.check.history.Operation.Payout;
 import org.junit.jupiter.api.Test;
 
 class InsertCheckerTest {
@@ -64,6 +66,35 @@ class InsertCheckerTest {
     addAppliedClaim(history.createFailure(0, 10, "23505"));
 
     assertThat(history.findAnomalies()).containsExactlyInAnyOrder(Anomaly.REFUSED_UPDATE_APPLIED);
+  }
+
+  @Test
+  void acceptsOnePayoutPerOrder() {
+    addAppliedPayouts(0, 0, 1, 2);
+
+    assertThat(history.findAnomalies()).isEmpty();
+  }
+
+  @Test
+  void rejectsAnOrderThatIsPaidTwice() {
+    addAppliedPayouts(1, 1);
+
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.PREDICATE_WRITE_SKEW);
+  }
+
+  @Test
+  void rejectsLostPayout() {
+    history.operations.add(new Payout(history.createSuccess(0, 10)));
+
+    assertThat(history.findAnomalies()).containsExactly(Anomaly.LOST_UPDATE);
+  }
+
+  private void addAppliedPayouts(long... orderIds) {
+    for (long orderId : orderIds) {
+      Call call = history.createSuccess(0, 10);
+      history.operations.add(new Payout(call));
+      history.state.payouts().add(new PayoutRow(call.id(), orderId));
+    }
   }
 
   @Test

@@ -173,8 +173,8 @@ public final class AdvisoryLockService {
               SqlState.DEADLOCK_DETECTED,
               "deadlock detected while waiting for advisory lock " + claim.lock().key());
         }
-        longWaitListener.run();
       }
+      longWaitListener.run();
     }
   }
 

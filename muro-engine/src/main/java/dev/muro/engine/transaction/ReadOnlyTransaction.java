@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.Catalog;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
@@ -18,15 +19,21 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ProvenAge;
 import dev.muro.txn.api.UnprovenAgeException;
+import dev.muro.types.ExplicitLockAccess;
 import java.time.Instant;
 import java.util.List;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A transaction that reads one snapshot and takes no locks. */
-public final class ReadOnlyTransaction extends AbstractTransaction {
+/** A transaction that reads one snapshot, and takes no locks but those of LOCK. */
+public final class ReadOnlyTransaction extends AbstractTransaction implements ExplicitLockAccess {
+  private final TableLocks tableLocks = new TableLocks(services.client());
+
+  /** That of the latest statement, which can outlast the pinned one. */
+  private Catalog statementCatalog = Catalog.EMPTY;
 
   /** Opened by the first statement that reads a table, unless that is the only one and fresh. */
   private @Nullable KvSnapshot snapshot;
@@ -163,6 +170,7 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
 
   private ResultCursor executePlan(
       StatementPlan plan, boolean usesSnapshot, StatementContext context) {
+    statementCatalog = plan.getCatalog();
     Runnable cancellationCheck = context.getCancellation()::throwIfCancelled;
     if (usesSnapshot) {
       return services
@@ -222,6 +230,39 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
   }
 
   @Override
+  public void lockTable(int tableId, boolean isExclusive, boolean mayWait) {
+    tableLocks.lockTable(statementCatalog, tableId, isExclusive, mayWait);
+  }
+
+  @Override
+  public boolean tryLockRow(
+      int tableId,
+      boolean isExclusive,
+      @Nullable Object[] row,
+      Predicate<@Nullable Object[]> filter) {
+    throw new IllegalStateException("a read-only transaction has run a locking clause");
+  }
+
+  @Override
+  public boolean hasTableLocks() {
+    return !tableLocks.isEmpty();
+  }
+
+  @Override
+  public void confirmReads() {
+    try {
+      tableLocks.confirmLocks();
+    } catch (MuroException e) {
+      throw translateError(e);
+    }
+  }
+
+  @Override
+  public void releaseRowLocks() {
+    tableLocks.yieldLocks();
+  }
+
+  @Override
   public void verifyAssumptions() {}
 
   @Override
@@ -248,12 +289,17 @@ public final class ReadOnlyTransaction extends AbstractTransaction {
 
   @Override
   public void commit() {
-    rollback();
+    try {
+      confirmReads();
+    } finally {
+      rollback();
+    }
   }
 
   @Override
   public void rollback() {
     isRolledBack = true;
+    tableLocks.releaseLocks();
     catalog.close();
     discardSnapshot();
   }

@@ -141,23 +141,35 @@ public final class ExplicitLocks implements ExplicitLockAccess, TaskResource {
 
   @Override
   public void lockTable(int tableId, boolean isExclusive, boolean mayWait) {
+    lockTable(transaction, catalog.getTable(tableId), isExclusive, mayWait, refusalListener);
+  }
+
+  /** As {@link ExplicitLockAccess#lockTable}, in {@code transaction}. */
+  public static void lockTable(
+      KvTransaction transaction,
+      TableDescriptor table,
+      boolean isExclusive,
+      boolean mayWait,
+      Runnable refusalListener) {
     // A scan locks its whole span in one group, however few rows it returns.
     List<ReadRequest> scans =
-        catalog.getTable(tableId).listSpans().stream()
+        table.listSpans().stream()
             .flatMap(span -> transaction.partitionScan(span).stream())
             .<ReadRequest>map(span -> new ReadRequest.Scan(span, false, 1, 1))
             .toList();
     awaitLocks(
-        transaction.lockSpans(scans, isExclusive, mayWait ? ReadMode.DEFAULT : ReadMode.NO_WAIT),
-        mayWait);
+        transaction.lockSpans(scans, isExclusive, mayWait ? ReadMode.EXPLICIT : ReadMode.NO_WAIT),
+        mayWait,
+        refusalListener);
   }
 
   private List<ReadResult> readWithoutWaiting(List<ReadRequest> requests, boolean isExclusive) {
-    return awaitLocks(statementReader.read(requests, isExclusive, ReadMode.NO_WAIT), false);
+    return awaitLocks(
+        statementReader.read(requests, isExclusive, ReadMode.NO_WAIT), false, refusalListener);
   }
 
-  private List<ReadResult> awaitLocks(
-      CompletableFuture<List<ReadResult>> results, boolean mayWait) {
+  private static List<ReadResult> awaitLocks(
+      CompletableFuture<List<ReadResult>> results, boolean mayWait, Runnable refusalListener) {
     try {
       return Futures.await(results);
     } catch (MuroException error) {

@@ -11,7 +11,7 @@ public interface AdvisoryLockHolder {
   /**
    * Acquires {@code lock}, which this holder does not have. Fails with 40P01, 55P03 or 57P03.
    *
-   * @param longWaitListener runs once if the wait outlasts the deadlock timeout
+   * @param longWaitListener runs after each deadlock timeout of the wait, and can fail it
    * @return false if that needs a wait, unless {@code mayWait}
    */
   boolean acquireLock(AdvisoryLock lock, boolean mayWait, Runnable longWaitListener);

@@ -94,7 +94,17 @@ public interface EngineTransaction {
     return false;
   }
 
-  /** Gives up the row locks, which the holder of an awaited advisory lock may need. */
+  /**
+   * Returns whether a read-only transaction has locked a table, which {@link #confirmReads} checks.
+   */
+  default boolean hasTableLocks() {
+    return false;
+  }
+
+  /**
+   * Gives up the row locks, which the holder of an awaited advisory lock may need. Explicit ones
+   * stay, and make this fail with 40001 if another transaction waits for them.
+   */
   default void releaseRowLocks() {}
 
   /** Lets later statements see the commits of the previous holder of an advisory lock. */

@@ -370,7 +370,9 @@ final class TransactionController {
 
   /** Declares that the output from here on depends on what the transaction has read or assumed. */
   void recordUnconfirmedRows() {
-    if (unconfirmedStart == null && options != null && !options.readOnly()) {
+    if (unconfirmedStart == null
+        && options != null
+        && (!options.readOnly() || getEngineTransaction().hasTableLocks())) {
       unconfirmedStart = createCheckpoint();
       outputNumber++;
     }

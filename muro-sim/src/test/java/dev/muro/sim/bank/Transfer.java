@@ -60,7 +60,7 @@ public record Transfer(
   }
 
   /** As above, and reads the accounts that it will write with {@code reader}. */
-  CompletableFuture<Long> run(
+  public CompletableFuture<Long> run(
       KvTransaction transaction, KvReader reader, BankHistory history, LongSupplier nowNanos) {
     long startNanos = nowNanos.getAsLong();
     Map<Integer, Account> states = new LinkedHashMap<>();

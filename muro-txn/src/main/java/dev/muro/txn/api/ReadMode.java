@@ -3,12 +3,20 @@ package dev.muro.txn.api;
 /** How one round of a transaction's reads is isolated. Each mode sees the transaction's writes. */
 public sealed interface ReadMode {
   ReadMode DEFAULT = new Default();
+  ReadMode EXPLICIT = new Explicit();
   ReadMode NO_WAIT = new NoWait();
 
   /** Follows the transaction's {@link ReadPolicy}. */
   record Default() implements ReadMode {}
 
-  /** Locks at the leaders, and fails with 55P03 instead of waiting. */
+  /**
+   * Takes locks that the client relies on. An older transaction waits for them, and they outlast
+   * layout changes. If they are lost anyway, {@link KvTransaction#confirmReads} and the commit fail
+   * with 40001. After {@link KvTransaction#allowSpeculativeReads} they are ordinary locks.
+   */
+  record Explicit() implements ReadMode {}
+
+  /** Like {@link Explicit}, but fails with 55P03 instead of waiting. */
   record NoWait() implements ReadMode {}
 
   /** Reads {@code snapshot}. Nothing is locked, and the commit does not validate the reads. */

@@ -2,11 +2,13 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.GroupId;
 import dev.muro.replica.GroupRoute;
+import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +17,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions and snapshots that are running at this gateway. */
@@ -26,6 +29,8 @@ final class ActivityRegistry {
 
   private final NodeServices node;
   private final Map<TransactionId, StatementDeadline> runningTransactions = new LinkedHashMap<>();
+  private final Map<TransactionId, Consumer<Request.ReportLockWait>> waitListeners =
+      new HashMap<>();
   private final Queue<OpenSnapshot> snapshots = new ConcurrentLinkedQueue<>();
 
   /** Most snapshots are closed before the next one reads, and so never enter {@link #snapshots}. */
@@ -50,6 +55,18 @@ final class ActivityRegistry {
 
   void endTransaction(TransactionId id) {
     runningTransactions.remove(id);
+    waitListeners.remove(id);
+  }
+
+  /** Passes the lock waits of the running transaction {@code id} to {@code listener}. */
+  void setWaitListener(TransactionId id, Consumer<Request.ReportLockWait> listener) {
+    waitListeners.put(id, listener);
+  }
+
+  void recordLockWait(Request.ReportLockWait report) {
+    for (Contender party : List.of(report.waiter(), report.holder())) {
+      waitListeners.getOrDefault(party.id(), _ -> {}).accept(report);
+    }
   }
 
   boolean isRunning(TransactionId id) {

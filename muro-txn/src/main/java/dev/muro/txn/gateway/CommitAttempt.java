@@ -92,6 +92,11 @@ final class CommitAttempt {
     return resolution;
   }
 
+  /** Returns whether one request decides the attempt, without a prepare. */
+  boolean isSingleEntry() {
+    return participants.isEmpty() && parts.size() == 1;
+  }
+
   Set<GroupId> getGroups() {
     return parts.keySet();
   }

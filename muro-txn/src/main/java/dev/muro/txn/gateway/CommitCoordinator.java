@@ -13,6 +13,7 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CommitWindows;
 import dev.muro.txn.routing.KeyOwnership;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  * <pre>
  * Created -> Voting      the usual start
  *         -> Locking     the transaction has spilled writes, or holds locks and has large scans
+ *         -> Locking     it has explicit locks, which a blocked vote would release; then as below
  *         -> Validating  it only read some groups, and may use their read leases
  * Validating -> Voting   without the groups that a lease has validated
  * Locking -> Staging     it has spilled writes
@@ -79,6 +81,7 @@ final class CommitCoordinator {
   private int attemptCount = 1;
   private long votingStartNanos;
   private int blockedCount;
+  private boolean validatesAfterLocking;
 
   CommitCoordinator(
       GatewayContext gateway,
@@ -97,7 +100,9 @@ final class CommitCoordinator {
 
   /** Starts the commit and returns its timestamp. Only its first attempt {@code usesLeases}. */
   CompletableFuture<Long> start(boolean usesLeases) {
-    if (spill == null && needsEarlyValidation()) {
+    if (spill == null && !owner.getExplicitLocks().isEmpty()) {
+      startUnderExplicitLocks(usesLeases);
+    } else if (spill == null && needsEarlyValidation()) {
       enterLocking(
           new CommitPart(
               List.of(),
@@ -109,6 +114,32 @@ final class CommitCoordinator {
       startAttempt();
     }
     return result;
+  }
+
+  private void startUnderExplicitLocks(boolean usesLeases) {
+    Map<GroupId, CommitPart> parts =
+        KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
+    if (parts.size() <= 1 || (whole.writes().isEmpty() && whole.conditions().isEmpty())) {
+      enterVoting(parts, Long.MAX_VALUE, Map.of());
+      return;
+    }
+    LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
+    List<CommitPart> locked = new ArrayList<>();
+    parts.forEach(
+        (group, part) -> {
+          if (!usesLeases
+              || !part.writes().isEmpty()
+              || leased.findHolder(requireNonNull(gateway.node().getLayout().findGroup(group)))
+                  == null) {
+            locked.add(part);
+          }
+        });
+    validatesAfterLocking = locked.size() < parts.size();
+    enterLocking(
+        new CommitPart(
+            whole.writes(),
+            locked.stream().flatMap(part -> part.conditions().stream()).toList(),
+            locked.stream().flatMap(part -> part.reads().stream()).toList()));
   }
 
   /** A vote whose validation takes several steps is blocked, which would release all locks. */
@@ -184,6 +215,8 @@ final class CommitCoordinator {
     }
     if (failure != null) {
       finishWithFailure(Futures.unwrap(failure));
+    } else if (validatesAfterLocking) {
+      enterValidating();
     } else if (spill == null) {
       enterVoting(Map.of());
     } else {
@@ -267,12 +300,24 @@ final class CommitCoordinator {
   }
 
   private void handleRejection(GroupId group, Response outcome) {
+    if (outcome instanceof Response.WrongGroup
+        && !owner.getExplicitLocks().isEmpty()
+        && state instanceof Voting(CommitAttempt attempt)
+        && attempt.isSingleEntry()
+        && attemptCount++ < MAX_ATTEMPT_COUNT) {
+      // Nothing was appended, so the lock holder can go on.
+      startUnderExplicitLocks(false);
+      return;
+    }
     owner.releaseLocks();
     if (cancelled.getAsBoolean() && !(outcome instanceof Response.Unknown)) {
       finishWithFailure(LockingSession.createCancellation());
       return;
     }
-    boolean mayRetry = attemptCount++ < MAX_ATTEMPT_COUNT && readSet.findSpeculativeRead() == null;
+    boolean mayRetry =
+        attemptCount++ < MAX_ATTEMPT_COUNT
+            && readSet.findSpeculativeRead() == null
+            && owner.getExplicitLocks().isEmpty();
     switch (outcome) {
       case Response.Refused _, Response.WrongGroup _ when mayRetry -> startAttempt();
       case Response.Blocked _ when mayRetry -> {

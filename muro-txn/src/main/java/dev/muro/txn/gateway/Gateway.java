@@ -73,6 +73,11 @@ public final class Gateway implements KvClient {
     this.context = context;
   }
 
+  /** Confined to the node loop. */
+  public void recordLockWait(Request.ReportLockWait report) {
+    context.registry().recordLockWait(report);
+  }
+
   /** Answers a leader's question about silent lock holders. Confined to the node loop. */
   public Response answerProbe(Request.ProbeTransactions probe) {
     return new Response.Running(

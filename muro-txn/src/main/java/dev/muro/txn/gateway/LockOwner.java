@@ -29,6 +29,7 @@ final class LockOwner {
   private volatile long priority;
   private volatile long lockTimeoutNanos = Contender.NO_TIMEOUT;
 
+  private final ExplicitLockSet explicitLocks;
   private int failedReadCount;
 
   /** Only the transaction's thread changes it. */
@@ -44,6 +45,11 @@ final class LockOwner {
     this.gateway = gateway;
     this.schemaVersion = schemaVersion;
     this.priority = priority;
+    explicitLocks = new ExplicitLockSet(gateway, this);
+  }
+
+  ExplicitLockSet getExplicitLocks() {
+    return explicitLocks;
   }
 
   /** Thread-safe. */
@@ -130,6 +136,7 @@ final class LockOwner {
         .node()
         .execute(
             () -> {
+              explicitLocks.removeSavepointLocks(firstNumber);
               TransactionId holder = id;
               if (holder != null) {
                 lockedGroups.forEach(

@@ -24,6 +24,7 @@ import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
@@ -31,6 +32,7 @@ import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -44,6 +46,8 @@ final class LockingSession {
   private final GatewayContext gateway;
   private final EarlyReads earlyReads;
   private final LockOwner owner;
+  private final ExplicitLockSet explicitLocks;
+  private final DeadlockDetector deadlocks;
   private final ReadSet readSet;
   private final ReservedDeltas reservations = new ReservedDeltas();
   private final ReservedConditions conditions = new ReservedConditions();
@@ -80,6 +84,8 @@ final class LockingSession {
     earlyReads = new EarlyReads(previousAttempt == null ? null : previousAttempt.earlyReads);
     this.gateway = gateway;
     this.owner = owner;
+    explicitLocks = owner.getExplicitLocks();
+    deadlocks = new DeadlockDetector(gateway.node());
     readSet = new ReadSet(gateway);
     snapshot = new TransactionSnapshot(gateway, owner, readSet);
   }
@@ -90,7 +96,10 @@ final class LockingSession {
 
   /** Thread-safe. */
   boolean hasUnconfirmedReads() {
-    return !readSet.isConfirmed() || !reservations.isConfirmed() || !conditions.isConfirmed();
+    return !readSet.isConfirmed()
+        || !reservations.isConfirmed()
+        || !conditions.isConfirmed()
+        || !explicitLocks.isConfirmed();
   }
 
   CompletableFuture<List<ReadResult>> read(List<ReadRequest> requests, boolean exclusive) {
@@ -248,7 +257,8 @@ final class LockingSession {
                         _ ->
                             readSet.validateReads(
                                 owner, readSet.getNewestTimestamp(), watchRunningRead()))
-                    .thenCompose(_ -> confirmReservations()));
+                    .thenCompose(_ -> confirmReservations())
+                    .thenCompose(_ -> explicitLocks.confirmLocks(watchRunningRead())));
   }
 
   private CompletableFuture<Void> confirmReservations() {
@@ -279,8 +289,7 @@ final class LockingSession {
       List<Write> writes, List<Condition> conditions, @Nullable SpilledWrites spill) {
     getRecorder().recordReferences(writes, conditions);
     getRecorder().reportIfLarge(writes);
-    return afterLastRead(
-            () -> startCommit(new CommitPart(writes, conditions, readSet.listCommitReads()), spill))
+    return afterLastRead(() -> confirmLocksAndCommit(writes, conditions, spill))
         .thenApply(
             timestamp -> {
               getRecorder().reportSample(writes, false);
@@ -288,9 +297,21 @@ final class LockingSession {
             });
   }
 
-  private CompletableFuture<Long> startCommit(CommitPart whole, @Nullable SpilledWrites spill) {
+  private CompletableFuture<Long> confirmLocksAndCommit(
+      List<Write> writes, List<Condition> conditions, @Nullable SpilledWrites spill) {
     policy = ReadPolicy.LOCK;
     snapshot.close();
+    explicitLocks.streamReadIndexes().forEach(readSet::requireOriginalHolder);
+    CommitPart whole = new CommitPart(writes, conditions, readSet.listCommitReads());
+    return explicitLocks.isConfirmed()
+        ? startCommit(whole, spill)
+        : enqueueRead(() -> explicitLocks.confirmLocks(watchRunningRead()))
+            .whenComplete((_, failure) -> Optional.ofNullable(failure).ifPresent(_ -> cancel()))
+            .thenCompose(_ -> startCommit(whole, spill));
+  }
+
+  private CompletableFuture<Long> startCommit(CommitPart whole, @Nullable SpilledWrites spill) {
+    deadlocks.startOperation();
     if (spill == null && whole.writes().isEmpty() && readSet.findSpeculativeRead() != null) {
       return rejectSpeculativeRead();
     }
@@ -328,6 +349,33 @@ final class LockingSession {
     List.copyOf(pendingReads).forEach(read -> read.completeExceptionally(createCancellation()));
   }
 
+  /** Implements {@link Transaction#releaseLocks}. */
+  CompletableFuture<Void> yieldLocks() {
+    if (explicitLocks.isEmpty()) {
+      owner.releaseLocks();
+    } else if (deadlocks.hasWaiter()) {
+      return CompletableFuture.failedFuture(abortForDeadlock());
+    }
+    return CompletableFuture.completedFuture(null);
+  }
+
+  private void handleLockWait(Request.ReportLockWait report, TransactionId self) {
+    GroupId group = deadlocks.findDeadlock(report, self, coordinator != null || !lastRead.isDone());
+    if (group != null && coordinator != null) {
+      gateway.caller().notifyLeader(new Request.Release(group, self));
+    } else if (group != null) {
+      abortForDeadlock();
+    }
+  }
+
+  private MuroException abortForDeadlock() {
+    MuroException error =
+        explicitLocks.recordLoss("it waited while another transaction needed its locks");
+    owner.releaseLocks();
+    List.copyOf(pendingReads).forEach(read -> read.completeExceptionally(error));
+    return error;
+  }
+
   /** Thread-safe. */
   int getReadCount() {
     return readSet.getReadCount();
@@ -338,6 +386,7 @@ final class LockingSession {
     // A later statement can reuse the results of early reads.
     if (!speculates && !hasEnded()) {
       readSet.discardReads(Math.max(retainedCount, operationReadCount));
+      explicitLocks.discardReads(readSet.getReadCount());
     }
   }
 
@@ -366,6 +415,7 @@ final class LockingSession {
         afterLastRead(
             () -> {
               runningRead = result;
+              deadlocks.startOperation();
               return result.isDone() ? result : operation.get();
             }),
         outcome);
@@ -396,16 +446,16 @@ final class LockingSession {
       List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
     if (mode instanceof ReadMode.NoWait) {
       return ReadFanOut.readAll(
-          gateway.node(), requests, (route, reads, _) -> readGroup(route, reads, exclusive, false));
+          gateway.node(), requests, (route, reads, _) -> readGroup(route, reads, exclusive, mode));
     }
     return speculates
         ? readSpeculatively(new EarlyReads.Round(requests, exclusive))
-        : startRead(requests, exclusive);
+        : startRead(requests, exclusive, mode);
   }
 
   private CompletableFuture<List<ReadResult>> readSpeculatively(EarlyReads.Round round) {
     return earlyReads
-        .readRounds(early -> startRead(early.requests(), early.exclusive()))
+        .readRounds(early -> startRead(early.requests(), early.exclusive(), ReadMode.DEFAULT))
         .thenCompose(
             _ -> {
               List<ReadResult> results = earlyReads.findResults(round);
@@ -417,7 +467,7 @@ final class LockingSession {
                     SqlState.SERIALIZATION_FAILURE,
                     "could not serialize access: a remote read must precede the lock of a contended row");
               }
-              return startRead(round.requests(), round.exclusive());
+              return startRead(round.requests(), round.exclusive(), ReadMode.DEFAULT);
             });
   }
 
@@ -437,9 +487,19 @@ final class LockingSession {
                         && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
   }
 
-  private Request.LockedRead.Mode chooseExclusiveMode(List<ReadRequest> reads, boolean mayWait) {
+  private Request.LockedRead.Mode chooseMode(
+      List<ReadRequest> reads, boolean exclusive, ReadMode mode) {
+    boolean isDefault = mode instanceof ReadMode.Default;
+    if (!isDefault && !speculates && gateway.node().isVersionActive(9)) {
+      return exclusive
+          ? Request.LockedRead.Mode.EXPLICIT_EXCLUSIVE
+          : Request.LockedRead.Mode.EXPLICIT_SHARED;
+    }
+    if (!exclusive) {
+      return Request.LockedRead.Mode.SHARED;
+    }
     if (!speculates
-        || !mayWait
+        || !isDefault
         || readSet.listReads().size() + reads.size() > MAX_CHAINED_READ_COUNT
         || hasManyReads()
         || !reads.stream().allMatch(ReadRequest.Get.class::isInstance)) {
@@ -449,7 +509,7 @@ final class LockingSession {
   }
 
   private CompletableFuture<List<ReadResult>> startRead(
-      List<ReadRequest> requests, boolean exclusive) {
+      List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
     if (policy == ReadPolicy.SNAPSHOT) {
       return snapshot.read(requests);
     }
@@ -460,7 +520,7 @@ final class LockingSession {
         (route, reads, _) ->
             usesLeases && !exclusive
                 ? readUnderLease(route, reads)
-                : readGroup(route, reads, exclusive));
+                : readGroup(route, reads, exclusive, mode));
   }
 
   /** Reads at a lease holder in this site if that can serve {@code reads}, and else with locks. */
@@ -469,14 +529,14 @@ final class LockingSession {
     LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
     NodeId holder = leased.findHolder(route);
     if (holder == null || hasManyReads()) {
-      return readGroup(route, reads, false);
+      return readGroup(route, reads, false, ReadMode.DEFAULT);
     }
     return leased
         .readRows(holder, route.getGroupId(), reads)
         .thenCompose(
             rows -> {
               if (rows.isEmpty()) {
-                return readGroup(route, reads, false);
+                return readGroup(route, reads, false, ReadMode.DEFAULT);
               }
               readSet.recordRows(ReadSet.listReadRanges(reads, rows.get().results()), rows.get());
               return CompletableFuture.completedFuture(rows.get().results());
@@ -488,18 +548,13 @@ final class LockingSession {
   }
 
   private CompletableFuture<List<ReadResult>> readGroup(
-      GroupRoute route, List<ReadRequest> reads, boolean exclusive) {
-    return readGroup(route, reads, exclusive, true);
-  }
-
-  private CompletableFuture<List<ReadResult>> readGroup(
-      GroupRoute route, List<ReadRequest> reads, boolean exclusive, boolean mayWait) {
+      GroupRoute route, List<ReadRequest> reads, boolean exclusive, ReadMode mode) {
     BooleanSupplier isUnnecessary = watchRunningRead();
     if (isUnnecessary.getAsBoolean()) {
       return CompletableFuture.failedFuture(createCancellation());
     }
     GroupId group = route.getGroupId();
-
+    boolean mayWait = !(mode instanceof ReadMode.NoWait);
     List<Span> coveringSpans =
         (hasManyReads() || readSet.needsCoveringSpans(route.descriptor(), reads))
             ? KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads))
@@ -510,9 +565,14 @@ final class LockingSession {
             group,
             owner.getSchemaVersion(),
             mayWait ? owner.getContender() : owner.getContender().withoutWaiting(),
-            exclusive ? chooseExclusiveMode(reads, mayWait) : Request.LockedRead.Mode.SHARED,
+            chooseMode(reads, exclusive, mode),
             reads,
             coveringSpans);
+    long sentNanos = gateway.node().getMonotonicNanos();
+    if (request.mode().isExplicit()) {
+      TransactionId self = request.contender().id();
+      gateway.registry().setWaitListener(self, report -> handleLockWait(report, self));
+    }
     return gateway
         .callGroup(request, CallOptions.DEFAULT.withCancellation(isUnnecessary))
         .thenApply(
@@ -522,7 +582,12 @@ final class LockingSession {
               }
               return switch (response) {
                 case Response.LockedRows rows -> {
+                  int firstIndex = readSet.getReadCount();
                   readSet.recordLockedRead(request, rows);
+                  if (request.mode().isExplicit()) {
+                    explicitLocks.recordGrant(
+                        request, rows, sentNanos, firstIndex, readSet.getReadCount());
+                  }
                   holdsContendedLock |= rows.contended();
                   yield rows.results();
                 }

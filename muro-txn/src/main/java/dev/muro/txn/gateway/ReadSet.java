@@ -92,10 +92,15 @@ final class ReadSet {
     for (int index = rowLockIndexes.previousSetBit(orderedReadCount - 1);
         index >= 0;
         index = rowLockIndexes.previousSetBit(index - 1)) {
-      ObservedRead read = reads.get(index);
-      reads.set(index, new ObservedRead(read.range(), read.stamp(), true, read.filter()));
+      requireOriginalHolder(index);
     }
     return reads;
+  }
+
+  /** Makes the commit fail if the lock of the read at {@code index} was lost. */
+  void requireOriginalHolder(int index) {
+    ObservedRead read = reads.get(index);
+    reads.set(index, new ObservedRead(read.range(), read.stamp(), true, read.filter()));
   }
 
   void discardReads(int retainedCount) {
@@ -185,7 +190,7 @@ final class ReadSet {
                 .map(range -> new ReadRange(range, null))
                 .toList(),
         rows);
-    if (request.mode() != Request.LockedRead.Mode.SHARED) {
+    if (request.mode().isExclusive()) {
       for (ReadResult result : rows.results()) {
         if (!result.rows().isEmpty()) {
           rowLockIndexes.set(firstIndex, reads.size());
@@ -310,14 +315,7 @@ final class ReadSet {
   private void markReplicated(ReadStamp stamp) {
     dependencies.remove(stamp);
     updateConfirmed();
-    ReadStamp replicated =
-        new ReadStamp(
-            stamp.group(),
-            stamp.term(),
-            stamp.grantId(),
-            stamp.timestamp(),
-            0,
-            stamp.speculative());
+    ReadStamp replicated = stamp.withoutDependency();
     reads.replaceAll(
         read ->
             read.stamp().equals(stamp)

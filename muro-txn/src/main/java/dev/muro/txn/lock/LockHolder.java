@@ -1,7 +1,11 @@
 package dev.muro.txn.lock;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.txn.protocol.Contender;
+import dev.muro.txn.protocol.ObservedRead;
+import dev.muro.txn.protocol.ReadStamp;
 import dev.muro.txn.protocol.StagedSpan;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -52,6 +56,12 @@ public final class LockHolder {
   /** Whether the latest request waits without ever wounding. */
   boolean isWoundingForbidden;
 
+  /** Whether it has or awaits an explicit lock. */
+  private boolean isExplicit;
+
+  /** The explicit locks that an earlier leader or holder had, by the stamps of their reads. */
+  private Map<ReadStamp, List<Span>> restoredSpans = Map.of();
+
   boolean prepared;
   long lastActiveNanos;
 
@@ -92,6 +102,28 @@ public final class LockHolder {
   /** Returns whether only the outcome of the transaction's commit can release these locks. */
   public boolean isPrepared() {
     return prepared;
+  }
+
+  public boolean isExplicit() {
+    return isExplicit;
+  }
+
+  public void markExplicit() {
+    isExplicit = true;
+  }
+
+  /** Replaces the locks that {@link #hasRestoredLock} finds. Each list must be normalized. */
+  public void setRestoredSpans(Map<ReadStamp, List<Span>> spansByStamp) {
+    restoredSpans = spansByStamp;
+  }
+
+  /** Returns whether the explicit lock of {@code read} has passed to this holder. */
+  public boolean hasRestoredLock(ObservedRead read) {
+    Span restored =
+        SpanSets.findContaining(
+            restoredSpans.getOrDefault(read.stamp().withoutDependency(), List.of()),
+            read.range().start());
+    return restored != null && restored.contains(read.range().toSpan());
   }
 
   /** Returns the locked spans in which the transaction has staged writes, as a modifiable list. */

@@ -26,9 +26,21 @@ import org.jspecify.annotations.Nullable;
  * holders release within a millisecond, and wounding them would only cause retries. Newcomers don't
  * overtake the oldest waiting request, so shared locks can't starve an exclusive one.
  *
+ * <p>A wound takes explicit locks only if the two wait for each other. Any other wait for them is
+ * reported to their gateway, which alone knows whether that transaction waits elsewhere.
+ *
  * <p>Losing an unprepared holder's locks is always safe, because commits validate their reads.
  */
 public final class LockTable {
+  /** Acts for the holders that {@linkplain LockHolder#isExplicit have or await explicit locks}. */
+  public interface ExplicitLockListener {
+    /** Gets a waiter that may wound and one of its blockers, if either is such a holder. */
+    void reportWait(LockHolder waiter, LockHolder holder);
+
+    /** Releases {@code holder}, and restores its explicit locks under a new holder. */
+    void releaseOrdinaryLocks(LockHolder holder);
+  }
+
   private static final Comparator<LockHolder> OLDEST_FIRST =
       Comparator.comparing(LockHolder::getContender)
           .thenComparingLong(holder -> holder.firstGrantId);
@@ -38,8 +50,13 @@ public final class LockTable {
 
   private final Consumer<LockHolder> preparedWoundListener;
   private final Consumer<LockHolder> releaseListener;
+  private @Nullable ExplicitLockListener explicitListener;
   private final Map<TransactionId, LockHolder> holders = new LinkedHashMap<>();
   private final LockIndex heldLocks = new LockIndex();
+
+  /** The explicit ones among {@link #heldLocks}. */
+  private final LockIndex explicitLocks = new LockIndex();
+
   private final NavigableSet<LockHolder> waiting = new TreeSet<>(OLDEST_FIRST);
 
   /** The members of {@link #waiting} that have no blocker and must be evaluated. */
@@ -83,6 +100,28 @@ public final class LockTable {
       holder.endAdmissionWait();
     }
     holder.lockTimeoutNanos = contender.lockTimeoutNanos();
+    return holder;
+  }
+
+  public void setExplicitListener(ExplicitLockListener listener) {
+    explicitListener = listener;
+  }
+
+  /** Protects {@code locks}, which {@code holder} has just taken, from wounds. */
+  public void markExplicit(LockHolder holder, List<Lock> locks) {
+    holder.markExplicit();
+    locks.forEach(lock -> explicitLocks.addLock(holder, lock));
+  }
+
+  /** Takes {@code locks}, which another leader has granted, whatever they conflict with. */
+  public LockHolder restoreLocks(Contender contender, List<Lock> locks, long nowNanos) {
+    LockHolder present = holders.get(contender.id());
+    LockHolder holder = present == null ? openHolder(contender, nowNanos) : present;
+    long latestNumber = holder.savepointNumber;
+    holder.savepointNumber = contender.savepointNumber();
+    holdLocks(holder, locks);
+    markExplicit(holder, locks);
+    holder.savepointNumber = Math.max(latestNumber, contender.savepointNumber());
     return holder;
   }
 
@@ -213,6 +252,7 @@ public final class LockTable {
       return;
     }
     if (heldLocks.removeSavepointLocks(holder, released)) {
+      explicitLocks.removeSavepointLocks(holder, released);
       holder.grantId = ++lastGrantId;
       holder.retainChainedKeys(heldLocks.listKeys(holder, LockMode.CHAINED));
       deltaListener.accept(heldLocks.listKeys(holder, LockMode.DELTA));
@@ -227,6 +267,7 @@ public final class LockTable {
     }
     holders.remove(holder.getContender().id());
     heldLocks.removeLocks(holder);
+    explicitLocks.removeLocks(holder);
     releaseListener.accept(holder);
     passOnReleasedLocks(holder, stopWaiting(holder));
   }
@@ -295,16 +336,28 @@ public final class LockTable {
   private void evaluateRequest(LockHolder holder) {
     LockRequest request = requireNonNull(holder.request);
     LockHolder blocker = null;
-    for (LockHolder other : heldLocks.findConflicts(holder, request.locks())) {
+    Set<LockHolder> conflicts = heldLocks.findConflicts(holder, request.locks());
+    Set<LockHolder> explicitConflicts =
+        conflicts.stream().anyMatch(LockHolder::isExplicit)
+            ? explicitLocks.findConflicts(holder, request.locks())
+            : Set.of();
+    for (LockHolder other : conflicts) {
+      boolean isProtected = explicitConflicts.contains(other) && !other.prepared;
       boolean wounds =
           OLDEST_FIRST.compare(holder, other) < 0
-              && (holder.mayWound || holder.equals(other.blocker));
+              && ((holder.mayWound && !isProtected) || holder.equals(other.blocker));
       if (wounds && !other.prepared) {
-        releaseHolder(other);
+        if (other.isExplicit() && !isProtected) {
+          requireNonNull(explicitListener).releaseOrdinaryLocks(other);
+        } else {
+          releaseHolder(other);
+        }
         continue;
       }
       if (wounds) {
         preparedWoundListener.accept(other);
+      } else if (holder.mayWound && !other.prepared && (isProtected || holder.isExplicit())) {
+        requireNonNull(explicitListener).reportWait(holder, other);
       }
       blocker = other;
     }

@@ -34,6 +34,11 @@ public record ReadStamp(
     return new ReadStamp(group, NO_TERM, timestamp, timestamp, 0, false);
   }
 
+  /** Returns this stamp as it is once the writes that were read are replicated. */
+  public ReadStamp withoutDependency() {
+    return new ReadStamp(group, term, grantId, timestamp, 0, speculative);
+  }
+
   /** Returns whether the read took a lock at a leader. */
   public boolean isLocked() {
     return term != NO_TERM;

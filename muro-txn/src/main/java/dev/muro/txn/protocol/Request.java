@@ -94,7 +94,20 @@ public sealed interface Request {
       /** Exclusive, for single keys. The values may come from undecided prepares. */
       CHAINED,
       /** The same for a transaction without locks. It wounds only if it blocks another request. */
-      FIRST_CHAINED
+      FIRST_CHAINED,
+      /** Like {@code SHARED}, for a lock that a client relies on. From protocol 9 on. */
+      EXPLICIT_SHARED,
+      /** The same for {@code EXCLUSIVE}. */
+      EXPLICIT_EXCLUSIVE;
+
+      public boolean isExclusive() {
+        return this != SHARED && this != EXPLICIT_SHARED;
+      }
+
+      /** Returns whether the locks are logged, and end only as {@link CheckLocks} describes. */
+      public boolean isExplicit() {
+        return this == EXPLICIT_SHARED || this == EXPLICIT_EXCLUSIVE;
+      }
     }
 
     @Override
@@ -323,7 +336,14 @@ public sealed interface Request {
       return switch (request) {
         // No later leader writes at a timestamp that an earlier one could serve.
         case SnapshotRead read -> read.mode() != SnapshotMode.EXACT;
-        case GetFreshTimestamp _, LockedRead _, LockPart _, Peek _, Commit _, Stage _ -> true;
+        case GetFreshTimestamp _,
+            LockedRead _,
+            LockPart _,
+            Peek _,
+            Commit _,
+            Stage _,
+            CheckLocks _ ->
+            true;
         default -> false;
       };
     }
@@ -336,4 +356,23 @@ public sealed interface Request {
       return KeyRange.ofSpans(spans);
     }
   }
+
+  /**
+   * Asks whether {@code transaction} has held the explicit locks of {@code reads} without
+   * interruption, for {@code LocksHeld} or {@code Conflict}. Like a grant, the former holds for
+   * {@link Timeouts#EXPLICIT_LOCK_NANOS} from the send time.
+   */
+  record CheckLocks(GroupId group, TransactionId transaction, List<ObservedRead> reads)
+      implements ToGroup {
+    @Override
+    public List<KeyRange> listRanges() {
+      return reads.stream().map(ObservedRead::range).toList();
+    }
+  }
+
+  /**
+   * A leader tells the gateway of a transaction with explicit locks, which is {@code waiter} or
+   * {@code holder}, of a lock wait. It repeats that for each hold time.
+   */
+  record ReportLockWait(GroupId group, Contender waiter, Contender holder) implements Request {}
 }

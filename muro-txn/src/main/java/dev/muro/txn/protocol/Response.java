@@ -245,4 +245,7 @@ public sealed interface Response {
    * if its reservation is lost.
    */
   record Admitted(long firstTimestamp, long lastTimestamp) implements Response {}
+
+  /** Answers {@code CheckLocks}, with the values that {@link LockedRows} would have now. */
+  record LocksHeld(long term, long grantId, long generation) implements Response {}
 }

@@ -39,6 +39,11 @@ public final class Timeouts {
   /** How far ahead of the clock a transaction's leased read is valid. A writer waits that out. */
   public static final long LEASED_READ_NANOS = 200 * MILLISECOND;
 
+  /**
+   * How long explicit locks outlast the send time of a request that has granted or checked them.
+   */
+  public static final long EXPLICIT_LOCK_NANOS = 400 * MILLISECOND;
+
   /** How long old versions and commit outcomes are kept when nothing pins them. */
   public static final long RETENTION_NANOS = 60_000 * MILLISECOND;
 

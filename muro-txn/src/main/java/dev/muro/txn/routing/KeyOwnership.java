@@ -91,7 +91,10 @@ public final class KeyOwnership {
             .reads()
             .add(
                 new ObservedRead(
-                    KeyRange.ofSpan(owned.span()), read.stamp(), false, read.filter()));
+                    KeyRange.ofSpan(owned.span()),
+                    read.stamp(),
+                    read.needsOriginalHolder(),
+                    read.filter()));
       }
     }
     return parts;

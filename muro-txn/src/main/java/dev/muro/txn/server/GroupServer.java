@@ -270,7 +270,7 @@ public final class GroupServer implements ReplicaStateMachine {
 
   @Override
   public void applySplit(GroupDescriptor newGroup, WriteBatch batch) {
-    group.state().seedSplit(newGroup.groupId(), batch);
+    group.state().seedSplit(newGroup.groupId(), newGroup.spans(), batch);
     childSamples.put(newGroup, copy.listSamples());
     if (leader != null) {
       // This leader drained the moved spans, so its clock covers every read of them.
@@ -286,7 +286,8 @@ public final class GroupServer implements ReplicaStateMachine {
   @Override
   public void applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
     group.node().getClock().observeTimestamp(handoffTimestamp);
-    copy.raiseSamples(group.state().applyMerge(sourceId, handoffTimestamp, batch));
+    List<Span> ownedSpans = group.replica().getDescriptor().spans();
+    copy.raiseSamples(group.state().applyMerge(sourceId, handoffTimestamp, ownedSpans, batch));
     if (leader != null) {
       leader.completeMerge();
     }

@@ -221,8 +221,12 @@ public final class LeaderLog {
       @Nullable Call call,
       @Nullable Response reply) {
     Bytes encoded = encoder.encode(command);
-    // A resolution takes effect at this leader when it is appended.
-    Urgency urgency = command instanceof Command.Resolve ? Urgency.DEFERRABLE : Urgency.URGENT;
+    // A resolution takes effect at this leader when it is appended, and so does a lock.
+    Urgency urgency =
+        switch (command) {
+          case Command.Resolve _, Command.HoldLocks _, Command.ReleaseLocks _ -> Urgency.DEFERRABLE;
+          default -> Urgency.URGENT;
+        };
     long index = group.replica().appendCommand(encoded, urgency);
     if (index == 0) {
       return false;

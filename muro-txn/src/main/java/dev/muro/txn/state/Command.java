@@ -6,8 +6,10 @@ import dev.muro.common.EncodedWith;
 import dev.muro.common.GroupId;
 import dev.muro.common.Span;
 import dev.muro.txn.protocol.CommitId;
+import dev.muro.txn.protocol.Contender;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
+import dev.muro.txn.protocol.ReadStamp;
 import dev.muro.txn.protocol.StagedSpan;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
@@ -111,4 +113,19 @@ public sealed interface Command {
    * endTimestamp}), which all their participants have resolved.
    */
   record DeleteOutcomes(long startTimestamp, long endTimestamp) implements Command {}
+
+  /**
+   * Records the explicit locks of one read, which later leaders of their keys restore.
+   *
+   * @param stamp that of the read
+   */
+  record HoldLocks(Contender contender, ReadStamp stamp, boolean isExclusive, List<KeyRange> ranges)
+      implements Command {}
+
+  /**
+   * Deletes the {@link HoldLocks} of {@code transaction} whose savepoint numbers are in [{@code
+   * firstNumber}, {@code lastNumber}].
+   */
+  record ReleaseLocks(TransactionId transaction, long firstNumber, long lastNumber)
+      implements Command {}
 }

@@ -49,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  * 10 transaction, key the bounds of a chunk of {@link StagedWrites}
  * 11 group id        one of the {@link CommitPartners}
  * 12 commit id       the raised vote of an unresolved prepare
+ * 13 transaction, sequence one record of the {@link StoredLocks}
  * 126 transaction, key that chunk; after the others, so that it lies outside their table file
  * 127                the replica layer's voter records
  * </pre>
@@ -75,6 +76,7 @@ public final class GroupState {
   private static final byte STAGED_BOUNDS = 10;
   private static final byte PARTNER = 11;
   private static final byte RAISED_VOTE = 12;
+  private static final byte EXPLICIT_LOCKS = 13;
   private static final byte STAGED_CHUNK = 126;
   private static final int COMMIT_KEY_LENGTH = 1 + 3 * Long.BYTES + Integer.BYTES;
 
@@ -97,6 +99,7 @@ public final class GroupState {
   private final DeltaQueues deltaQueues;
   private final StagedWrites stagedWrites;
   private final CommitPartners partners;
+  private final StoredLocks locks;
   private GroupLimits limits;
   private volatile SchemaFences fences;
   private long mergeTimestamp;
@@ -143,6 +146,7 @@ public final class GroupState {
     partners =
         new CommitPartners(
             number -> encodeNumberedKey(groupId, PARTNER, number), readSection(PARTNER));
+    locks = new StoredLocks(encodeSectionKey(groupId, EXPLICIT_LOCKS), readSection(EXPLICIT_LOCKS));
     readSection(REFUSAL).forEach(value -> refusals.add(ID_CODEC.decode(value)));
     for (Bytes value : readSection(RETAINED_OUTCOME)) {
       RetainedOutcome outcome = RETAINED_CODEC.decode(value);
@@ -160,6 +164,10 @@ public final class GroupState {
 
   public DeltaQueues getDeltaQueues() {
     return deltaQueues;
+  }
+
+  public StoredLocks getLocks() {
+    return locks;
   }
 
   public StagedWrites getStagedWrites() {
@@ -293,15 +301,20 @@ public final class GroupState {
           writeVersions(timestamp, stagedWrites.removeFirstChunk(transaction, batch), batch);
       case Command.DiscardStaged discard ->
           stagedWrites.discardChunks(discard.transaction(), batch);
+      case Command.HoldLocks held -> locks.addLocks(held, batch);
+      case Command.ReleaseLocks release -> locks.removeLocks(release, batch);
     }
     batch.put(limitsKey, LIMITS_CODEC.encode(limits));
   }
 
   /**
    * Seeds a group that is split off. Outcomes stay here, because participants are named by group
-   * and the moved spans have no unresolved prepare or read lease.
+   * and the moved spans have no unresolved prepare or read lease. It gets the explicit locks in
+   * {@code lockedSpans}.
    */
-  public void seedSplit(GroupId newGroupId, WriteBatch batch) {
+  public void seedSplit(GroupId newGroupId, List<Span> lockedSpans, WriteBatch batch) {
+    new StoredLocks(encodeSectionKey(newGroupId, EXPLICIT_LOCKS), List.of())
+        .addLocksWithin(locks.listLocks(), lockedSpans, batch);
     GroupLimits inherited =
         limits.applyAdvance(new Command.Advance(0, 0, 0, false, 0, List.of(), 0));
     batch.put(encodeSectionKey(newGroupId, LIMITS), LIMITS_CODEC.encode(inherited));
@@ -312,9 +325,11 @@ public final class GroupState {
    * Takes over from the frozen group {@code sourceId}, which has no unresolved prepare or read
    * lease. Its outcomes, of which there may be millions, stay under its own keys until they expire.
    *
+   * @param lockedSpans the keys whose explicit locks are this group's, and not the source's
    * @return the source's last commit timestamp
    */
-  public long applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
+  public long applyMerge(
+      GroupId sourceId, long handoffTimestamp, List<Span> lockedSpans, WriteBatch batch) {
     GroupState source = new GroupState(sourceId, store, transformer, 0);
     Invariants.check(source.prepares.isEmpty(), "merged group %s has a prepare", sourceId);
     List.copyOf(source.stagedWrites.getTransactions())
@@ -330,6 +345,7 @@ public final class GroupState {
       mergedGroups.add(merged);
       batch.put(encodeMergedGroupKey(merged), MERGED_CODEC.encode(merged));
     }
+    locks.mergeLocks(source.locks, lockedSpans, batch);
     mergeTimestamp = Math.max(mergeTimestamp, handoffTimestamp);
     addFences(source.fences.fences(), batch);
     limits = limits.inheritFrom(source.limits, handoffTimestamp);

@@ -3,6 +3,7 @@ package dev.muro.txn.state;
 import dev.muro.common.Bytes;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
 import dev.muro.replica.recovery.CopySummary;
 import dev.muro.replica.recovery.OfflineStateMachine;
 import dev.muro.storage.StoreReader;
@@ -70,12 +71,12 @@ public final class OfflineGroupState implements OfflineStateMachine {
 
   @Override
   public void applySplit(GroupId newGroupId, WriteBatch batch) {
-    state.seedSplit(newGroupId, batch);
+    state.seedSplit(newGroupId, List.of(), batch);
   }
 
   @Override
   public void applyMerge(GroupId sourceId, long handoffTimestamp, WriteBatch batch) {
-    state.applyMerge(sourceId, handoffTimestamp, batch);
+    state.applyMerge(sourceId, handoffTimestamp, List.of(Span.ALL), batch);
   }
 
   @Override

@@ -155,7 +155,6 @@ public final class LockFunctions {
   }
 
   private static Object lockTable(Object[] values, EvaluationContext context) {
-    // A read-only transaction has a snapshot, and takes no locks.
     ExplicitLockAccess locks = context.findAttachment(ExplicitLockAccess.class);
     if (locks != null) {
       locks.lockTable(IntegerFunctions.toInt(values[0]), (Boolean) values[1], (Boolean) values[2]);

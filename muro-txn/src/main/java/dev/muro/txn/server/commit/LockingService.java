@@ -3,6 +3,7 @@ package dev.muro.txn.server.commit;
 import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
+import dev.muro.txn.api.KvClient;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockMode;
@@ -31,6 +32,8 @@ public final class LockingService {
   private static final int MAX_UNSTORED_DELTA_COUNT = 256;
 
   private final GroupContext group;
+  private final LeaderGate gate;
+  private final ExplicitLockLog explicitLocks;
   private final LeaderLog log;
   private final LimitAdvancer advancer;
   private final LockTable locks;
@@ -47,6 +50,8 @@ public final class LockingService {
       DeltaAdmission admission,
       LimitAdvancer advancer) {
     this.group = group;
+    this.gate = gate;
+    explicitLocks = prepares.getExplicitLocks();
     this.log = log;
     this.advancer = advancer;
     locks = prepares.getLocks();
@@ -61,8 +66,8 @@ public final class LockingService {
     List<Lock> requested = new ArrayList<>(ranges.size());
     LockMode mode =
         switch (request.mode()) {
-          case SHARED -> LockMode.SHARED;
-          case EXCLUSIVE -> LockMode.WRITE;
+          case SHARED, EXPLICIT_SHARED -> LockMode.SHARED;
+          case EXCLUSIVE, EXPLICIT_EXCLUSIVE -> LockMode.WRITE;
           case CHAINED, FIRST_CHAINED -> LockMode.CHAINED;
         };
     ranges.forEach(range -> requested.add(new Lock(range, mode)));
@@ -75,6 +80,8 @@ public final class LockingService {
           dropDeltas(holder, ranges);
           if (request.mode() == Request.LockedRead.Mode.FIRST_CHAINED) {
             holder.forbidWounding();
+          } else if (request.mode().isExplicit()) {
+            holder.markExplicit();
           }
         },
         holder -> {
@@ -82,12 +89,35 @@ public final class LockingService {
           if (mode == LockMode.CHAINED) {
             ranges.forEach(range -> holder.addChainedKey(range.start()));
           }
-          call.sendReply(
+          Response response =
               reader.readRows(
                   request.reads(),
                   holder,
-                  mode == LockMode.CHAINED && requested.stream().anyMatch(locks::hasQueue)));
+                  mode == LockMode.CHAINED && requested.stream().anyMatch(locks::hasQueue));
+          if (request.mode().isExplicit() && response instanceof Response.LockedRows rows) {
+            explicitLocks.grantLocks(request, rows, holder, call);
+          } else {
+            call.sendReply(response);
+          }
         });
+  }
+
+  public void checkLocks(Request.CheckLocks request, Call call) {
+    Runnable retry = () -> checkLocks(request, call);
+    if (!gate.admitRead(request.listRanges(), KvClient.ANY_SCHEMA_VERSION, call, retry)) {
+      return;
+    }
+    LockHolder holder = locks.findHolder(request.transaction());
+    if (holder == null
+        || !request.reads().stream().allMatch(read -> reader.hasKeptLock(read, holder))) {
+      call.sendReply(LatestReader.LOCK_LOST);
+      return;
+    }
+    explicitLocks.promiseLocks(
+        holder,
+        new Response.LocksHeld(
+            group.replica().getTerm(), holder.getGrantId(), gate.getLockGeneration()),
+        call);
   }
 
   /** The gateway replaces a delta with an ordinary write when its transaction reads the key. */
@@ -103,6 +133,7 @@ public final class LockingService {
   public void releaseSavepoint(Request.ReleaseSavepoint request) {
     LockHolder holder = locks.findHolder(request.transaction());
     if (holder != null) {
+      explicitLocks.recordSavepointRelease(holder, request);
       locks.releaseSavepointLocks(
           holder,
           request::containsNumber,

@@ -95,7 +95,9 @@ public final class PendingWrites {
           Command.Fence _,
           Command.Stage _,
           Command.ApplyStaged _,
-          Command.DiscardStaged _ -> {}
+          Command.DiscardStaged _,
+          Command.HoldLocks _,
+          Command.ReleaseLocks _ -> {}
     }
   }
 

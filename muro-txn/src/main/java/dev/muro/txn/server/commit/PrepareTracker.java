@@ -27,6 +27,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
 
@@ -75,6 +76,7 @@ public final class PrepareTracker {
   private final Runnable wakeListener;
   private final DeltaReservations reservations;
   private final LockTable locks;
+  private final ExplicitLockLog explicitLocks;
   private final StagedCommits stagedCommits;
   private final PrepareChains chains;
   private final Map<TransactionId, OpenPrepare> openPrepares = new LinkedHashMap<>();
@@ -90,7 +92,9 @@ public final class PrepareTracker {
     this.gate = gate;
     this.log = log;
     reservations = new DeltaReservations(group);
-    locks = new LockTable(this::woundHolder, reservations::releaseDeltas);
+    locks = new LockTable(this::woundHolder, this::recordRelease);
+    explicitLocks = new ExplicitLockLog(group, gate, log, locks);
+    explicitLocks.restoreLocks();
     stagedCommits = new StagedCommits(group, gate, log, locks);
     chains = new PrepareChains(group, log);
     for (UnresolvedPrepare prepare : group.state().getPrepares()) {
@@ -102,6 +106,15 @@ public final class PrepareTracker {
 
   public LockTable getLocks() {
     return locks;
+  }
+
+  public ExplicitLockLog getExplicitLocks() {
+    return explicitLocks;
+  }
+
+  private void recordRelease(LockHolder holder) {
+    reservations.releaseDeltas(holder);
+    explicitLocks.recordRelease(holder);
   }
 
   public StagedCommits getStagedCommits() {
@@ -344,6 +357,7 @@ public final class PrepareTracker {
     refusalIndexes.values().removeIf(log::isApplied);
     stagedCommits.discardAbandonedChunks();
     chains.runTick();
+    explicitLocks.runTick();
     long nowNanos = node.getMonotonicNanos();
     Map<NodeId, List<TransactionId>> silentByGateway = new LinkedHashMap<>();
     for (LockHolder holder : locks.listHolders()) {
@@ -362,7 +376,7 @@ public final class PrepareTracker {
 
   private void probeGateway(NodeId gateway, List<TransactionId> transactions) {
     if (!node.isReachable(gateway)) {
-      transactions.forEach(this::endAbandoned);
+      transactions.forEach(transaction -> endSilent(transaction, false));
       return;
     }
     node.sendRequest(
@@ -371,14 +385,26 @@ public final class PrepareTracker {
         TrafficClass.FOREGROUND,
         PROBE_TIMEOUT_NANOS,
         response -> {
+          if (!(response instanceof Response.Running running)) {
+            transactions.forEach(transaction -> endSilent(transaction, node.isReachable(gateway)));
+            return;
+          }
           Set<TransactionId> abandoned = new LinkedHashSet<>(transactions);
-          if (response instanceof Response.Running running) {
-            running.transactions().forEach(abandoned::remove);
-          } else if (node.isReachable(gateway)) {
-            abandoned.removeIf(this::isLargeAndUnprepared);
+          for (TransactionId transaction : running.transactions()) {
+            abandoned.remove(transaction);
+            Optional.ofNullable(locks.findHolder(transaction))
+                .ifPresent(explicitLocks::recordContact);
           }
           abandoned.forEach(this::endAbandoned);
         });
+  }
+
+  private void endSilent(TransactionId transaction, boolean isReachable) {
+    LockHolder holder = locks.findHolder(transaction);
+    if (!(isReachable && isLargeAndUnprepared(transaction))
+        && (holder == null || !explicitLocks.expireHolder(holder, isReachable))) {
+      endAbandoned(transaction);
+    }
   }
 
   /**

@@ -39,8 +39,8 @@ public final class LatestReader {
   static final Response CHANGED =
       new Response.Conflict("a row that it read was changed concurrently");
 
-  private static final Response LOCK_LOST =
-      new Response.Conflict("a row lock that orders its sequence values was lost");
+  public static final Response LOCK_LOST =
+      new Response.Conflict("a row or table lock that it relies on was lost");
 
   /** A {@code Waiting} that is sent once the appended entries are applied. Compared by identity. */
   public static final Response AWAITS_VERSIONS = new Response.Waiting(false);
@@ -172,7 +172,7 @@ public final class LatestReader {
       if (isLockedSinceRead(read.stamp(), holder)) {
         continue;
       }
-      if (read.needsOriginalHolder() && !isOriginalHolder(read.stamp(), holder)) {
+      if (read.needsOriginalHolder() && !hasKeptLock(read, holder)) {
         return LOCK_LOST;
       }
       long timestamp = read.stamp().timestamp();
@@ -251,6 +251,11 @@ public final class LatestReader {
 
   private boolean isLockedSinceRead(ReadStamp stamp, LockHolder holder) {
     return stamp.grantId() == holder.getGrantId() && isOriginalHolder(stamp, holder);
+  }
+
+  /** Returns whether no other transaction can have had the lock of {@code read} since then. */
+  public boolean hasKeptLock(ObservedRead read, LockHolder holder) {
+    return isOriginalHolder(read.stamp(), holder) || holder.hasRestoredLock(read);
   }
 
   /** Returns whether {@code holder} made the read. A savepoint may have released its lock. */
