@@ -33,6 +33,7 @@ import dev.muro.table.delta.DeferredUpdate;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
+import dev.muro.txn.api.ExplicitLockReader;
 import dev.muro.txn.api.KvReader;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
@@ -219,12 +220,12 @@ final class StatementExecution {
       attachLocks(transaction, snapshot == null ? transaction : snapshot, deferChecks);
     }
     attachFunctions(transaction, snapshot, deferChecks);
+    KvReader source = selectSource(snapshot == null ? reader : snapshot, deferChecks);
     return run(
         this::releaseResources,
         () -> {
           try {
-            return executeActions(
-                transaction, snapshot == null ? reader : snapshot, deferChecks, runsOnDemand);
+            return executeActions(transaction, source, deferChecks, runsOnDemand);
           } catch (PendingChanges.CheckFailedException failure) {
             throw failure.unwrapFor(pendingChanges);
           }
@@ -257,6 +258,15 @@ final class StatementExecution {
           SqlState.READ_ONLY_SQL_TRANSACTION,
           "cannot write or lock rows in a read-only transaction");
     }
+  }
+
+  /** With deferred checks, no client learns of a lock before it has ended. */
+  private KvReader selectSource(KvReader reader, boolean deferChecks) {
+    return plan.getEffects().hasLockingClause()
+            && !deferChecks
+            && reader instanceof LockingReader locking
+        ? new ExplicitLockReader(locking, plan.getEffects().sharesLocks())
+        : reader;
   }
 
   private boolean needsOwnSnapshot(boolean isInRoutine) {

@@ -15,6 +15,8 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tests advisory locks, LOCK, NOWAIT and SKIP LOCKED between sessions at different nodes. */
 class ExplicitLockTest extends ClusterTestBase {
@@ -109,6 +111,34 @@ class ExplicitLockTest extends ClusterTestBase {
     assertSqlState("55P03", "INSERT INTO jobs VALUES (1000, 0)");
     assertSqlState("55P03", "UPDATE jobs SET run_count = run_count + 1 WHERE id = 150");
     assertThat(executeSql("SELECT count(*) FROM jobs")).containsExactly("200");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK jobs IN SHARE MODE", "DO $$ BEGIN LOCK jobs; END $$"})
+  void tableLockOfAReadOnlyTransactionBlocksWriters(String lock) throws SQLException {
+    executeOther("BEGIN READ ONLY", lock, "SELECT count(*) FROM jobs");
+    executeSql("SET lock_timeout = '100ms'");
+    assertSqlState("55P03", "UPDATE jobs SET run_count = 5 WHERE id = 1");
+    executeOther("COMMIT");
+    executeSql("RESET lock_timeout", "UPDATE jobs SET run_count = 5 WHERE id = 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SELECT FROM jobs WHERE id = 2 FOR UPDATE",
+        "SELECT FROM jobs WHERE id = 2 FOR SHARE",
+        "SELECT FROM jobs WHERE id = 2 FOR UPDATE NOWAIT",
+        "SELECT FROM jobs WHERE id = 2 FOR UPDATE SKIP LOCKED",
+        "DO $$ BEGIN PERFORM FROM jobs WHERE id = 2 FOR UPDATE; END $$",
+        "DECLARE c CURSOR FOR SELECT id FROM jobs WHERE id >= 2 FOR UPDATE; FETCH c",
+        "LOCK jobs IN SHARE MODE"
+      })
+  void olderTransactionWaitsForAnExplicitLock(String lock) throws SQLException {
+    executeSql("SET lock_timeout = '200ms'", "BEGIN", "SELECT FROM jobs WHERE id = 1 FOR SHARE");
+    executeOther("BEGIN", lock);
+    assertSqlState("55P03", "UPDATE jobs SET run_count = 5 WHERE id = 2");
+    executeOther("COMMIT");
   }
 
   @Test

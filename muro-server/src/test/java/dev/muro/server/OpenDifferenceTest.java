@@ -25,7 +25,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class OpenDifferenceTest extends ClusterTestBase {
   private static final String ANSWER = "Muro's answer.*but was: \"[^\"]*";
-  private static final String LONG_LOCK_TIMEOUT = "SET lock_timeout = '30s'";
 
   private static PostgresServer server;
 
@@ -193,25 +192,6 @@ class OpenDifferenceTest extends ClusterTestBase {
         "INSERT INTO scans SELECT g, repeat('x', 100000) FROM generate_series(1, 200) g",
         "ROLLBACK TO attempt");
     first.assertSameAnswer("SELECT count(*) FROM scans");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "explicit-locks-are-lost", message = ANSWER + "UPDATE 1")
-  void tableLockOfAReadOnlyTransactionBlocksAWriter() {
-    first.runSetup("BEGIN READ ONLY", "LOCK accounts IN SHARE MODE");
-    second.runSetup(LONG_LOCK_TIMEOUT);
-    second.postgres().runRequest("SET lock_timeout = 100");
-    second.assertSameAnswer("UPDATE accounts SET balance = 0 WHERE id = 1");
-  }
-
-  @Test
-  @ExpectedFailure(bug = "explicit-locks-are-lost", message = ANSWER + "\\[100]")
-  void rowLockBlocksAnOlderTransaction() {
-    String lock = "SELECT balance FROM accounts WHERE id = %d FOR UPDATE";
-    first.runSetup(LONG_LOCK_TIMEOUT, "BEGIN", lock.formatted(1));
-    first.postgres().runRequest("SET lock_timeout = 100");
-    second.runSetup("BEGIN", lock.formatted(2));
-    first.assertSameAnswer(lock.formatted(2));
   }
 
   @ParameterizedTest

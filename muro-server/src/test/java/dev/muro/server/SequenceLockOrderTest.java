@@ -80,7 +80,8 @@ class SequenceLockOrderTest extends ClusterTestBase {
   @Test
   void woundedWriterDoesNotCommitItsLowerValue() throws SQLException {
     createOutbox("wounds", 1);
-    for (String lock : List.of(LOCK, DELTA)) {
+    // An older transaction waits for the locks of FOR UPDATE, but takes those of an update.
+    for (String lock : List.of(DELTA + " RETURNING id", DELTA.replace("id = 1", "id < 2"), DELTA)) {
       try (Connection older = beginTransaction();
           Connection younger = beginTransaction()) {
         TestCluster.executeSql(older, "SELECT id FROM wounds_state WHERE id = 2 FOR UPDATE");

@@ -21,7 +21,7 @@ final class QueueWorkload {
       """
       SELECT o.id FROM muro_check_orders o LEFT JOIN muro_check_payouts p ON p.order_id = o.id
       WHERE p.call_id IS NULL AND o.id >= ? AND o.id < ?
-      ORDER BY o.id LIMIT 1 FOR UPDATE %s SKIP LOCKED
+      ORDER BY o.id LIMIT 1
       """;
 
   private QueueWorkload() {}
@@ -52,7 +52,7 @@ final class QueueWorkload {
   private static List<List<String>> claimOrder(
       Session session, long firstOrder, boolean locksBothTables) throws SQLException {
     session.execute(Request.of("BEGIN"));
-    String sql = CLAIM.formatted(locksBothTables ? "" : "OF o");
+    String sql = CLAIM + (locksBothTables ? "FOR UPDATE" : "FOR UPDATE OF o") + " SKIP LOCKED";
     try {
       return session.execute(Request.of(sql, firstOrder, firstOrder + WINDOW_SIZE)).rows();
     } catch (SQLException e) {

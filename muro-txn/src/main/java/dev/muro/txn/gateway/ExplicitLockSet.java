@@ -1,5 +1,7 @@
 package dev.muro.txn.gateway;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.GroupId;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -148,11 +150,12 @@ final class ExplicitLockSet {
                 .toArray(CompletableFuture<?>[]::new))
         .thenCompose(
             _ -> {
-              if (cancelled.getAsBoolean()) {
-                return CompletableFuture.failedFuture(LockingSession.createCancellation());
+              if (cancelled.getAsBoolean() || grants.isEmpty()) {
+                return confirmLocks(cancelled);
               }
               needsFullCheck =
-                  answers.size() < locksByGroup.size() || (!isFull && hasChangedState(answers));
+                  answers.size() < locksByGroup.size()
+                      || (!isFull && (needsFullCheck || hasChangedState(answers)));
               if (needsFullCheck || lossReason != null) {
                 updateExpiry();
                 return confirmLocks(cancelled);
@@ -165,11 +168,13 @@ final class ExplicitLockSet {
   }
 
   private boolean hasChangedState(Map<GroupId, Promise> answers) {
-    return promises.entrySet().stream()
+    return answers.entrySet().stream()
         .anyMatch(
-            entry ->
-                !(answers.get(entry.getKey()) instanceof Promise answer
-                    && answer.state().equals(entry.getValue().state())));
+            answer ->
+                !answer
+                    .getValue()
+                    .state()
+                    .equals(requireNonNull(promises.get(answer.getKey())).state()));
   }
 
   /** Adds the promise of {@code group} to {@code answers}, unless it no longer owns the keys. */

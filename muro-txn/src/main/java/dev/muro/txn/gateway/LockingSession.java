@@ -3,7 +3,6 @@ package dev.muro.txn.gateway;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
-import dev.muro.common.Futures;
 import dev.muro.common.GroupId;
 import dev.muro.common.Invariants;
 import dev.muro.common.MuroException;
@@ -12,7 +11,6 @@ import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
-import dev.muro.txn.api.DeltaDeclinedException;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadMode;
@@ -31,7 +29,6 @@ import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -191,7 +188,8 @@ final class LockingSession {
           }
           reservations.recordRequest(part, !readSet.listReads().isEmpty());
           conditions.recordRequest(part);
-          return lockUnleasedParts(part)
+          return createPartLocker()
+              .lockUnleasedParts(part)
               .thenApply(
                   isReserved -> {
                     if (isReserved) {
@@ -203,47 +201,9 @@ final class LockingSession {
         });
   }
 
-  private CompletableFuture<Boolean> lockUnleasedParts(CommitPart whole) {
-    if (!usesLeases || (whole.conditions().isEmpty() && whole.reads().isEmpty())) {
-      return lockPart(whole, whole.conditions(), Long.MAX_VALUE);
-    }
-    Map<GroupId, CommitPart> parts =
-        KeyOwnership.partitionCommit(gateway.node().getLayout(), whole);
-    return new LeasedReads(gateway, owner.getSchemaVersion())
-        .removeValidParts(parts)
-        .thenCompose(
-            leasedTimestamp ->
-                lockPart(
-                    new CommitPart(
-                        whole.writes(),
-                        parts.values().stream()
-                            .flatMap(part -> part.conditions().stream())
-                            .toList(),
-                        parts.values().stream().flatMap(part -> part.reads().stream()).toList()),
-                    whole.conditions(),
-                    leasedTimestamp));
-  }
-
-  /**
-   * Locks {@code part}. Leases have checked the rest of {@code checked} up to {@code
-   * leasedTimestamp}.
-   */
-  private CompletableFuture<Boolean> lockPart(
-      CommitPart part, List<Condition> checked, long leasedTimestamp) {
-    // Later reads of older versions then need no second check.
-    long timestamp =
-        checked.isEmpty()
-            ? readSet.getNewestTimestamp()
-            : Math.max(readSet.getNewestTimestamp(), gateway.node().getClock().getTimestamp());
-    return owner
-        .tryLockPart(part, timestamp, watchRunningRead(), reservations::recordInterval)
-        .thenApply(
-            isLocked -> {
-              if (isLocked) {
-                conditions.recordCheck(checked, Math.min(timestamp, leasedTimestamp));
-              }
-              return isLocked;
-            });
+  private PartLocker createPartLocker() {
+    return new PartLocker(
+        gateway, owner, readSet, reservations, conditions, usesLeases, watchRunningRead());
   }
 
   CompletableFuture<Void> confirmReads() {
@@ -257,32 +217,8 @@ final class LockingSession {
                         _ ->
                             readSet.validateReads(
                                 owner, readSet.getNewestTimestamp(), watchRunningRead()))
-                    .thenCompose(_ -> confirmReservations())
+                    .thenCompose(_ -> createPartLocker().confirmReservations())
                     .thenCompose(_ -> explicitLocks.confirmLocks(watchRunningRead())));
-  }
-
-  private CompletableFuture<Void> confirmReservations() {
-    if (reservations.isConfirmed() && conditions.isConfirmed()) {
-      return CompletableFuture.completedFuture(null);
-    }
-    return lockUnleasedParts(
-            reservations.toUnconfirmedPart(
-                conditions.listUnconfirmed(readSet.getNewestTimestamp()), readSet.listReads()))
-        .exceptionallyCompose(
-            failure ->
-                Futures.unwrap(failure) instanceof DeltaDeclinedException
-                    ? CompletableFuture.completedFuture(false)
-                    : CompletableFuture.failedFuture(failure))
-        .thenAccept(
-            isReserved -> {
-              if (!isReserved) {
-                throw new MuroException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "could not serialize access: a row that it updated or checked was changed concurrently");
-              }
-              reservations.recordConfirmation();
-              conditions.recordConfirmation();
-            });
   }
 
   CompletableFuture<Long> commit(

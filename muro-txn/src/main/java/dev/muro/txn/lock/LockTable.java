@@ -342,7 +342,7 @@ public final class LockTable {
             ? explicitLocks.findConflicts(holder, request.locks())
             : Set.of();
     for (LockHolder other : conflicts) {
-      boolean isProtected = explicitConflicts.contains(other) && !other.prepared;
+      boolean isProtected = explicitConflicts.contains(other);
       boolean wounds =
           OLDEST_FIRST.compare(holder, other) < 0
               && ((holder.mayWound && !isProtected) || holder.equals(other.blocker));
