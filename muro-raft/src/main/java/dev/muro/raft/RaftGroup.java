@@ -45,6 +45,11 @@ public interface RaftGroup {
   boolean hasLease();
 
   /**
+   * Returns whether only a transfer of leadership can elect another leader within {@code nanos}.
+   */
+  boolean hasLeaseFor(long nanos);
+
+  /**
    * Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead.
    */
   BooleanSupplier createLeaseCheck();

@@ -31,6 +31,9 @@ public interface Replica {
    */
   boolean hasLease();
 
+  /** See {@link dev.muro.raft.RaftGroup#hasLeaseFor}. */
+  boolean hasLeaseFor(long nanos);
+
   /**
    * Returns a thread-safe {@link #hasLease} for the present term, in which this replica must lead.
    */

@@ -157,7 +157,7 @@ class ExplicitLockRetentionTest {
 
   /** The grant's entry reaches no follower. */
   @ParameterizedTest
-  @ValueSource(ints = {0, 200, 400})
+  @ValueSource(ints = {0, 200, 400, 600, 700})
   void lockOfADeposedLeaderIsNotConfirmed(int delayMillis) {
     KvTransaction local = cluster.getClient(HOME_NEIGHBOR).begin(1, null);
     cluster.getNetwork().partition(KvCluster.listSiteNodes(0));

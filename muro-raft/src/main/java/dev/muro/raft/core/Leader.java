@@ -148,8 +148,13 @@ public final class Leader implements RoleState {
 
   /** Thread-safe. */
   public boolean isLeaseValid() {
+    return isLeaseValidFor(0);
+  }
+
+  /** Returns whether the lease will last for {@code nanos} without a renewal. Thread-safe. */
+  public boolean isLeaseValidFor(long nanos) {
     Lease current = lease;
-    return replica.getContext().getMonotonicUpperBoundNanos(current.startNanos())
+    return replica.getContext().getMonotonicUpperBoundNanos(current.startNanos()) + nanos
             < current.endNanos()
         && !isClosed;
   }

@@ -496,8 +496,13 @@ final class HostedGroup implements RaftGroup {
 
   @Override
   public boolean hasLease() {
+    return hasLeaseFor(0);
+  }
+
+  @Override
+  public boolean hasLeaseFor(long nanos) {
     Leader leader = getActiveLeader();
-    return leader != null && leader.isLeaseValid();
+    return leader != null && leader.isLeaseValidFor(nanos);
   }
 
   @Override

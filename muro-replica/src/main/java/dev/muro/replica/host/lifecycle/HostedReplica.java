@@ -466,6 +466,11 @@ public final class HostedReplica implements Replica, StateMachine {
   }
 
   @Override
+  public boolean hasLeaseFor(long nanos) {
+    return hasLease() && getRaftGroup().hasLeaseFor(nanos);
+  }
+
+  @Override
   public BooleanSupplier createLeaseCheck() {
     BooleanSupplier raftLease = getRaftGroup().createLeaseCheck();
     return () -> !mayBeFrozen && raftLease.getAsBoolean();

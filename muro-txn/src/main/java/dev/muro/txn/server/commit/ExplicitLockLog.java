@@ -149,7 +149,7 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
         .waitList()
         .waitUntil(
             call,
-            () -> log.isApplied(logged.lastIndex) || group.replica().hasLease(),
+            () -> log.isApplied(logged.lastIndex) || group.replica().hasLeaseFor(PROMISE_NANOS),
             () -> call.sendReply(reply));
   }
 
