@@ -7,6 +7,7 @@ import dev.muro.backup.repository.ManifestName;
 import dev.muro.backup.repository.RestoreChain;
 import dev.muro.backup.repository.RestorePoint;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Span;
@@ -76,6 +77,7 @@ public final class ArchivedState implements KvReader {
 
   /** Reads all files that have keys of {@code table}, and returns a cursor over its rows. */
   public TableCursor extractTable(Catalog catalog, TableDescriptor table) {
+    RowRewrite.checkNotLost(catalog, table);
     extractSpans(table.listSpans());
     return new TableReader(catalog, this, KeyHints.NONE)
         .scanUnordered(TableScan.ofWholeRows(table, false));

@@ -3,6 +3,7 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.backup.repository.BackupLocation;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.common.ClusterTopology;
@@ -13,11 +14,15 @@ import dev.muro.replica.recovery.RecoveryPlan;
 import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.RecoveredSchema;
 import dev.muro.txn.api.StagingLimits;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -90,7 +95,8 @@ class AbandonedCatalogTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
-  void tableWhoseCopyLacksAnAddedDefaultFailsUntilItsLossIsAccepted(boolean inTransaction) {
+  void tableWhoseCopyLacksAnAddedDefaultFailsUntilItsLossIsAccepted(
+      boolean inTransaction, @TempDir Path directory) {
     insertAccountAndStopItsLastCopy();
     String change = "ALTER TABLE accounts ADD COLUMN region int DEFAULT 7";
     cluster.await(
@@ -104,6 +110,16 @@ class AbandonedCatalogTest {
     recoverWithoutTwoDisks();
 
     assertAccountsAreLost();
+    BackupLocation location = new BackupLocation(directory.toString(), Map.of());
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node -> {
+              node.getData().backups().takeSnapshot(location, Set.of());
+              return true;
+            }));
+    assertThatThrownBy(() -> ArchivedCluster.readRows(location, null, "accounts"))
+        .hasMessageContaining("lacks its last rewrite");
     cluster.runStatement(0, "CALL muro.accept_table_loss('accounts')");
     assertOneRowMatches("region IS NULL");
   }

@@ -2,12 +2,12 @@ package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.backup.BackupService;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
-import dev.muro.common.Span;
+import dev.muro.jobs.JobRecord;
+import dev.muro.jobs.JobState;
 import dev.muro.net.Service;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupDescriptor;
@@ -22,7 +22,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -118,57 +117,76 @@ class LossWindowTest {
 
   @Test
   void restoreStartsAgainAfterARecovery(@TempDir Path directory) {
-    BackupLocation location = new BackupLocation(directory.toString(), Map.of());
-    cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(6, 1));
-    cluster.runStatement(0, "CALL muro.pause_allocator()");
-    createTable("damaged", 3, 4, 5);
-    cluster.runStatement(0, "INSERT INTO damaged VALUES (1), (2)");
-    runBackupCommand(backups -> backups.takeSnapshot(location, Set.of()));
-    Span rows = cluster.getFirstNode().getCatalog().getTable("damaged").listSpans().getFirst();
-    cluster.runStatement(0, "DROP TABLE damaged");
-    var _ =
-        cluster
-            .getFirstNode()
-            .submitTask(node -> node.getData().backups().restoreBackup(location, null, Set.of()));
-    while (cluster
-        .await(cluster.getFirstNode().submitTask(node -> node.getData().jobs().listJobs()))
-        .stream()
-        .noneMatch(job -> job.kind().equals("restore") && job.progress().fractionCompleted() > 0)) {
-      runForMillis(1);
-    }
-    assertThat(cluster.getFirstNode().getCatalog().tables()).isEmpty();
-    List<NodeId> voters =
-        cluster
-            .getFirstNode()
-            .getData()
-            .replicas()
-            .getDirectory()
-            .getLayout()
-            .locateKey(rows.start())
-            .descriptor()
-            .voters();
-    assertThat(voters).containsExactlyInAnyOrderElementsOf(listNodes(3, 4, 5));
-    voters.forEach(cluster::crashNode);
+    importBackup(directory);
+    listNodes(3, 4, 5).forEach(cluster::crashNode);
 
     new SqlRecovery(cluster).recoverCluster();
 
+    waitForRestoredTable();
+    assertThat(cluster.runStatement(0, "SELECT id FROM damaged").rows()).hasSize(2);
+  }
+
+  /** The last copy of the system group has the job as running. */
+  @Test
+  void finishedRestoreIsNotRepeatedAfterARecovery(@TempDir Path directory) {
+    importBackup(directory);
+    cluster.crashNode(listNodes(2).getFirst());
+    waitForRestoredTable();
+    cluster.runStatement(4, "INSERT INTO damaged VALUES (3)");
+    cluster.setDisabledNodes(listNodes(0, 1));
+    listNodes(0, 1).forEach(cluster::crashNode);
+    cluster.startStoppedNodes();
+    runForMillis(5000);
+
+    new SqlRecovery(cluster).recoverCluster();
+
+    runForMillis(60_000);
+    assertThat(listIds("damaged")).containsExactly(1L, 2L, 3L);
+    assertThat(listRestoreJobs()).extracting(JobRecord::state).containsExactly(JobState.FAILED);
+  }
+
+  /** Runs a restore until it has written its rows to the sites 3 to 5, but not its catalog. */
+  private void importBackup(Path directory) {
+    BackupLocation location = new BackupLocation(directory.toString(), Map.of());
+    cluster = new SqlCluster(1, StagingLimits.DEFAULT, ClusterTopology.createUniform(6, 1));
+    cluster.runStatement(0, "CALL muro.pause_allocator()");
+    cluster.await(
+        getAdmin()
+            .changeReplicas(
+                GroupDescriptor.SYSTEM_GROUP, GroupAdmin.ANY_GENERATION, listNodes(0, 1, 2)));
+    createTable("damaged", 3, 4, 5);
+    cluster.runStatement(0, "INSERT INTO damaged VALUES (1), (2)");
+    cluster.await(
+        cluster.submitTask(
+            0,
+            node -> {
+              node.getData().backups().takeSnapshot(location, Set.of());
+              return true;
+            }));
+    cluster.runStatement(0, "DROP TABLE damaged");
+    var _ =
+        cluster.submitTask(
+            0, node -> node.getData().backups().restoreBackup(location, null, Set.of()));
+    while (listRestoreJobs().stream().noneMatch(job -> job.progress().fractionCompleted() > 0)) {
+      runForMillis(1);
+    }
+    assertThat(cluster.getFirstNode().getCatalog().tables()).isEmpty();
+  }
+
+  private List<JobRecord> listRestoreJobs() {
+    return cluster
+        .await(cluster.getFirstNode().submitTask(node -> node.getData().jobs().listJobs()))
+        .stream()
+        .filter(job -> job.kind().equals("restore"))
+        .toList();
+  }
+
+  private void waitForRestoredTable() {
     cluster
         .getSimulation()
         .runUntil(
             () -> !cluster.getFirstNode().getCatalog().tables().isEmpty(),
             SqlCluster.AWAIT_TIMEOUT);
-    assertThat(cluster.runStatement(0, "SELECT id FROM damaged").rows()).hasSize(2);
-  }
-
-  private void runBackupCommand(Consumer<BackupService> command) {
-    cluster.await(
-        cluster
-            .getFirstNode()
-            .submitTask(
-                node -> {
-                  command.accept(node.getData().backups());
-                  return true;
-                }));
   }
 
   /** The intact group has a prepare that names a group of which no copy remains. */
