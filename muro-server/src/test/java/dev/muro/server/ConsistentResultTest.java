@@ -67,14 +67,13 @@ class ConsistentResultTest extends ClusterTestBase {
   }
 
   @Test
-  void transactionCommitsAfterUndoingAReadThatExceededItsLimit() throws SQLException {
+  void transactionCommitsAfterUndoingReadsThatFillItsReadSet() throws SQLException {
     executeSql(
         "CREATE TABLE tokens (id text PRIMARY KEY)",
         "BEGIN",
         "INSERT INTO accounts VALUES (4)",
         "SAVEPOINT s");
-    assertSqlState(
-        "54000",
+    executeSql(
         "DO $$ BEGIN FOR n IN 1..750 LOOP PERFORM FROM tokens WHERE id = repeat('x', 10000) || n; END LOOP; END $$");
     executeSql("ROLLBACK TO s", "INSERT INTO tokens VALUES ('a')", "COMMIT");
     assertThat(executeSql("SELECT * FROM tokens")).containsExactly("a");

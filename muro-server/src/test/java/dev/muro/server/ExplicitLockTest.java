@@ -7,6 +7,7 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CyclicBarrier;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -15,6 +16,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -207,6 +209,26 @@ class ExplicitLockTest extends ClusterTestBase {
       assertThat(List.of(second.runRequest("SELECT pg_advisory_xact_lock(11)"), answer.get()))
           .containsOnlyOnce("error 40P01");
     }
+  }
+
+  @Test
+  @Timeout(30)
+  void deadlockOfSessionLevelLocksIsNotReplayed() throws Exception {
+    List<Future<String>> answers = new ArrayList<>();
+    CyclicBarrier barrier = new CyclicBarrier(2);
+    for (int index = 0; index < 2; index++) {
+      int ownKey = 31 + index;
+      answers.add(
+          executor.submit(
+              () -> {
+                try (SqlClient client = cluster.connectClient(0)) {
+                  client.runRequest("SELECT pg_advisory_lock(" + ownKey + ")");
+                  barrier.await();
+                  return client.runRequest("SELECT pg_advisory_lock(" + (63 - ownKey) + ")");
+                }
+              }));
+    }
+    assertThat(List.of(answers.get(0).get(), answers.get(1).get())).containsOnlyOnce("error 40P01");
   }
 
   @Test

@@ -33,7 +33,7 @@ class HttpEndpointsTest extends ClusterTestBase {
       // The older transaction waits briefly, and then wounds the younger one.
       TestCluster.executeSql(
           waiter, "SELECT * FROM contended", "BEGIN", "INSERT INTO contended VALUES (2)");
-      executeSql("BEGIN", "SELECT * FROM contended WHERE id = 1 FOR UPDATE");
+      executeSql("BEGIN", "DELETE FROM contended WHERE id = 1");
       TestCluster.executeSql(waiter, "DELETE FROM contended WHERE id = 1", "COMMIT");
     }
     String after = fetchPage(0, "/metrics");

@@ -2,15 +2,12 @@ package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.muro.testing.ExpectedFailure;
+import java.sql.Connection;
 import java.sql.SQLException;
 import org.junit.jupiter.api.Test;
 
 class ManySmallStatementsTest extends ClusterTestBase {
   @Test
-  @ExpectedFailure(
-      bug = "single-row-inserts-fill-read-set",
-      message = "read locks exceed the limit")
   void singleRowInsertsCommitBeyondTheLimitOfLockedKeys() throws SQLException {
     executeSql("CREATE TABLE tokens (token text PRIMARY KEY)", "BEGIN");
     for (int index = 0; index < 500; index++) {
@@ -28,5 +25,25 @@ class ManySmallStatementsTest extends ClusterTestBase {
         """;
     executeSql("CREATE TABLE pages (url text PRIMARY KEY, hits int)", upsert, upsert);
     assertThat(executeSql("SELECT sum(hits) FROM pages")).containsExactly("24000");
+  }
+
+  /**
+   * An older writer takes the escalated lock away, and inserts a key whose read has no entry of its
+   * own.
+   */
+  @Test
+  void readUnderAnEscalatedLockIsValidated() throws SQLException {
+    executeSql(
+        "CREATE TABLE badges (id text PRIMARY KEY)", "CREATE TABLE marks (id int PRIMARY KEY)");
+    try (Connection older = cluster.connect(0)) {
+      TestCluster.executeSql(older, "BEGIN", "INSERT INTO marks VALUES (1)");
+      executeSql(
+          "BEGIN",
+          "INSERT INTO marks VALUES (2)",
+          "DO $$ BEGIN FOR n IN 1..500 LOOP PERFORM FROM badges WHERE id = repeat('x', 16000) || n; END LOOP; END $$",
+          "SELECT FROM badges WHERE id = 'late'");
+      TestCluster.executeSql(older, "INSERT INTO badges VALUES ('late')", "COMMIT");
+    }
+    assertSqlState("40001", "COMMIT");
   }
 }

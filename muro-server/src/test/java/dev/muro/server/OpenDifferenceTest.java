@@ -183,17 +183,6 @@ class OpenDifferenceTest extends ClusterTestBase {
     first.assertSameAnswer("COPY cards FROM STDIN <<< 1<TAB>1<LF>2<TAB>7<LF>");
   }
 
-  @Test
-  @ExpectedFailure(bug = "large-undo-aborts-transaction", message = ANSWER + "error 54000")
-  void rollbackToASavepointUndoesLargeWrites() {
-    first.runSetup(
-        "CREATE TABLE scans (id int PRIMARY KEY, body text)",
-        "BEGIN; SAVEPOINT attempt",
-        "INSERT INTO scans SELECT g, repeat('x', 100000) FROM generate_series(1, 200) g",
-        "ROLLBACK TO attempt");
-    first.assertSameAnswer("SELECT count(*) FROM scans");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {

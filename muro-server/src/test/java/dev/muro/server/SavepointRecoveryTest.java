@@ -78,14 +78,15 @@ class SavepointRecoveryTest extends WireTestBase {
   }
 
   @Test
-  void commitReportsAnUndoThatWasTooLarge() throws Exception {
+  void commitKeepsTheWritesBeforeALargeUndo() throws Exception {
     executeSql("CREATE TABLE imports (id int PRIMARY KEY, body text)");
     runBatch("BEGIN", DEBIT, "SAVEPOINT optional");
     runBatch("INSERT INTO imports SELECT g, repeat('x', 10000) FROM generate_series(1, 1200) g");
     assertThat(runBatch("ROLLBACK TO optional", "RELEASE optional"))
-        .isEqualTo("notice(54000) tag(ROLLBACK) tag(RELEASE) ready(E)");
-    assertThat(runBatch("COMMIT")).isEqualTo("error(54000) ready(I)");
-    assertThat(readBalances()).containsOnly("100");
+        .isEqualTo("tag(ROLLBACK) tag(RELEASE) ready(T)");
+    assertThat(runBatch("COMMIT")).isEqualTo("tag(COMMIT) ready(I)");
+    assertThat(readBalances()).containsExactly("90", "100", "100");
+    assertThat(executeSql("SELECT count(*) FROM imports")).containsExactly("0");
   }
 
   @Test

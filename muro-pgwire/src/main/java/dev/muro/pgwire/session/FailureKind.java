@@ -17,7 +17,8 @@ public enum FailureKind {
   public static FailureKind of(MuroException error) {
     SqlState state = error.getSqlState();
     return switch (state) {
-      case SERIALIZATION_FAILURE, DEADLOCK_DETECTED -> CONFLICT;
+      case SERIALIZATION_FAILURE, DEADLOCK_DETECTED ->
+          error instanceof RetainedLockDeadlockException ? INTERRUPTION : CONFLICT;
       case LOCK_NOT_AVAILABLE -> INTERRUPTION;
       case DISK_FULL -> FATAL;
       default ->

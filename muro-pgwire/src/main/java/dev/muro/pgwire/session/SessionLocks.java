@@ -65,8 +65,14 @@ final class SessionLocks {
             SqlState.PROGRAM_LIMIT_EXCEEDED,
             "a session may have at most " + MAX_LOCK_COUNT + " advisory locks");
       }
-      if (!getHolder().acquireLock(lock, mayWait, transaction::releaseRowLocks)) {
-        return false;
+      try {
+        if (!getHolder().acquireLock(lock, mayWait, transaction::releaseRowLocks)) {
+          return false;
+        }
+      } catch (MuroException error) {
+        throw error.getSqlState() == SqlState.DEADLOCK_DETECTED && !replayLocks.isEmpty()
+            ? new RetainedLockDeadlockException(error)
+            : error;
       }
       acquiredLocks.add(lock);
     }

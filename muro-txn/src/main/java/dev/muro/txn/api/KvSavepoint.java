@@ -6,7 +6,6 @@ package dev.muro.txn.api;
 public interface KvSavepoint {
   /**
    * Undoes the writes since this savepoint, which stays usable, and releases the later savepoints.
-   * Fails with 54000 if those writes were spilled.
    */
   void undoWrites();
 

@@ -25,7 +25,6 @@ import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.CallOptions;
-import dev.muro.txn.routing.KeyOwnership;
 import dev.muro.txn.routing.NodeServices;
 import java.util.ArrayList;
 import java.util.List;
@@ -437,7 +436,7 @@ final class LockingSession {
     if (!speculates
         || !isDefault
         || readSet.listReads().size() + reads.size() > MAX_CHAINED_READ_COUNT
-        || hasManyReads()
+        || readSet.hasManyReads()
         || !reads.stream().allMatch(ReadRequest.Get.class::isInstance)) {
       return Request.LockedRead.Mode.EXCLUSIVE;
     }
@@ -464,7 +463,7 @@ final class LockingSession {
       GroupRoute route, List<ReadRequest> reads) {
     LeasedReads leased = new LeasedReads(gateway, owner.getSchemaVersion());
     NodeId holder = leased.findHolder(route);
-    if (holder == null || hasManyReads()) {
+    if (holder == null || readSet.hasManyReads()) {
       return readGroup(route, reads, false, ReadMode.DEFAULT);
     }
     return leased
@@ -479,10 +478,6 @@ final class LockingSession {
             });
   }
 
-  private boolean hasManyReads() {
-    return readSet.listReads().size() >= gateway.spillArea().getLimits().keyLockCount();
-  }
-
   private CompletableFuture<List<ReadResult>> readGroup(
       GroupRoute route, List<ReadRequest> reads, boolean exclusive, ReadMode mode) {
     BooleanSupplier isUnnecessary = watchRunningRead();
@@ -491,10 +486,7 @@ final class LockingSession {
     }
     GroupId group = route.getGroupId();
     boolean mayWait = !(mode instanceof ReadMode.NoWait);
-    List<Span> coveringSpans =
-        (hasManyReads() || readSet.needsCoveringSpans(route.descriptor(), reads))
-            ? KeyOwnership.coverRanges(route.descriptor(), KeyRange.ofReads(reads))
-            : List.of();
+    List<Span> coveringSpans = readSet.chooseCoveringSpans(route.descriptor(), reads);
     owner.getLockedGroups().add(group);
     Request.LockedRead request =
         new Request.LockedRead(

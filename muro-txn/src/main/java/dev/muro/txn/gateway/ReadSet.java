@@ -3,6 +3,7 @@ package dev.muro.txn.gateway;
 import dev.muro.common.Bytes;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.api.FilteredSpan;
@@ -20,9 +21,12 @@ import dev.muro.txn.routing.CallOptions;
 import dev.muro.txn.routing.KeyOwnership;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -32,6 +36,9 @@ import org.jspecify.annotations.Nullable;
 final class ReadSet {
   /** The read set is logged with a prepare, and must fit into one entry beside the writes. */
   private static final long MAX_SIZE_BYTES = 7 << 20;
+
+  /** With less room than this, each read locks its whole key space within its group. */
+  private static final long RESERVE_BYTES = 512 << 10;
 
   private static final int READ_OVERHEAD_BYTES = 8;
 
@@ -62,6 +69,12 @@ final class ReadSet {
 
   /** The spans that were read from the snapshot. A long reader repeats them. */
   private final Set<ReadRange> snapshotRanges = new HashSet<>();
+
+  /**
+   * The indexes in {@link #reads} of the whole key spaces that were locked. While such a read is
+   * valid, so is each later one of its span, which therefore needs no entry.
+   */
+  private final Map<Span, Integer> escalatedIndexes = new HashMap<>(0);
 
   /** The indexes in {@link #reads} of the exclusive requests that have returned a row. */
   private final BitSet rowLockIndexes = new BitSet(0);
@@ -112,10 +125,34 @@ final class ReadSet {
       sizeBytes -= range.computeSizeBytes();
     }
     readCount = reads.size();
+    escalatedIndexes.values().removeIf(index -> index >= retainedCount);
+  }
+
+  /** Returns whether further reads should lock at their leaders, which can cover them by spans. */
+  boolean hasManyReads() {
+    return isNearlyFull() || reads.size() >= gateway.spillArea().getLimits().keyLockCount();
+  }
+
+  private boolean isNearlyFull() {
+    return sizeBytes > MAX_SIZE_BYTES - RESERVE_BYTES;
+  }
+
+  /** Returns the spans to lock in place of {@code requests} in the group {@code owner}, or none. */
+  List<Span> chooseCoveringSpans(GroupDescriptor owner, List<ReadRequest> requests) {
+    if (!hasManyReads() && !needsCoveringSpans(owner, requests)) {
+      return List.of();
+    }
+    List<Span> spans = KeyOwnership.coverRanges(owner, KeyRange.ofReads(requests));
+    return isNearlyFull()
+        ? SpanSets.intersect(
+            SpanSets.normalize(
+                spans.stream().map(span -> coverKeySpace(KeyRange.ofSpan(span)).toSpan()).toList()),
+            owner.spans())
+        : spans;
   }
 
   /** Returns whether {@code requests} would fill half of the limit, and spans are smaller. */
-  boolean needsCoveringSpans(GroupDescriptor owner, List<ReadRequest> requests) {
+  private boolean needsCoveringSpans(GroupDescriptor owner, List<ReadRequest> requests) {
     if (requests.size() <= 2) {
       return false;
     }
@@ -183,17 +220,29 @@ final class ReadSet {
 
   void recordLockedRead(Request.LockedRead request, Response.LockedRows rows) {
     int firstIndex = reads.size();
+    boolean isEscalated = isNearlyFull();
+    // A read of an unreplicated write needs its own entry, since that write can be lost.
+    List<Span> newSpans =
+        request.coveringSpans().stream()
+            .filter(
+                span -> rows.stamp().dependencyIndex() != 0 || !escalatedIndexes.containsKey(span))
+            .toList();
     recordRows(
         request.coveringSpans().isEmpty()
             ? listReadRanges(request.reads(), rows.results())
-            : KeyRange.ofSpans(request.coveringSpans()).stream()
-                .map(range -> new ReadRange(range, null))
-                .toList(),
+            : newSpans.stream().map(span -> new ReadRange(KeyRange.ofSpan(span), null)).toList(),
         rows);
+    for (int index = 0; isEscalated && index < newSpans.size(); index++) {
+      escalatedIndexes.putIfAbsent(newSpans.get(index), firstIndex + index);
+    }
     if (request.mode().isExclusive()) {
       for (ReadResult result : rows.results()) {
         if (!result.rows().isEmpty()) {
           rowLockIndexes.set(firstIndex, reads.size());
+          request.coveringSpans().stream()
+              .map(escalatedIndexes::get)
+              .filter(Objects::nonNull)
+              .forEach(rowLockIndexes::set);
           return;
         }
       }

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
+import dev.muro.common.Codec;
 import dev.muro.common.DiskFullException;
 import dev.muro.common.Environment;
 import dev.muro.common.MuroException;
@@ -64,6 +65,14 @@ final class SpilledWrites {
     }
   }
 
+  /** {@code storedValue} is null if the key had no write. */
+  record JournalEntry(Bytes key, @Nullable Bytes storedValue) {}
+
+  /** What one batch has replaced. */
+  record JournalPage(List<JournalEntry> entries) {}
+
+  private static final Codec<JournalPage> JOURNAL_CODEC = Codec.of(JournalPage.class);
+
   private final Environment environment;
   private final long id;
   private final Store store;
@@ -80,6 +89,7 @@ final class SpilledWrites {
   private volatile @Nullable SpilledValues longValues;
 
   private volatile boolean discarded;
+  private long journalLength;
 
   SpilledWrites(Environment environment, Store store, ValueSizes valueSizes, long id) {
     this.environment = environment;
@@ -104,8 +114,12 @@ final class SpilledWrites {
     return keyFilter == null ? 0 : FILTER_BYTES;
   }
 
-  /** Adds {@code writes}, which are sorted by key and replace earlier writes of their keys. */
-  synchronized void addWrites(List<Write> writes) {
+  /**
+   * Adds {@code writes}, which are sorted by key and replace earlier writes of their keys.
+   *
+   * @param isUndoable whether the journal keeps what they replace, for {@link #undoWrites}
+   */
+  synchronized void addWrites(List<Write> writes, boolean isUndoable) {
     if (discarded) {
       return;
     }
@@ -117,15 +131,63 @@ final class SpilledWrites {
     Iterator<Bytes> references = writeLongValues(writes).iterator();
     for (int start = 0; start < writes.size(); start += MAX_BATCH_WRITE_COUNT) {
       WriteBatch batch = store.createBatch();
+      List<JournalEntry> replaced = new ArrayList<>();
       for (Write write :
           writes.subList(start, Math.min(writes.size(), start + MAX_BATCH_WRITE_COUNT))) {
+        if (isUndoable) {
+          replaced.add(new JournalEntry(write.key(), findStoredValue(write.key())));
+        }
         recordKey(write);
         batch.put(
             prefix.concat(write.key()),
             encodeValue(write, hasLongValue(write) ? references.next() : null));
       }
+      if (isUndoable) {
+        batch.put(
+            encodeJournalKey(journalLength++), JOURNAL_CODEC.encode(new JournalPage(replaced)));
+      }
       store.write(batch);
     }
+  }
+
+  long getJournalLength() {
+    return journalLength;
+  }
+
+  /**
+   * Restores the writes from when the journal had {@code length}. {@code pacer} precedes each
+   * batch.
+   */
+  void undoWrites(long length, Runnable pacer) {
+    while (journalLength > length) {
+      pacer.run();
+      undoLastPage();
+    }
+  }
+
+  private synchronized void undoLastPage() {
+    if (discarded) {
+      throw LockingSession.createCancellation();
+    }
+    Bytes journalKey = encodeJournalKey(journalLength - 1);
+    WriteBatch batch = store.createBatch();
+    for (JournalEntry entry :
+        JOURNAL_CODEC.decode(requireNonNull(store.get(journalKey))).entries()) {
+      Bytes storedValue = entry.storedValue();
+      if (storedValue == null) {
+        batch.delete(prefix.concat(entry.key()));
+      } else {
+        batch.put(prefix.concat(entry.key()), storedValue);
+      }
+    }
+    batch.delete(journalKey);
+    store.write(batch);
+    journalLength--;
+  }
+
+  /** The journal follows the keys of all writes. */
+  private Bytes encodeJournalKey(long index) {
+    return new BytesWriter().writeRaw(prefix).writeRaw(Span.ALL.end()).writeLong(index).toBytes();
   }
 
   private static boolean hasLongValue(Write write) {
@@ -163,10 +225,14 @@ final class SpilledWrites {
   }
 
   @Nullable Write findWrite(Bytes key) {
+    Bytes value = findStoredValue(key);
+    return value == null ? null : decodeWrite(key, value);
+  }
+
+  private @Nullable Bytes findStoredValue(Bytes key) {
     boolean isAbsent =
         findKeySpace(key) == null || (keyFilter != null && keyFilter.excludesKey(key));
-    Bytes value = isAbsent ? null : store.get(prefix.concat(key));
-    return value == null ? null : decodeWrite(key, value);
+    return isAbsent ? null : store.get(prefix.concat(key));
   }
 
   /** Returns whether {@code key} has a write of the kind {@code INSERT}. */

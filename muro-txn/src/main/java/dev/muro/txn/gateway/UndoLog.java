@@ -6,14 +6,15 @@ import dev.muro.common.SqlState;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.protocol.Write;
 import java.util.ArrayList;
-import java.util.HashSet;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /** The buffered writes that the open savepoints of a transaction restore. */
@@ -45,10 +46,12 @@ final class UndoLog {
     if (hasSavepoint()
         && savepoints.getLast().earlierWrites.putIfAbsent(key, Optional.ofNullable(replaced))
             == null) {
-      savepoints
-          .getLast()
-          .addHeapBytes(ENTRY_HEAP_BYTES + (replaced == null ? 0 : replaced.getSizeBytes()));
+      savepoints.getLast().addHeapBytes(estimateHeapBytes(replaced));
     }
+  }
+
+  private static long estimateHeapBytes(@Nullable Write replaced) {
+    return ENTRY_HEAP_BYTES + (replaced == null ? 0 : replaced.getSizeBytes());
   }
 
   /** Returns the estimated heap of the replaced writes that the savepoints retain. */
@@ -56,25 +59,44 @@ final class UndoLog {
     return heapBytes;
   }
 
+  /** Ends all savepoints. */
+  void clear() {
+    savepoints.forEach(Savepoint::discardWrites);
+    savepoints.clear();
+  }
+
   /**
-   * Makes the savepoints unusable whose writes exceed {@code maxBytes}, and returns the keys that
-   * the others can restore.
+   * Moves the {@code writes} whose keys are not {@code retainedKeys} to the spill, with their
+   * history. Each savepoint gets the spill's state at its time, which an undo then returns to.
    */
-  Set<Bytes> retainSavepoints(long maxBytes, ToLongFunction<Bytes> writeSizes) {
-    Set<Bytes> keys = new HashSet<>();
-    long sizeBytes = 0;
-    for (int index = savepoints.size() - 1; index >= 0; index--) {
-      Set<Bytes> ownKeys = savepoints.get(index).earlierWrites.keySet();
-      sizeBytes += ownKeys.stream().filter(key -> !keys.contains(key)).mapToLong(writeSizes).sum();
-      if (sizeBytes > maxBytes) {
-        List<Savepoint> unusable = savepoints.subList(0, index + 1);
-        unusable.forEach(Savepoint::discardWrites);
-        unusable.clear();
-        break;
-      }
-      keys.addAll(ownKeys);
+  void spillWrites(
+      NavigableMap<Bytes, Write> writes, Set<Bytes> retainedKeys, TransactionSpill spill) {
+    NavigableMap<Bytes, Write> state = new TreeMap<>(writes);
+    state.keySet().removeAll(retainedKeys);
+    // Newest first: for each savepoint the last writes before the next, and then the earlier ones.
+    List<List<Write>> layers = new ArrayList<>();
+    for (Savepoint savepoint : savepoints.reversed()) {
+      List<Write> layer = new ArrayList<>();
+      savepoint.earlierWrites.forEach(
+          (key, earlier) -> {
+            Write later = state.get(key);
+            if (later != null) {
+              layer.add(later);
+              state.compute(key, (_, _) -> earlier.orElse(null));
+            }
+          });
+      layer.sort(Comparator.comparing(Write::key));
+      layers.add(layer);
     }
-    return keys;
+    spill.addWrites(
+        List.copyOf(state.values()), hasSavepoint() && savepoints.getFirst().spillRestorer != null);
+    for (Savepoint savepoint : savepoints) {
+      if (savepoint.spillRestorer == null) {
+        savepoint.spillRestorer = spill.createUndoAction();
+      }
+      spill.addWrites(layers.removeLast(), true);
+    }
+    savepoints.forEach(savepoint -> savepoint.retainKeys(retainedKeys));
   }
 
   private final class Savepoint implements KvSavepoint {
@@ -83,17 +105,30 @@ final class UndoLog {
 
     private long ownHeapBytes;
 
+    /** Undoes the spills since this savepoint. Null until the first. */
+    private @Nullable Runnable spillRestorer;
+
     @Override
     public void undoWrites() {
       int index = savepoints.lastIndexOf(this);
       if (index < 0) {
-        throw new MuroException(
-            SqlState.PROGRAM_LIMIT_EXCEEDED,
-            "cannot roll back to the savepoint: the writes since then exceed the transaction's buffer");
+        throw new MuroException(SqlState.INTERNAL_ERROR, "the savepoint has already ended");
       }
       releaseFrom(index + 1);
       earlierWrites.forEach(restorer);
       discardWrites();
+      if (spillRestorer != null) {
+        spillRestorer.run();
+      }
+    }
+
+    private void retainKeys(Set<Bytes> keys) {
+      earlierWrites.keySet().retainAll(keys);
+      addHeapBytes(
+          earlierWrites.values().stream()
+                  .mapToLong(write -> estimateHeapBytes(write.orElse(null)))
+                  .sum()
+              - ownHeapBytes);
     }
 
     private void addHeapBytes(long byteCount) {

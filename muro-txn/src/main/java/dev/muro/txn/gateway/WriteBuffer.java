@@ -11,26 +11,23 @@ import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
-import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.ValueTransformer;
 import dev.muro.txn.protocol.CommitPart;
 import dev.muro.txn.protocol.Condition;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.PackedWrites;
 import dev.muro.txn.protocol.Write;
-import dev.muro.txn.state.SortedWrites;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class WriteBuffer {
   /** Charged per key for its objects and framing, so that tiny writes are bounded too. */
-  private static final int KEY_OVERHEAD_BYTES = 16;
+  static final int KEY_OVERHEAD_BYTES = 16;
 
   /** Bounds the work that one commit does on a leader's loop. */
   private static final int MAX_TRANSFORMS = 64;
@@ -91,6 +88,12 @@ final class WriteBuffer {
 
   private @Nullable Deferral deferral;
 
+  /**
+   * The keys that had an operation at a spill under a savepoint. They stay in memory: the result
+   * takes the operation's place in the undo log, which the spill's journal has already passed.
+   */
+  private Set<Bytes> pinnedKeys = Set.of();
+
   private final SpillArea spillArea;
   private final UndoLog undoLog = new UndoLog(this::restoreWrite);
 
@@ -115,7 +118,6 @@ final class WriteBuffer {
 
   private long writeBytes;
   private long assumptionBytes;
-  private long spilledBytes;
 
   /** The estimated size of the stored values that {@link #writes} supersede. */
   private long supersededBytes;
@@ -123,10 +125,11 @@ final class WriteBuffer {
   private int supersedingCount;
 
   /** The older writes, which {@link #writes} override. No key with an operation is among them. */
-  private volatile @Nullable SpilledWrites spill;
+  private final TransactionSpill spill;
 
   WriteBuffer(SpillArea spillArea) {
     this.spillArea = spillArea;
+    spill = new TransactionSpill(spillArea, valueSizes);
     this.memory = spillArea.openAccount();
   }
 
@@ -144,7 +147,7 @@ final class WriteBuffer {
   }
 
   private long estimateHeapBytes() {
-    SpilledWrites spilled = spill;
+    SpilledWrites spilled = spill.getWrites();
     return COPY_COUNT * sizeBytes
         + undoLog.getHeapBytes()
         + (spilled == null ? 0 : spilled.getHeapBytes())
@@ -152,7 +155,7 @@ final class WriteBuffer {
             * (writes.size()
                 + conditions.size()
                 + readCount
-                + (spill == null || assumptions == null ? 0 : assumptions.size()));
+                + (spill.isEmpty() || assumptions == null ? 0 : assumptions.size()));
   }
 
   ValueSizes getValueSizes() {
@@ -163,7 +166,7 @@ final class WriteBuffer {
     requireKnownValue(key);
     Write write = new Write(key, value);
     Write replaced = putWrite(write);
-    SpilledWrites spilled = spill;
+    SpilledWrites spilled = spill.getWrites();
     if (replaced == null
         ? spilled != null && spilled.hasInsert(key)
         : replaced.kind() == Write.Kind.INSERT) {
@@ -176,7 +179,7 @@ final class WriteBuffer {
     if (deferral != null && findPresence(key) == null) {
       deferral.insertedKeys().add(key);
     }
-    if ((spill == null && conditions.size() < MAX_SMALL_COUNT) || findPresence(key) != null) {
+    if ((spill.isEmpty() && conditions.size() < MAX_SMALL_COUNT) || findPresence(key) != null) {
       addCondition(key, false);
       addWrite(key, value);
     } else {
@@ -189,7 +192,7 @@ final class WriteBuffer {
   void addAbsentWrite(Bytes key, Bytes value) {
     int previousCount = writes.size();
     addWrite(key, value);
-    if (spill == null && writes.size() > previousCount && previousCount < MAX_SMALL_COUNT) {
+    if (spill.isEmpty() && writes.size() > previousCount && previousCount < MAX_SMALL_COUNT) {
       absentKeys.add(key);
     }
   }
@@ -208,7 +211,7 @@ final class WriteBuffer {
       undoLog.recordWrite(write.key(), replaced);
     }
     subtractSize(replaced);
-    if (replaced == null && spill == null) {
+    if (replaced == null && spill.isEmpty()) {
       int valueBytes = valueSizes.estimateValueBytes(write.key());
       supersededBytes += valueBytes;
       supersedingCount += valueBytes > 0 || write.value() == null ? 1 : 0;
@@ -398,12 +401,12 @@ final class WriteBuffer {
 
   @Nullable Write findWrite(Bytes key) {
     Write write = writes.get(key);
-    SpilledWrites spilled = spill;
+    SpilledWrites spilled = spill.getWrites();
     return write == null && spilled != null ? spilled.findWrite(key) : write;
   }
 
   ScanOverlay findOverlay(ReadRequest.Scan scan) {
-    return ScanOverlay.find(scan, writes, spill);
+    return ScanOverlay.find(scan, writes, spill.getWrites());
   }
 
   /** Returns whether the transaction has so many conditions that further checks should be reads. */
@@ -419,7 +422,7 @@ final class WriteBuffer {
     // Once the transaction is large, a smaller buffer costs nothing and spares the garbage
     // collector.
     int bufferBytes = spillArea.getLimits().bufferBytes();
-    boolean isFull = writeBytes > bufferBytes / (spill == null || undoLog.hasSavepoint() ? 1 : 8);
+    boolean isFull = writeBytes > bufferBytes / (spill.isEmpty() || undoLog.hasSavepoint() ? 1 : 8);
     isFull =
         isFull
             || (writeBytes > MIN_SPILL_BYTES
@@ -429,7 +432,7 @@ final class WriteBuffer {
       throw new ConditionFailedException(writes.firstKey());
     }
     if (isFull) {
-      spillWrites(bufferBytes / 2);
+      spillWrites();
     }
     memory.growTo(estimateHeapBytes());
     return isFull;
@@ -440,58 +443,43 @@ final class WriteBuffer {
    * and waits for the memory to stage them.
    */
   @Nullable SpilledWrites finishSpilling(Runnable cancellationCheck) {
-    if (spill != null
+    if (!spill.isEmpty()
         || writes.size() > MAX_ENTRY_WRITE_COUNT
         || supersedingCount > MAX_ENTRY_SUPERSEDING_COUNT
         || supersededBytes > spillArea.getLimits().bufferBytes()) {
-      spillWrites(0);
+      undoLog.clear();
+      spillWrites();
       memory.awaitGrowth(
           estimateHeapBytes()
-              + COPY_COUNT * Math.min(spilledBytes, StagingAttempt.MAX_PENDING_BYTES),
+              + COPY_COUNT * Math.min(spill.getSizeBytes(), StagingAttempt.MAX_PENDING_BYTES),
           cancellationCheck);
     }
-    return spill;
+    return spill.getWrites();
   }
 
   /** Thread-safe. */
   void discardSpill() {
-    SpilledWrites spilled = spill;
-    if (spilled != null) {
-      spilled.discard();
-    }
+    spill.discard();
   }
 
-  /** Keeps the innermost savepoints usable whose writes take up to {@code maxUndoableBytes}. */
-  private void spillWrites(long maxUndoableBytes) {
-    Set<Bytes> undoableKeys =
-        undoLog.retainSavepoints(
-            maxUndoableBytes,
-            key -> requireNonNull(writes.get(key)).getSizeBytes() + KEY_OVERHEAD_BYTES);
-    Predicate<Bytes> isMoved = key -> !operations.containsKey(key) && !undoableKeys.contains(key);
+  private void spillWrites() {
+    Set<Bytes> retainedKeys = new HashSet<>(operations.keySet());
+    if (undoLog.hasSavepoint()) {
+      retainedKeys.addAll(pinnedKeys);
+    }
+    pinnedKeys = retainedKeys;
     List<Write> moved =
-        writes.values().stream().filter(write -> isMoved.test(write.key())).toList();
+        writes.values().stream().filter(write -> !retainedKeys.contains(write.key())).toList();
     if (moved.isEmpty()) {
       return;
     }
     moved.forEach(this::checkOperation);
-    long movedBytes =
-        SortedWrites.computeSizeBytes(moved) + (long) moved.size() * KEY_OVERHEAD_BYTES;
-    if (spilledBytes + movedBytes > spillArea.getLimits().totalBytes()) {
-      throw StagingLimits.createSizeError(spillArea.getLimits().totalBytes());
-    }
-    spillArea.checkDiskSpace();
-    spillArea.awaitCapacity();
-    SpilledWrites spilled = spill == null ? spillArea.createSpill(valueSizes) : spill;
-    spill = spilled;
-    spilled.addWrites(moved);
-    List<Write> retained =
-        Stream.concat(operations.keySet().stream(), undoableKeys.stream())
-            .map(key -> requireNonNull(writes.get(key)))
-            .toList();
+    long movedBytes = spill.reserveSpace(moved);
+    undoLog.spillWrites(writes, retainedKeys, spill);
+    List<Write> retained = retainedKeys.stream().map(writes::get).filter(Objects::nonNull).toList();
     writes.clear();
     absentKeys.clear();
     retained.forEach(write -> writes.put(write.key(), write));
-    spilledBytes += movedBytes;
     writeBytes -= movedBytes;
     sizeBytes -= movedBytes;
     memory.shrinkTo(estimateHeapBytes());
@@ -499,7 +487,7 @@ final class WriteBuffer {
 
   /** Returns false, with no effect, if later writes could not be undone cheaply. */
   boolean beginDeferral() {
-    if (spill != null
+    if (!spill.isEmpty()
         || undoLog.hasSavepoint()
         || hasUndoneOperation
         || hasManyConditions()
