@@ -6,4 +6,5 @@
 - **Fix:** The attempt continues if the error cannot be stored. `VersionPin` also pins each unfinished job's checkpoint at the system group's leader and at former owners. A node that has just started
   pins all versions until it has read the jobs. Each pin ends after a stall of 15 minutes, like the job.
 - **Cost:** After a node's restart during an outage of the system group, no group collects versions until that ends, or for 15 minutes. A paused job keeps versions for as long.
+- **Still open:** A stall of over 15 minutes ends the job, as `ArchiveHealthTest.archiveOutlastsALongOutageOfItsLocation` shows. Keeping versions until the disks run low was not tried.
 - **Test:** `ArchiveOutageTest`, `ArchiveHealthTest.pauseLeavesNoGapAndIsNeverHealthy`.

@@ -8,7 +8,8 @@
   entry that added it is a witness too. The leader logs such voters in `Configuration.informedVoters`, since its successor could not ask a crashed one.
 - **Cost:** one more entry per move, during the copy, from protocol version 9 on. If most voters restart during a copy while both its destination and the system group are down, the group waits for one of the two.
 - **What remains:** a voter that was down before the move knows nothing. With the destination silent and the two others rolled back, all former voters would then revive the group.
-  The system group may have no record, so naming its learners would make each such restart wait. With three voters, its own moves still need all three.
+  The system group may have no record, so naming its learners would make each such restart wait. With three voters, its own moves still need all three, as the expected failure
+  `FormerVoterTest.moveOfTheSystemGroupOutlastsARetainedVoter` shows.
 - **Tests:** `SnapshotDelegationTest.leaderResumesTheTransferOfACrashedFollower`, in its original order, and `FormerVoterTest.moveThatOutlastsARetainedVoterIsNotForgotten`.
 
 | Rejected | Why |

@@ -13,6 +13,7 @@ import dev.muro.replica.BlockedGroup;
 import dev.muro.replica.host.lifecycle.HostedReplica;
 import dev.muro.simenv.SimulatedDisk;
 import dev.muro.simenv.Simulation;
+import dev.muro.testing.ExpectedFailure;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -106,6 +107,22 @@ final class FormerVoterTest {
     assertThat(cluster.isServed(SimulatedCluster.getRegion(0).start())).isFalse();
     cluster.startStoppedNodes();
     cluster.checkConvergence();
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "move-fails-without-retained-voter",
+      message = "required voters .n2. are silent")
+  void moveOfTheSystemGroupOutlastsARetainedVoter() {
+    SimulatedCluster cluster = new SimulatedCluster(1, 4);
+    cluster.runForSeconds(3);
+    cluster.getSimulation().getNetwork().partition(toNodeIds(4));
+    var move = cluster.getAdmin(1).changeReplicas(SYSTEM_GROUP, 0, toNodeIds(1, 2, 4));
+    cluster.runForSeconds(2);
+    cluster.crashNode(2);
+    cluster.getSimulation().getNetwork().heal();
+
+    assertThat(cluster.await(move).descriptor().voters()).isEqualTo(toNodeIds(1, 2, 4));
   }
 
   /** Only node 4 would know of that move after a rollback of the nodes 1 and 2. */

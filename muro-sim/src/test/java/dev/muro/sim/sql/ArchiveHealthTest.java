@@ -133,6 +133,18 @@ class ArchiveHealthTest {
   }
 
   @Test
+  @ExpectedFailure(bug = "archive-gap", message = "state after the outage.*but was: FAILED")
+  void archiveOutlastsALongOutageOfItsLocation() throws IOException {
+    Files.move(root, directory.resolve("unmounted"));
+
+    cluster.getSimulation().runFor(Duration.ofMinutes(16));
+
+    assertThat(archived.describeArchive().state())
+        .as("state after the outage")
+        .isEqualTo(JobState.RUNNING);
+  }
+
+  @Test
   void archiveTakesNewSnapshotAfterLongPause() {
     callJobProcedure("pause_job");
     cluster.getSimulation().runFor(Duration.ofMinutes(16));

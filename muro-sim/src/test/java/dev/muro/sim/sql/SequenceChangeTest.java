@@ -7,6 +7,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
 import dev.muro.common.SqlState;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
@@ -81,6 +82,21 @@ class SequenceChangeTest {
     assertThat(queryValue(4, NEXT_VALUE)).isOne();
     cluster.getSimulation().runFor(Duration.ofSeconds(15));
     assertThat(queryValue(4, NEXT_VALUE)).isEqualTo(2);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "idle-cached-sequence-waits", message = "time of nextval.*to be less than")
+  void cachedValueAfterAnIdleTimeNeedsNoOtherSite() {
+    cluster.runStatement(0, "CREATE SEQUENCE tickets CACHE " + 100 * cacheSize);
+    queryValue(4, "SELECT nextval('tickets')");
+    cluster.getSimulation().runFor(Duration.ofSeconds(15));
+    long startNanos = cluster.getSimulation().getNowNanos();
+
+    queryValue(4, "SELECT nextval('tickets')");
+
+    assertThat(Duration.ofNanos(cluster.getSimulation().getNowNanos() - startNanos))
+        .as("time of nextval")
+        .isLessThan(Duration.ofMillis(10));
   }
 
   @Test
