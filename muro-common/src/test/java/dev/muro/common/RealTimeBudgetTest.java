@@ -18,18 +18,22 @@ final class RealTimeBudgetTest {
   @Test
   void newThreadsEarlierCpuTimeIsIgnored() {
     assertThat(recordInterval(TOLERATED_NANOS, 1, 1)).isTrue();
+    assertThat(
+            budget.recordInterval(
+                2 * TOLERATED_NANOS, Map.of(1L, firstCpuNanos, 3L, 90 * TOLERATED_NANOS)))
+        .isTrue();
   }
 
   @ParameterizedTest
-  @CsvSource({"0.95, 0", "0.9, 0.9"})
+  @CsvSource({"0.93, 0", "0.88, 0.88"})
   void onlyALastingExcessSuspendsThePriority(double firstShare, double secondShare) {
     recordInterval(1, 0, 0);
     assertThat(recordInterval(TOLERATED_NANOS / 2, firstShare, secondShare)).isTrue();
     assertThat(recordInterval(TOLERATED_NANOS / 2, 0.85, 0.85)).isTrue();
-    assertThat(recordInterval(TOLERATED_NANOS / 2, firstShare, secondShare)).isTrue();
-    assertThat(recordInterval(TOLERATED_NANOS / 2, firstShare, secondShare)).isFalse();
-    assertThat(recordInterval(HOLD_NANOS / 2, 0, 0)).isFalse();
-    assertThat(recordInterval(HOLD_NANOS / 2, 0, 0)).isTrue();
+    assertThat(recordInterval(TOLERATED_NANOS / 100 * 99, firstShare, secondShare)).isTrue();
+    assertThat(recordInterval(TOLERATED_NANOS / 100, firstShare, secondShare)).isFalse();
+    assertThat(recordInterval(HOLD_NANOS - 1, 0, 0)).isFalse();
+    assertThat(recordInterval(1, 0, 0)).isTrue();
   }
 
   @Test
@@ -40,8 +44,8 @@ final class RealTimeBudgetTest {
 
   private boolean recordInterval(long intervalNanos, double firstShare, double secondShare) {
     nowNanos += intervalNanos;
-    firstCpuNanos += (long) (firstShare * intervalNanos);
-    secondCpuNanos += (long) (secondShare * intervalNanos);
+    firstCpuNanos += (long) Math.ceil(firstShare * intervalNanos);
+    secondCpuNanos += (long) Math.ceil(secondShare * intervalNanos);
     return budget.recordInterval(nowNanos, Map.of(1L, firstCpuNanos, 2L, secondCpuNanos));
   }
 }

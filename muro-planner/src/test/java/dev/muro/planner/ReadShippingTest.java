@@ -36,6 +36,8 @@ class ReadShippingTest {
       "SELECT transfer_id + 0 * counterparty_id FROM transactions WHERE account_id = $1"
           + " AND posted_at > '2000-01-01' ORDER BY posted_at DESC LIMIT 10";
 
+  private static final String UNBOUNDED_HISTORY =
+      HISTORY.replace("AND posted_at > '2000-01-01'", "");
   private static final String OVERVIEW =
       "SELECT c.name, a.account_id, p.name FROM customers c"
           + " JOIN accounts a ON a.customer_id = c.customer_id"
@@ -71,7 +73,7 @@ class ReadShippingTest {
     checkCounts(BALANCE, HOME_ID, 1, 0);
     checkCounts("SELECT amount FROM transactions WHERE account_id = $1", HOME_ID, 1, 0);
     checkCounts(HISTORY, HOME_ID, 2, 0);
-    checkCounts(HISTORY.replace("AND posted_at > '2000-01-01'", ""), HOME_ID, 1, 0);
+    checkCounts(UNBOUNDED_HISTORY, HOME_ID, 1, 0);
     checkCounts(OVERVIEW, HOME_ID, 3, 0);
     assertThat(cluster.shippedReads).isEmpty();
   }
@@ -80,6 +82,7 @@ class ReadShippingTest {
   void remoteReadsTakeOneTrip() {
     checkCounts(BALANCE, REMOTE_ACCOUNT_ID, 1, 1);
     assertThat(cluster.shippedReads).isEmpty();
+    assertThat(checkCounts(UNBOUNDED_HISTORY, REMOTE_ACCOUNT_ID, 1, 1)).isEqualTo(REMOTE_HISTORY);
     assertThat(checkCounts(HISTORY, REMOTE_ACCOUNT_ID, 2, 1)).isEqualTo(REMOTE_HISTORY);
     assertThat(checkCounts(OVERVIEW, REMOTE_CUSTOMER_ID, 3, 1))
         .containsExactly("c1|2|p2", "c1|3|p3");

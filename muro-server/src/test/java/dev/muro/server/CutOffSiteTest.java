@@ -60,9 +60,6 @@ class CutOffSiteTest {
     for (int node = 0; node < SITE; node++) {
       cluster.getNode(node).close();
     }
-    // The stopping nodes can hand the branch's group to the site. Until its lease has expired, its
-    // fresh reads are right, and are not refused.
-    Thread.sleep(MAX_LEASE_DURATION);
   }
 
   @AfterEach
@@ -72,6 +69,17 @@ class CutOffSiteTest {
 
   @Test
   void servesOnlyMarkedStaleReadsOfItsOwnRowsAlsoAfterARestart() throws Exception {
+    // The stopping nodes can hand the branch's group to the site. Until its lease has expired, its
+    // fresh reads are right, and are not refused. But it acknowledges no write.
+    Instant leaseEnd = Instant.now().plus(MAX_LEASE_DURATION);
+    try (Connection connection = cluster.connect(SITE)) {
+      assertThatThrownBy(
+              () -> executeSql(connection, "UPDATE accounts SET balance = 0 WHERE account_id = 11"))
+          .isInstanceOfSatisfying(
+              SQLException.class, e -> assertThat(e.getSQLState()).isIn("57P03", "40003"));
+    }
+    Thread.sleep(Duration.between(Instant.now(), leaseEnd));
+
     assertRefusals();
     assertStaleReads();
 

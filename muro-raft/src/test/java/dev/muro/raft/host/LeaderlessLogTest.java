@@ -27,7 +27,8 @@ final class LeaderlessLogTest {
   /** A copy is made once the log has twice its size, and adds as much again: 150 MiB in all. */
   @Test
   void logStaysBoundedBesideLargeUnappliedEntries() throws IOException {
-    assertLogStaysBounded(new RaftOptions(1 << 20, 2, 12, 400, 8 << 10), 49, 1 << 20, 400, 170);
+    assertLogStaysBounded(
+        new RaftOptions(200 << 10, 2, 12, 4000, 8 << 10), 250, 200 << 10, 750, 3 * 250 + 24);
   }
 
   private static void assertLogStaysBounded(
