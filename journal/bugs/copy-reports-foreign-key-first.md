@@ -1,7 +1,10 @@
-# `COPY` reports a missing parent before a duplicate key (open)
+# A foreign key was reported before other violations
 
-- **Found by:** the tester of loads.
-- **Symptom:** Outside a transaction block, a `COPY` whose first line repeats a stored key and whose second lacks its parent gets 23503. PostgreSQL gives 23505. Neither stores a row.
-- **Cause:** Probably the foreign keys are checked with each batch, and the primary key only at the commit. That is not confirmed.
-- **Fix:** Not attempted.
-- **Test:** `OpenDifferenceTest.copyReportsADuplicateKeyBeforeAMissingParent`.
+- **Found by:** the tester of loads, and the seeded comparison of cascades.
+- **Symptom:** A `COPY` with a stored key and a missing parent got 23503, and 23505 in PostgreSQL. Of several violated foreign keys, statements named another one.
+- **Cause:** `COPY` checked foreign keys with each batch, and unique keys at the commit. Writers checked key by key and in the order of their writes, and PostgreSQL row by row.
+- **Fix:** `COPY` postpones a violation to its end, and then first reads the unique keys that it has written. An insertion looks for its first violating row,
+  and a removal checks the oldest key first. `MERGE` and `WITH` use the event queue if they remove referenced keys.
+- **Stays:** which row of an `UPDATE` or `DELETE` fails first, since PostgreSQL's order of rows is unspecified.
+- **Test:** `ledger-event-order.sql`, `LedgerSchemaTest.copyChecksForeignKeysAfterItsLastBatch`.
+- **Cost:** A failing `COPY` reads its whole input. Such a `MERGE` or `WITH` reads the parents of its new rows, where the commit checked them.

@@ -1,8 +1,9 @@
-# A routine misses a row without its parent (open)
+# A routine missed a row without its parent
 
 - **Found by:** a comparison with PostgreSQL.
-- **Symptom:** a volatile routine in a multi-row `INSERT` reads the table after a row whose parent is missing. PostgreSQL shows it that row
-  and checks the foreign key last. Muro can send other notices, or 23503 instead of a later row's error. Both refuse the statement.
-- **Cause:** a row is stored under its clustering parent. `PendingChanges` allows orphans only if the statement can still create that parent.
-- **Fix:** not tried. It needs orphans in every such statement, and would only choose between two errors.
-- **Test:** `ParentlessRowTest`, an expected failure. Seven forms without such a routine, with duplicate keys, failed checks, notices and 20,000 rows, agreed with PostgreSQL.
+- **Symptom:** a volatile routine in a multi-row `INSERT` or `UPDATE` read the table after a row whose parent is missing. PostgreSQL shows it that row
+  and checks the foreign key last. Muro sent other notices, or 23503 instead of a later row's error.
+- **Cause:** a row is stored under its clustering parent. `PendingChanges` allowed orphans only if the statement could still create that parent.
+- **Fix:** it also allows them if a routine reads the written table.
+- **Test:** `ledger-event-order.sql`.
+- **Cost:** such a statement reads its parent rows, where the commit checked them.

@@ -1,5 +1,7 @@
 package dev.muro.planner;
 
+import dev.muro.exec.modify.PostponedRowSpiller;
+import dev.muro.table.write.PostponedChecks;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.SharedRows;
@@ -30,6 +32,11 @@ public final class CopyInput implements AutoCloseable {
     Iterator<@Nullable Object[]> iterator = rows.drainRows();
     return SharedRows.bindRows(context, parameterIndex, _ -> () -> Rows.takeBatch(iterator))
         .evaluation();
+  }
+
+  /** Lets {@code checks} spill their rows until this input is closed. */
+  public void enableSpilling(PostponedChecks checks) {
+    checks.enableSpilling(() -> new PostponedRowSpiller(context));
   }
 
   @Override

@@ -78,9 +78,19 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
     this.isVisible = caller.getEffects().mayReadOwnWrites();
     this.allowsOrphans =
         (outer != null && outer.allowsOrphans)
-            || (((isVisible && canRestoreParents && !caller.listModifiers().isEmpty())
-                    || mayNeedOrphansForTriggers())
+            || (((isVisible && mayShowOrphans()) || mayNeedOrphansForTriggers() || RowModifier.interleavesKeyChecks(caller.listModifiers()))
                 && findPathRewrite().isEmpty());
+  }
+
+  /** Returns whether a routine may supply a missing parent, or read a row that lacks one. */
+  private boolean mayShowOrphans() {
+    return caller.listModifiers().stream()
+        .map(RowModifier::getTable)
+        .anyMatch(
+            table ->
+                canRestoreParents
+                    || (table.parentKey() != null
+                        && caller.getEffects().readSpans().stream().anyMatch(table.getClusteredIndex().getSpan()::overlaps)));
   }
 
   /** An AFTER trigger can run before the check of a row that has lost its parent. */

@@ -1,5 +1,7 @@
 package dev.muro.server;
 
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.server.differential.CascadeScriptGenerator;
@@ -141,6 +143,27 @@ class LedgerSchemaTest extends ClusterTestBase {
     executeSql("INSERT INTO stems VALUES (2, 3)", derivation);
     assertSqlState("23503", "DELETE FROM stems WHERE id = 2");
     executeSql("DROP TABLE leaves, stems");
+  }
+
+  /** Its 45,000 lines are three batches, and more keys than a transaction tracks as assumptions. */
+  @Test
+  void copyChecksForeignKeysAfterItsLastBatch() {
+    String copy =
+        IntStream.rangeClosed(1, 45_000)
+            .mapToObj(id -> "%040d<TAB>%040d<LF>".formatted(id, 45_001 - id))
+            .collect(Collectors.joining("", "COPY links FROM STDIN <<< ", ""));
+    String storedKey = "%040d".formatted(20_000);
+    for (String request :
+        List.of(
+            "CREATE TABLE links (id text PRIMARY KEY, next text REFERENCES links); CREATE INDEX ON links (next)",
+            copy + "x<TAB>y<LF>",
+            "INSERT INTO links VALUES ('%s')".formatted(storedKey),
+            copy + "x<TAB>y<LF>",
+            "DELETE FROM links",
+            copy,
+            "DROP TABLE links")) {
+      assertThat(runWithoutDetail(muro, request)).isEqualTo(runWithoutDetail(postgres, request));
+    }
   }
 
   @Test

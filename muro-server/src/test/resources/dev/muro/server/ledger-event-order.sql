@@ -97,3 +97,19 @@ MERGE INTO addresses USING (VALUES (1, -1), (1, 4)) s (key, n) ON id = key WHEN 
 WITH second AS (UPDATE addresses SET customer = 3 WHERE id = 2) UPDATE addresses SET customer = -1 WHERE id = 2
 TABLE addresses
 DROP TABLE addresses; DROP FUNCTION retire, skip_negative
+# Of several violations, the first row's comes first, and a foreign key's after all others.
+CREATE TABLE banks (id int PRIMARY KEY); CREATE TABLE codes (id int PRIMARY KEY); INSERT INTO banks VALUES (1); INSERT INTO codes VALUES (1);
+  CREATE TABLE notes (bank int); CREATE TABLE slips (id int PRIMARY KEY, prior int REFERENCES slips, bank int NOT NULL REFERENCES banks, code int REFERENCES codes, n int DEFAULT 0 CHECK (n < 9));
+  ALTER TABLE notes ADD FOREIGN KEY (bank) REFERENCES banks; INSERT INTO notes VALUES (1); INSERT INTO slips VALUES (1, 1, 1, 1);
+  CREATE FUNCTION count_slips() RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE n bigint = (SELECT count(*) FROM slips WHERE bank = 7); BEGIN RAISE NOTICE '% slips', n; RETURN 5 * n; END $$
+INSERT INTO slips VALUES (2, 3, 1, 7), (3, 2, 7, 1)
+INSERT INTO slips VALUES (2, 3, 1, 7), (3, 7, 1, 1)
+INSERT INTO slips VALUES (2, 7, 7, 7)
+DELETE FROM banks
+UPDATE slips SET id = 2, code = 7
+COPY slips (id, bank, code) FROM STDIN <<< 1<TAB>1<TAB>1<LF>2<TAB>1<TAB>7<LF>
+COPY slips (id, bank, code) FROM STDIN <<< 2<TAB>7<TAB>1<LF>1<TAB>1<TAB>1<LF>
+COPY slips (id, bank, code) FROM STDIN <<< 2<TAB>1<TAB>7<LF>3<TAB>7<TAB>1<LF>
+INSERT INTO slips SELECT g, NULL, 7, 1, count_slips() FROM generate_series(2, 5) g
+UPDATE slips SET bank = 7, n = count_slips()
+DROP TABLE slips, notes, codes, banks; DROP FUNCTION count_slips

@@ -35,8 +35,8 @@ public final class CopyLoader implements CopySink {
   private final UnaryOperator<MuroException> errorTranslator;
   private final CopyDefaults defaults;
 
-  /** A row of such a table may reference a later row, so all rows form one batch. */
-  private final boolean isSelfReferencing;
+  /** Reports the first violated foreign key, after all other constraints of all rows. */
+  private final Runnable finalCheck;
 
   private final List<@Nullable Object[]> batch = new ArrayList<>();
   private final LedgerAccount memory;
@@ -62,8 +62,7 @@ public final class CopyLoader implements CopySink {
       TableWriter writer,
       EvaluationContext evaluation,
       LedgerAccount memory,
-      LoadPlanner planner,
-      UnaryOperator<MuroException> errorTranslator) {
+      LoadPlanner planner, Runnable finalCheck, UnaryOperator<MuroException> errorTranslator) {
     this.planner = planner;
     this.batchWriter = rows -> writer.insertCheckedRows(copy.table(), rows);
     this.copy = copy;
@@ -72,7 +71,7 @@ public final class CopyLoader implements CopySink {
     this.writer = writer;
     this.errorTranslator = errorTranslator;
     this.defaults = new CopyDefaults(copy.defaults(), evaluation);
-    this.isSelfReferencing = table.isSelfReferencing();
+    this.finalCheck = finalCheck;
   }
 
   @Override
@@ -106,17 +105,12 @@ public final class CopyLoader implements CopySink {
     boolean isFull =
         batchHeapBytes >= BATCH_HEAP_BYTES
             || (batchHeapBytes >= MIN_BATCH_HEAP_BYTES && !memory.tryGrowTo(2 * batchHeapBytes));
-    if (!isSelfReferencing && isFull) {
+    if (isFull) {
       if (planner != null) {
         batchWriter = Objects.requireNonNullElse(planner.planLoad(batch), batchWriter);
         planner = null;
       }
-      finish();
-    } else if (batchHeapBytes > KvTransaction.MAX_WRITE_BYTES) {
-      throw new MuroException(
-          SqlState.PROGRAM_LIMIT_EXCEEDED,
-          "COPY into the self-referencing table \"%s\" exceeds %d bytes"
-              .formatted(table.name(), KvTransaction.MAX_WRITE_BYTES));
+      writeBatch();
     } else {
       memory.growTo(2 * batchHeapBytes);
     }
@@ -155,10 +149,19 @@ public final class CopyLoader implements CopySink {
 
   @Override
   public void finish() {
+    writeBatch();
+    try {
+      finalCheck.run();
+    } catch (MuroException e) {
+      throw errorTranslator.apply(e);
+    }
+  }
+
+  private void writeBatch() {
     checkPendingRows();
     try {
-
-      batchWriter.accept(batch);
+      // A postponed check can keep the list.
+      batchWriter.accept(new ArrayList<>(batch));
     } catch (MuroException e) {
       throw errorTranslator.apply(e);
     }

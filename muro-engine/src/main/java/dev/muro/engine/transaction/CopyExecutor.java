@@ -1,5 +1,9 @@
 package dev.muro.engine.transaction;
 
+import java.util.Optional;
+import dev.muro.table.write.UniqueKeys;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.planner.CopyInput;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
@@ -36,6 +40,14 @@ final class CopyExecutor {
   /** Set when a COPY, which can't be replayed, leaves its unique checks to the commit. */
   private @Nullable TableWriter deferringWriter;
 
+  /** The transaction of {@link #deferringWriter}. */
+  private @Nullable Access deferringAccess;
+
+  /** The violated foreign keys of the running COPY, and the owner of their spilled rows. */
+  private PostponedChecks postponedChecks = new PostponedChecks(_ -> true);
+
+  private @Nullable CopyInput spillOwner;
+
   CopyExecutor(AbstractTransaction owner) {
     this.owner = owner;
     this.memory = new LedgerAccount(owner.services.controls().memory(), MemoryUse.SESSIONS);
@@ -58,6 +70,10 @@ final class CopyExecutor {
             .queries()
             .attachSequences(
                 PostgresCatalog.attachCatalog(session, catalog).attach(owner), () -> catalog);
+    closeSpillOwner();
+    postponedChecks = new PostponedChecks(_ -> true);
+    spillOwner = owner.services.queries().openCopyInput(catalog, access.transaction(), evaluation, () -> {});
+    spillOwner.enableSpilling(postponedChecks);
     return new CopyLoader(
         access.getCopy(),
         createWriter(access, session),
@@ -67,14 +83,34 @@ final class CopyExecutor {
             owner.options.singleStatement()
                 ? separateDocuments(access, rows, session, restarter)
                 : beginBulkLoad(access.getCopy().table(), evaluation),
+        this::finishChecks,
         owner::translateError);
+  }
+
+  private void finishChecks() {
+    try {
+      postponedChecks.finishChecks();
+    } catch (ConstraintViolationException violation) {
+      // PostgreSQL checks unique keys first, and the commit that would check them does not follow.
+      if (deferringAccess != null) {
+        UniqueKeys.checkWrittenKeysAreNew(deferringAccess.transaction(), deferringAccess.getCopy().table());
+      }
+      throw violation;
+    } finally {
+      closeSpillOwner();
+    }
+  }
+
+  private void closeSpillOwner() {
+    Optional.ofNullable(spillOwner).ifPresent(CopyInput::close);
+    spillOwner = null;
   }
 
   private TableWriter createWriter(Access access, EvaluationContext session) {
     Catalog catalog = access.statement().getSchema().catalog();
 
     boolean defersChecks = owner.options.singleStatement();
-    // No check waits for a later batch, since all rows of a self-referencing table form one.
+    
     TableWriter writer =
         new WritePipeline(
                 catalog,
@@ -84,11 +120,12 @@ final class CopyExecutor {
                 defersChecks
                     ? WriteStrategy.LateFailure.REPORT
                     : WriteStrategy.LateFailure.FORBIDDEN,
-                new PostponedChecks(_ -> false),
+                postponedChecks,
                 /* allowsOrphans= */ false)
             .openWriter(WriteStrategy.Shape.INSERTION);
 
     deferringWriter = defersChecks ? writer : null;
+ deferringAccess = defersChecks ? access : null;
     return writer;
   }
 
@@ -127,7 +164,7 @@ final class CopyExecutor {
     return restarted.getCopy().insertion() == null
         && restarted.getCopy().table().name().equals(table.name())
         && restarted.getCopy().table().columns().equals(table.columns())
-        && restarted.getCopy().table().isSelfReferencing() == table.isSelfReferencing()
+        
         && restarted.getCopy().table().checks().equals(table.checks())
         && restarted.getCopy().table().primaryKey().equals(table.primaryKey())
         && !TemporaryObjects.listAffectedTables(before, after).contains(table);
@@ -141,6 +178,7 @@ final class CopyExecutor {
   }
 
   void releaseMemory() {
+ closeSpillOwner();
     memory.close();
   }
 

@@ -95,10 +95,8 @@ public final class RowChanges {
     this.context = context;
     this.returnedRows = returning.getWidth() == 0 ? List.of() : new SpillingRowList(context, 1);
     this.attempt = context.evaluation().findAttachment(AttemptAccess.class);
-    // A row of a self-referencing table may depend on a later one, so all form one group.
-    long groupBytes = table.isSelfReferencing() ? Long.MAX_VALUE : GROUP_HEAP_BYTES;
-    this.replacedRows = new RowSpool(context, groupBytes);
-    this.insertedRows = new RowSpool(context, groupBytes);
+    this.replacedRows = new RowSpool(context, GROUP_HEAP_BYTES);
+    this.insertedRows = new RowSpool(context, GROUP_HEAP_BYTES);
   }
 
   public TableDescriptor getTable() {

@@ -170,10 +170,22 @@ public final class RowModifier {
   /** Returns whether it can separate a stored row from the parent under which that is clustered. */
   public boolean mayOrphanStoredRows() {
     ForeignKey parentKey = table.parentKey();
-    return streamActions().anyMatch(actions -> !actions.definition.incomingKeys().isEmpty())
-        || (parentKey != null
+    return removesReferencedKeys() || (parentKey != null
             && (mayChangeAnyColumn()
                 || Arrays.stream(assignedColumns).anyMatch(parentKey.columns()::contains)));
+  }
+
+  private boolean removesReferencedKeys() {
+    return streamActions().anyMatch(actions -> !actions.definition.incomingKeys().isEmpty());
+  }
+
+  /**
+   * Returns whether {@code modifiers} remove referenced keys among other changes, and so write rows
+   * in another order than that in which PostgreSQL checks their foreign keys.
+   */
+  public static boolean interleavesKeyChecks(List<RowModifier> modifiers) {
+    return (modifiers.size() > 1 || (modifiers.size() == 1 && modifiers.getFirst().merge != null))
+        && modifiers.stream().anyMatch(RowModifier::removesReferencedKeys);
   }
 
   private Stream<CompiledActions> streamActions() {

@@ -160,11 +160,11 @@ public final class WritePipeline implements AutoCloseable {
 
   /**
    * Queues the events of all modifications if one of {@code modifiers} sets something off, or if
-   * one may reference a key that another removes under RESTRICT.
+   * one may reference a key that another removes under RESTRICT, or if only the queue has the order of their checks.
    */
   public void prepareEvents(List<RowModifier> modifiers, boolean mayViolateRestriction) {
     recordsEvents =
-        mayViolateRestriction || modifiers.stream().anyMatch(RowModifier::hasTriggeredActions);
+        mayViolateRestriction || RowModifier.interleavesKeyChecks(modifiers) || modifiers.stream().anyMatch(RowModifier::hasTriggeredActions);
     mayRunActions =
         recordsEvents && modifiers.stream().anyMatch(RowModifier::hasReferentialActions);
   }
@@ -286,6 +286,7 @@ public final class WritePipeline implements AutoCloseable {
   /** Begins one of the statement's own modifications. Returns null if it records no events. */
   @Nullable RowEvents beginModification(
       @Nullable CompiledActions actions, TaskContext context, boolean hasWholeRows) {
+    queue.enableSpilling(() -> new PostponedRowSpiller(context));
     if (actions == null || !recordsEvents) {
       return null;
     }

@@ -1,5 +1,6 @@
 package dev.muro.table.write;
 
+import java.util.Comparator;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
@@ -133,6 +134,52 @@ public final class ConstraintChecker {
     }
   }
 
+  /** Returns the stored rows that have a unique key of one of {@code oldRows}. */
+  List<@Nullable Object[]> findRowsWithSameKeys(TableDescriptor table, List<@Nullable Object[]> oldRows) {
+    BitSet allColumns = TableScan.ofWholeRows(table, false).projection();
+    List<@Nullable Object[]> presentRows = new ArrayList<>();
+    for (IndexDescriptor index : table.indexes()) {
+      if (index.unique() && index.isPlain()) {
+        reader
+            .findRows(
+                table,
+                index.columns(),
+                selectKeys(oldRows, index.columns()),
+                allColumns)
+            .stream()
+            .filter(Objects::nonNull)
+            .forEach(presentRows::add);
+      }
+    }
+    return presentRows;
+  }
+
+  /**
+   * Fails with the first missing key of the first of the new {@code rows} that has one, as
+   * PostgreSQL does. The rows need not be stored.
+   */
+  void checkReferencesByRow(TableDescriptor table, List<@Nullable Object[]> rows) {
+    MuroException first = null;
+    int endIndex = rows.size();
+    for (ForeignKey key : table.foreignKeys()) {
+      List<@Nullable Object[]> candidates = key.getRules().skipsChecks() ? List.of() : selectRowsWithKey(rows.subList(0, endIndex), key.columns());
+      Set<Bytes> ownKeys = key.referencedTableId() == table.id() ? indexByKey(rows, key).keySet() : Set.of();
+      List<@Nullable Bytes> suffixes =
+          reader.findSuffixes(catalog.getTable(key.referencedTableId()), key.referencedColumns(), selectKeys(candidates, key.columns()));
+      for (int index = 0; index < candidates.size(); index++) {
+        @Nullable Object[] row = candidates.get(index);
+        if (suffixes.get(index) == null && !ownKeys.contains(encodeKey(row, key.columns()))) {
+          first = violations.createMissingKeyViolation(table, key, row);
+          endIndex = rows.indexOf(row);
+          break;
+        }
+      }
+    }
+    if (first != null) {
+      throw first;
+    }
+  }
+
   /** Returns those of {@code rows} whose clustering parent exists or need not. */
   List<@Nullable Object[]> selectRowsWithParent(
       TableDescriptor table, List<@Nullable Object[]> rows) {
@@ -209,6 +256,21 @@ public final class ConstraintChecker {
       List<@Nullable Object[]> newRows,
       List<@Nullable Object[]> presentRows,
       boolean enforcesRestrictions) {
+    for (Map.Entry<TableDescriptor, ForeignKey> reference : listCheckedReferences(table)) {
+      ForeignKey key = reference.getValue();
+      Map<Bytes, @Nullable Object[]> removedRows = indexByKey(selectRemovedRows(key, oldRows, newRows), key);
+      if (!removedRows.isEmpty() && !(enforcesRestrictions && isRestricted(key, newRows))) {
+        presentRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
+      }
+      if (!removedRows.isEmpty()) {
+        checkUnreferenced(reference.getKey(), key, removedRows);
+      }
+    }
+  }
+
+  /** Returns the enabled keys to {@code table} that no action enforces, oldest first. */
+  private List<Map.Entry<TableDescriptor, ForeignKey>> listCheckedReferences(TableDescriptor table) {
+    List<Map.Entry<TableDescriptor, ForeignKey>> references = new ArrayList<>(0);
     for (TableDescriptor source : catalog.tables().values()) {
       List<ForeignKey> keys =
           source.shadow() == null
@@ -216,20 +278,13 @@ public final class ConstraintChecker {
               : Stream.concat(source.foreignKeys().stream(), listShadowForeignKeys(source).stream())
                   .toList();
       for (ForeignKey key : keys) {
-        if (key.referencedTableId() == table.id()
-            && !key.getRules().skipsActions()
-            && !hasAction.test(source, key)) {
-          Map<Bytes, @Nullable Object[]> removedRows =
-              indexByKey(selectRemovedRows(key, oldRows, newRows), key);
-          if (!enforcesRestrictions || !isRestricted(key, newRows)) {
-            presentRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
-          }
-          if (!removedRows.isEmpty()) {
-            checkUnreferenced(source, key, removedRows);
-          }
+        if (key.referencedTableId() == table.id() && !key.getRules().skipsActions() && !hasAction.test(source, key)) {
+          references.add(Map.entry(source, key));
         }
       }
     }
+    references.sort(Comparator.comparingLong(each -> each.getValue().getRules().creationNumber()));
+    return references;
   }
 
   private void checkUnreferenced(

@@ -1,5 +1,7 @@
 package dev.muro.table.write;
 
+import java.util.function.Consumer;
+import java.util.function.Supplier;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
@@ -14,7 +16,14 @@ import org.jspecify.annotations.Nullable;
  * when the statement ends, so its later writes can still satisfy them.
  */
 public final class PostponedChecks {
+  /** Moves the rows of checks out of the heap. */
+  public interface RowSpiller {
+    /** Returns the reader of a copy of {@code rows}, or null if they are to stay in the heap. */
+    @Nullable Supplier<List<@Nullable Object[]>> trySpillRows(List<@Nullable Object[]> rows);
+  }
+
   private final Predicate<List<@Nullable Object[]>> rowReserver;
+  private @Nullable RowSpiller spiller;
   private final List<Runnable> checks = new ArrayList<>(0);
   private boolean isFinishing;
   private boolean enforcesRestrictions = true;
@@ -23,6 +32,15 @@ public final class PostponedChecks {
   /** {@code rowReserver} accounts for rows that stay in memory, or returns false or fails. */
   public PostponedChecks(Predicate<List<@Nullable Object[]>> rowReserver) {
     this.rowReserver = rowReserver;
+  }
+
+  /** Uses the result of {@code factory} from now on, unless it already has a spiller. */
+  public void enableSpilling(Supplier<RowSpiller> factory) {
+    spiller = spiller == null ? factory.get() : spiller;
+  }
+
+  boolean isFinishing() {
+    return isFinishing;
   }
 
   /** Returns whether a retry may have moved rows below a parent that replaces a deleted one. */
@@ -82,13 +100,14 @@ public final class PostponedChecks {
     checks.add(() -> retainConflict(conflict));
   }
 
-  /** Keeps {@code retry}, which holds {@code rows}, or throws {@code violation}. */
+  /** Keeps {@code rows} for {@code retry}, which must not hold them, or throws {@code violation}. */
   void postponeCheck(
-      ConstraintViolationException violation, List<@Nullable Object[]> rows, Runnable retry) {
-    if (isFinishing || !rowReserver.test(rows)) {
+      ConstraintViolationException violation, List<@Nullable Object[]> rows, Consumer<List<@Nullable Object[]>> retry) {
+    Supplier<List<@Nullable Object[]>> spilled = isFinishing || spiller == null ? null : spiller.trySpillRows(rows);
+    if (isFinishing || (spilled == null && !rowReserver.test(rows))) {
       throw violation;
     }
-    checks.add(retry);
+    checks.add(spilled == null ? () -> retry.accept(rows) : () -> retry.accept(spilled.get()));
     mayHaveMovedRows = true;
   }
 }

@@ -60,22 +60,6 @@ record RowViolation(int rowIndex, MuroException error) {
     return invalidValue;
   }
 
-  /**
-   * Fails with the violation that PostgreSQL would report ahead of a missing parent row, if any.
-   */
-  static void checkConstraintsBeforeParentKey(
-      TableDescriptor table,
-      List<@Nullable Object[]> rows,
-      ConstraintChecker checker,
-      TableReader reader,
-      ViolationFactory violations) {
-    checkRows(table, rows, checker, reader, violations);
-    table.foreignKeys().stream()
-        .takeWhile(key -> !key.equals(table.parentKey()))
-        .filter(key -> key.referencedTableId() != table.id() && !key.getRules().skipsChecks())
-        .forEach(key -> checker.resolveReferences(table, key, rows));
-  }
-
   static void checkRows(
       TableDescriptor table,
       List<@Nullable Object[]> rows,

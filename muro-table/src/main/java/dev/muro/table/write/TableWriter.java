@@ -189,12 +189,16 @@ public final class TableWriter {
       throw findFirstViolation(table, rows, violation);
     }
     InvalidIndexScanner.checkWrite(reader, violations, table, List.of(), rows);
+    checkNewReferences(table, rows);
+    replaceDependentRows(table, List.of(), rows);
+  }
+
+  private void checkNewReferences(TableDescriptor table, List<@Nullable Object[]> rows) {
     for (ForeignKey key : table.foreignKeys()) {
       if (needsReferenceCheck(table, key)) {
-        checkReferences(table, key, rows);
+        checkReferences(table, key, rows, /* isInsertion= */ true);
       }
     }
-    replaceDependentRows(table, List.of(), rows);
   }
 
   /** The search for a row's parent checks its parent key, unless it allows orphans. */
@@ -234,12 +238,13 @@ public final class TableWriter {
         table, IndexKeys.selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     entries.replaceEntries(table, oldRows, newRows, vacatedIndexes);
     InvalidIndexScanner.checkWrite(reader, violations, table, oldRows, newRows);
+    replaceReferencedRows(table, oldRows, newRows, () -> {
     for (ForeignKey key : table.foreignKeys()) {
       if (needsReferenceCheck(table, key)) {
         checkReferences(table, key, IndexKeys.selectChanged(oldRows, newRows, key.columns()));
       }
     }
-    replaceReferencedRows(table, oldRows, newRows);
+    });
   }
 
   /**
@@ -270,19 +275,21 @@ public final class TableWriter {
   /** Deletes {@code rows}. */
   public void deleteRows(TableDescriptor table, List<@Nullable Object[]> rows) {
     replaceEntries(table, rows, List.of());
-    replaceReferencedRows(table, rows, List.of());
+    replaceReferencedRows(table, rows, List.of(), () -> {});
   }
 
   /**
-   * The check finds children under their old parent, or by its key if the reader allows orphans.
+   * The check finds children under their old parent, or by its key if the reader allows orphans. As in PostgreSQL, {@code ownKeyCheck} follows it.
    */
   private void replaceReferencedRows(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, Runnable ownKeyCheck) {
     if (reader.allowsOrphans()) {
       replaceDependentRows(table, oldRows, newRows);
       checkUnreferenced(table, oldRows, newRows);
+      ownKeyCheck.run();
     } else {
       checkUnreferenced(table, oldRows, newRows);
+      ownKeyCheck.run();
       replaceDependentRows(table, oldRows, newRows);
     }
   }
@@ -314,9 +321,10 @@ public final class TableWriter {
       RowViolation.checkRows(table, rows, checker, reader, violations);
     }
     try {
-      postponed.postponeCheck(missingParent, rows, () -> insertCheckedRows(table, rows));
+      postponed.postponeCheck(missingParent, rows, kept -> insertCheckedRows(table, kept));
     } catch (ConstraintViolationException violation) {
-      RowViolation.checkConstraintsBeforeParentKey(table, rows, checker, reader, violations);
+      RowViolation.checkRows(table, rows, checker, reader, violations);
+      checker.checkReferencesByRow(table, rows);
       throw violation;
     }
   }
@@ -324,13 +332,22 @@ public final class TableWriter {
   /** Checks that the keys exist which {@code rows} reference through {@code key}. */
   public void checkReferences(
       TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows) {
+    checkReferences(table, key, rows, /* isInsertion= */ false);
+  }
+
+  private void checkReferences(
+      TableDescriptor table, ForeignKey key, List<@Nullable Object[]> rows, boolean isInsertion) {
     try {
       references.resolveReferences(table, key, rows);
     } catch (ConstraintViolationException violation) {
+      // With orphans, a routine may have changed the rows.
+      if (isInsertion && postponed.isFinishing() && !reader.allowsOrphans()) {
+        checker.checkReferencesByRow(table, rows);
+      }
       postponed.postponeCheck(
           violation,
           rows,
-          () -> checkReferences(table, key, checker.selectCurrentReferences(table, key, rows)));
+          kept -> checkReferences(table, key, checker.selectCurrentReferences(table, key, kept), isInsertion));
     }
   }
 
@@ -339,12 +356,20 @@ public final class TableWriter {
     try {
       checker.checkUnreferenced(table, oldRows, newRows, newRows, true);
     } catch (ConstraintViolationException violation) {
-      postponed.postponeCheck(
-          violation, oldRows, () -> recheckUnreferenced(table, oldRows, newRows));
+      postponeRemovalCheck(violation, table, oldRows, newRows);
       if (!reader.allowsOrphans()) {
         postponed.postponePathConflicts(catalog, violation);
       }
     }
+  }
+
+  private void postponeRemovalCheck(ConstraintViolationException violation,
+      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+    int oldCount = oldRows.size();
+    postponed.postponeCheck(
+        violation,
+        Stream.concat(oldRows.stream(), newRows.stream()).toList(),
+        kept -> recheckUnreferenced(table, kept.subList(0, oldCount), kept.subList(oldCount, kept.size())));
   }
 
   /** Repeats the check for the keys of {@code oldRows} that no row of {@code table} has now. */
@@ -371,26 +396,12 @@ public final class TableWriter {
         moveChildren(table, predecessor, Collections.singletonList(successor), new HashMap<>());
       }
     }
-    List<@Nullable Object[]> presentRows = new ArrayList<>();
-    for (IndexDescriptor index : table.indexes()) {
-      if (index.unique() && index.isPlain()) {
-        reader
-            .findRows(
-                table,
-                index.columns(),
-                ConstraintChecker.selectKeys(oldRows, index.columns()),
-                allColumns)
-            .stream()
-            .filter(Objects::nonNull)
-            .forEach(presentRows::add);
-      }
-    }
+    List<@Nullable Object[]> presentRows = checker.findRowsWithSameKeys(table, oldRows);
     try {
       checker.checkUnreferenced(
           table, oldRows, newRows, presentRows, postponed.enforcesRestrictions());
     } catch (ConstraintViolationException violation) {
-      postponed.postponeCheck(
-          violation, List.of(), () -> recheckUnreferenced(table, oldRows, newRows));
+      postponeRemovalCheck(violation, table, oldRows, newRows);
     }
   }
 

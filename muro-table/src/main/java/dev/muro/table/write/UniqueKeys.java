@@ -1,5 +1,12 @@
 package dev.muro.table.write;
 
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.ReadMode;
+import dev.muro.common.Futures;
+import dev.muro.txn.api.ReadResult;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.common.Span;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
@@ -19,7 +26,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Finds the stored rows that new rows would conflict with. */
 public final class UniqueKeys {
-  private UniqueKeys() {}
+  /** The keys of one round of reads. */
+ private static final int MAX_CHECKED_KEY_COUNT = 4096;
+
+ private UniqueKeys() {}
 
   /**
    * Returns a value that is equal for two rows exactly if they conflict in the unique {@code
@@ -78,5 +88,27 @@ public final class UniqueKeys {
       values.add(value);
     }
     return values;
+  }
+
+  /**
+   * Checks now the deferred unique keys of a transaction that has only inserted rows of {@code
+   * table}.
+   *
+   * @throws ConditionFailedException if one of them is stored
+   */
+  public static void checkWrittenKeysAreNew(KvTransaction transaction, TableDescriptor table) {
+    for (IndexDescriptor index : table.indexes()) {
+      Span span = index.getSpan();
+      List<Bytes> keys = index.unique() ? transaction.listWrittenKeys(span) : List.of();
+      while (!keys.isEmpty()) {
+        List<ReadRequest> reads = keys.stream().limit(MAX_CHECKED_KEY_COUNT).<ReadRequest>map(ReadRequest.Get::new).toList();
+        for (ReadResult result : Futures.await(transaction.lockSpans(reads, false, ReadMode.DEFAULT))) {
+          if (!result.rows().isEmpty()) {
+            throw new ConditionFailedException(result.rows().getFirst().key());
+          }
+        }
+        keys = transaction.listWrittenKeys(new Span(keys.get(reads.size() - 1).successor(), span.end()));
+      }
+    }
   }
 }

@@ -145,6 +145,12 @@ final class Transaction implements KvTransaction {
   }
 
   @Override
+  public List<Bytes> listWrittenKeys(Span span) {
+    ReadRequest.Scan scan = new ReadRequest.Scan(span, false, Integer.MAX_VALUE, Integer.MAX_VALUE);
+    return buffer.findOverlay(scan).writes().stream().map(Write::key).toList();
+  }
+
+  @Override
   public void enforceLockOrder() {
     List<Bytes> updatedKeys = buffer.listUpdatedOperationKeys();
     if (!updatedKeys.isEmpty()) {
