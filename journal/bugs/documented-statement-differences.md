@@ -17,7 +17,7 @@
 |---|---|
 | `SET id = id + 1` or a swap of keys succeeds. | Wherever PostgreSQL accepts such an update, it stores the same rows. Refusing it would break programs that follow the released manual. |
 | An `UPDATE` reports another row's violation. Volatile subqueries run in no fixed order. A `FOR` loop computes its rows ahead. A routine reads its time literals at each call. | PostgreSQL's outcome depends on its row order, plan, prefetching or plan cache. |
-| A SQL routine with wrong names, an unqualified name with an empty path, and an index on `json` are accepted. | PostgreSQL refuses them, so no value differs. Such a routine fails at its first call. |
+| An unqualified name with an empty path is accepted. | PostgreSQL refuses it, so no value differs. |
 | `CACHE` is ignored, and sequences have gaps. | PostgreSQL promises no consecutive values. Their [order](sequence-order-across-nodes.md) is an open bug. |
 | Every isolation level shows as `serializable`. | That is the level which applies. |
 | The catalog omits the system's own objects and spells definitions differently. Errors and notices lack some fields. | They describe the server and not the user's data, and vary between PostgreSQL's versions too. |

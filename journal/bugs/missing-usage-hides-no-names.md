@@ -1,7 +1,8 @@
-# A schema without USAGE stays in the search path
+# A schema without USAGE stayed in the search path
 
 - **Found by:** comparing with PostgreSQL.
-- **Symptom:** A name that such a schema has gives 42501. PostgreSQL skips the schema, and finds the name in a later one.
-- **Cause:** Names are bound, and plans are cached, by the path alone. Privileges are checked afterwards, at each execution.
-- **Status:** Open, and not attempted. The path would have to depend on the role's newest grants, for every prepared statement.
-- **Test:** `OpenTriggerAndPrivilegeBugsTest`, as an expected failure.
+- **Symptom:** A name that such a schema has gave 42501. PostgreSQL skips the schema, and finds the name in a later one.
+- **Cause:** Names were bound, and plans cached, by the path alone. Privileges were checked afterwards.
+- **Fix:** A `SearchPath` has its role, and each lookup removes the schemas that the catalog hides from it. A hidden schema is a dependency of the statement. Each execution still checks `USAGE` against the newest grants.
+- **Test:** `ledger-dependencies.sql`.
+- **Cost:** Roles no longer share the plans of an explicit path. With `$user`, as in the default path, they never did.

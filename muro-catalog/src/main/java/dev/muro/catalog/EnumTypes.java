@@ -70,6 +70,7 @@ public final class EnumTypes {
                             routine.resultColumns().stream().map(RoutineDescriptor.Column::type))));
     if (!listTablesUsing(catalog, type).isEmpty()
         || otherTypes.anyMatch(type::isUsedBy)
+        || !Triggers.listByCondition(catalog, node -> type.isUsedBy(node.type())).isEmpty()
         || UserType.listTypes(catalog).stream()
             .filter(other -> !(other instanceof EnumDescriptor))
             .map(UserType::toSqlType)
@@ -143,7 +144,15 @@ public final class EnumTypes {
             catalog.tables().values().stream()
                 .filter(
                     table ->
-                        table.checks().stream().map(CheckConstraint::condition).anyMatch(usesType)))
+                        Stream.concat(
+                                table.checks().stream().map(CheckConstraint::condition),
+                                table.indexes().stream()
+                                    .flatMap(
+                                        index ->
+                                            Stream.concat(
+                                                index.expressions().stream(),
+                                                Stream.ofNullable(index.predicate()))))
+                            .anyMatch(usesType)))
         .distinct()
         .toList();
   }

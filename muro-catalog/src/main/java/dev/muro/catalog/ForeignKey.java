@@ -60,6 +60,18 @@ public record ForeignKey(
             false);
   }
 
+  /** Returns {@link #columns} in the order of their declaration. */
+  public List<Integer> listDeclaredColumns() {
+    return getRules().declaredColumns().isEmpty() ? columns : getRules().declaredColumns();
+  }
+
+  /** Returns the referenced column of each of {@link #listDeclaredColumns}. */
+  public List<Integer> listDeclaredTargets() {
+    return listDeclaredColumns().stream()
+        .map(column -> referencedColumns.get(columns.indexOf(column)))
+        .toList();
+  }
+
   /** Returns whether {@code other} pairs the same columns with the same table. */
   public boolean hasSameReference(@Nullable ForeignKey other) {
     return other != null

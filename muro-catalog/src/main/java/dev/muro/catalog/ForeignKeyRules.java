@@ -15,6 +15,8 @@ import java.util.List;
  * @param skipsActions whether that of the referenced table is, so that the removal of a key has no
  *     check and no action
  * @param wasSuspended whether either has ever been in effect, so that any row may violate the key
+ * @param declaredColumns the referencing columns in the order of their declaration; empty if that
+ *     is the key's order
  */
 public record ForeignKeyRules(
     ReferentialAction onUpdate,
@@ -24,7 +26,8 @@ public record ForeignKeyRules(
     @AddedField long creationNumber,
     @AddedField boolean skipsChecks,
     @AddedField boolean skipsActions,
-    @AddedField boolean wasSuspended) {
+    @AddedField boolean wasSuspended,
+    @AddedField List<Integer> declaredColumns) {
   public static final ForeignKeyRules DEFAULT =
       new ForeignKeyRules(
           ReferentialAction.NO_ACTION, ReferentialAction.NO_ACTION, List.of(), false);
@@ -35,7 +38,7 @@ public record ForeignKeyRules(
       ReferentialAction onDelete,
       List<Integer> deleteColumns,
       boolean isNotValid) {
-    this(onUpdate, onDelete, deleteColumns, isNotValid, 0, false, false, false);
+    this(onUpdate, onDelete, deleteColumns, isNotValid, 0, false, false, false, List.of());
   }
 
   ForeignKeyRules withCreationNumber(long number) {
@@ -47,7 +50,21 @@ public record ForeignKeyRules(
         number,
         skipsChecks,
         skipsActions,
-        wasSuspended);
+        wasSuspended,
+        declaredColumns);
+  }
+
+  ForeignKeyRules withDeclaredColumns(List<Integer> columns) {
+    return new ForeignKeyRules(
+        onUpdate,
+        onDelete,
+        deleteColumns,
+        isNotValid,
+        creationNumber,
+        skipsChecks,
+        skipsActions,
+        wasSuspended,
+        columns);
   }
 
   ForeignKeyRules toValidated() {
@@ -59,7 +76,8 @@ public record ForeignKeyRules(
         creationNumber,
         skipsChecks,
         skipsActions,
-        wasSuspended);
+        wasSuspended,
+        declaredColumns);
   }
 
   ForeignKeyRules withSuspension(boolean newSkipsChecks, boolean newSkipsActions) {
@@ -71,7 +89,8 @@ public record ForeignKeyRules(
         creationNumber,
         newSkipsChecks,
         newSkipsActions,
-        wasSuspended || newSkipsChecks || newSkipsActions);
+        wasSuspended || newSkipsChecks || newSkipsActions,
+        declaredColumns);
   }
 
   public boolean isSuspended() {

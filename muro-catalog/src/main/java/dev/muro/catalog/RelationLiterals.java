@@ -3,6 +3,7 @@ package dev.muro.catalog;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.function.CatalogFunctions;
+import dev.muro.types.function.GatewayFunctions;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,7 +12,9 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
-/** Keeps the regclass literals of checks and defaults valid when their relations change. */
+/**
+ * Keeps the regclass literals of checks, defaults and triggers valid when their relations change.
+ */
 final class RelationLiterals {
   private RelationLiterals() {}
 
@@ -24,7 +27,12 @@ final class RelationLiterals {
                 : node;
     Map<Integer, TableDescriptor> tables = new LinkedHashMap<>(catalog.tables());
     tables.replaceAll((_, table) -> mapNodes(table, mapper));
-    return catalog.withTables(Collections.unmodifiableMap(tables));
+    return SchemaObjects.mapObjects(
+        catalog.withTables(Collections.unmodifiableMap(tables)),
+        object ->
+            object instanceof TriggerDescriptor trigger
+                ? trigger.mapCondition(condition -> Expressions.rewrite(condition, mapper))
+                : object);
   }
 
   private static TableDescriptor mapNodes(TableDescriptor table, UnaryOperator<Expression> mapper) {
@@ -36,24 +44,33 @@ final class RelationLiterals {
   }
 
   /**
-   * With {@code cascade}, removes the checks and defaults of other tables that name one of {@code
-   * droppedNames}. Otherwise fails with 2BP01 if there are any.
+   * With {@code cascade}, removes the checks, defaults and triggers of other tables that name one
+   * of {@code droppedNames}. Otherwise fails with 2BP01 if there are any.
    */
   static Catalog dropDependents(Catalog catalog, Set<String> droppedNames, boolean cascade) {
-    Catalog result = catalog;
+    List<TriggerDescriptor> triggers =
+        Triggers.listByCondition(catalog, node -> namesRelation(node, droppedNames)).stream()
+            .filter(trigger -> !droppedNames.contains(trigger.tableName()))
+            .toList();
+    if (!cascade && !triggers.isEmpty()) {
+      throw Views.createDependencyError(
+          String.join(", ", droppedNames), "trigger " + triggers.getFirst().name());
+    }
+
+    Catalog result = SchemaObjects.replaceObjects(catalog, triggers::contains, List.of());
     for (TableDescriptor table : catalog.tables().values()) {
       List<ColumnDescriptor> columns =
           table.columns().stream()
               .map(
                   column ->
-                      namesRelation(column.defaultValue(), droppedNames)
+                      containsName(column.defaultValue(), droppedNames)
                           ? new ColumnDescriptor(
                               column.name(), column.type(), column.notNull(), null, column.hidden())
                           : column)
               .toList();
       List<CheckConstraint> checks =
           table.checks().stream()
-              .filter(check -> !namesRelation(check.condition(), droppedNames))
+              .filter(check -> !containsName(check.condition(), droppedNames))
               .toList();
       if (droppedNames.contains(table.name())
           || (columns.equals(table.columns()) && checks.equals(table.checks()))) {
@@ -73,13 +90,22 @@ final class RelationLiterals {
     return result;
   }
 
-  private static boolean namesRelation(@Nullable Expression expression, Set<String> names) {
+  private static boolean containsName(@Nullable Expression expression, Set<String> names) {
     return expression != null
-        && Expressions.containsNode(
-            expression,
-            node ->
-                CatalogFunctions.findLiteralRelation(node).filter(names::contains).isPresent()
-                    || (node.type().rowType() != null
-                        && names.contains(node.type().getUserTypeName())));
+        && Expressions.containsNode(expression, node -> namesRelation(node, names));
+  }
+
+  /** Returns whether {@code node} has one of {@code names} as a regclass, row type or sequence. */
+  static boolean namesRelation(Expression node, Set<String> names) {
+    return CatalogFunctions.findLiteralRelation(node).filter(names::contains).isPresent()
+        || (node.type().rowType() != null && names.contains(node.type().getUserTypeName()))
+        || (node instanceof Expression.Call call
+            && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(call.getName())
+            && names.stream()
+                .anyMatch(
+                    name ->
+                        call.arguments()
+                            .containsAll(
+                                Expressions.getChildren(GatewayFunctions.buildNextValue(name)))));
   }
 }

@@ -9,12 +9,15 @@ import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
+import dev.muro.types.function.CastContext;
+import dev.muro.types.function.Casts;
 import dev.muro.types.function.Volatility;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -257,5 +260,26 @@ public record RoutineDescriptor(
         isSecurityDefiner,
         truncatesByBytes,
         boundBody);
+  }
+
+  /** Returns the types of the result, or fails if {@code queryTypes} cannot be assigned to them. */
+  public List<SqlType> matchResultTypes(List<SqlType> queryTypes) {
+    List<SqlType> types = resultColumns.stream().map(Column::type).toList();
+    if (queryTypes.size() != types.size()
+        || !IntStream.range(0, types.size())
+            .allMatch(
+                index ->
+                    queryTypes.get(index).equals(SqlType.TEXT)
+                        || Casts.canCast(
+                            queryTypes.get(index).kind(),
+                            types.get(index).kind(),
+                            CastContext.ASSIGNMENT))) {
+      throw new MuroException(
+          language == Language.SQL
+              ? SqlState.INVALID_FUNCTION_DEFINITION
+              : SqlState.DATATYPE_MISMATCH,
+          "function %s must return %s, not %s".formatted(name, types, queryTypes));
+    }
+    return types;
   }
 }

@@ -1,8 +1,6 @@
 package dev.muro.catalog;
 
 import dev.muro.catalog.access.Ownership;
-import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.types.aggregate.AggregateBuilder;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -43,35 +41,19 @@ public final class SchemaObjects {
   }
 
   /**
-   * Removes {@code sequence}, and with {@code cascade} the defaults, views and routines that use
-   * it.
+   * Removes {@code sequence}, and with {@code cascade} the defaults, checks, triggers, views and
+   * routines that use it.
    */
   public static Catalog dropSequence(
       Catalog catalog, SequenceDescriptor sequence, boolean cascade) {
+    // A shadow may be the only user.
+    listTablesUsing(catalog, sequence).forEach(user -> catalog.getIdleTable(user.name()));
     Catalog result = Views.dropDefinitions(catalog, List.of(sequence.name()), cascade);
     for (RoutineDescriptor routine : listRoutinesUsing(catalog, sequence)) {
       if (!cascade) {
         throw Views.createDependencyError("sequence " + sequence.name(), routine.getSignature());
       }
       result = Views.dropDefinitions(result, List.of(routine.getSignature()), true);
-    }
-    for (TableDescriptor user : listTablesUsing(catalog, sequence)) {
-      if (!cascade) {
-        throw new MuroException(
-            SqlState.DEPENDENT_OBJECTS_STILL_EXIST,
-            "cannot drop sequence %s because a default of table %s depends on it"
-                .formatted(sequence.name(), user.name()));
-      }
-      List<ColumnDescriptor> columns =
-          user.columns().stream()
-              .map(
-                  column ->
-                      usesSequence(column, sequence)
-                          ? new ColumnDescriptor(
-                              column.name(), column.type(), column.notNull(), null, column.hidden())
-                          : column)
-              .toList();
-      result = result.putTable(result.getIdleTable(user.name()).withColumns(user.name(), columns));
     }
     return replaceObjects(result, sequence::equals, List.of());
   }
@@ -270,23 +252,33 @@ public final class SchemaObjects {
                 && !table.columns().get(columnIndex).hidden()));
   }
 
+  /** Returns the tables with a default, a check or a trigger that uses {@code sequence}. */
   private static List<TableDescriptor> listTablesUsing(
       Catalog catalog, SequenceDescriptor sequence) {
-    return listTablesWithColumn(catalog, column -> usesSequence(column, sequence));
+    Predicate<Expression> isUse = createUseFilter(sequence);
+    return Stream.of(
+            listTablesWithColumn(
+                catalog,
+                column ->
+                    column.defaultValue() != null
+                        && Expressions.containsNode(column.defaultValue(), isUse))
+                .stream(),
+            catalog.tables().values().stream()
+                .filter(
+                    table ->
+                        table.checks().stream()
+                            .anyMatch(check -> Expressions.containsNode(check.condition(), isUse))),
+            Triggers.listByCondition(catalog, isUse).stream()
+                .map(trigger -> catalog.getTable(trigger.tableName())))
+        .flatMap(tables -> tables)
+        .distinct()
+        .toList();
   }
 
   private static List<RoutineDescriptor> listRoutinesUsing(
       Catalog catalog, SequenceDescriptor sequence) {
-    List<Expression> nameArgument =
-        Expressions.getChildren(GatewayFunctions.buildNextValue(sequence.name()));
     return catalog.listObjects(RoutineDescriptor.class).stream()
-        .filter(
-            routine ->
-                routine.containsDefaultNode(
-                    node ->
-                        node instanceof Expression.Call call
-                            && GatewayFunctions.SEQUENCE_FUNCTION_NAMES.contains(call.getName())
-                            && call.arguments().containsAll(nameArgument)))
+        .filter(routine -> routine.containsDefaultNode(createUseFilter(sequence)))
         .toList();
   }
 
@@ -295,6 +287,11 @@ public final class SchemaObjects {
     return column.defaultValue() != null
         && Expressions.containsNode(
             column.defaultValue(), GatewayFunctions.buildNextValue(sequence.name())::equals);
+  }
+
+  private static Predicate<Expression> createUseFilter(SequenceDescriptor sequence) {
+    Set<String> names = Set.of(sequence.name());
+    return node -> RelationLiterals.namesRelation(node, names);
   }
 
   static List<TableDescriptor> listTablesWithColumn(

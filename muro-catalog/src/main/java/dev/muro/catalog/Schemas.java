@@ -2,10 +2,12 @@ package dev.muro.catalog;
 
 import dev.muro.catalog.access.AccessControl;
 import dev.muro.catalog.access.Acl;
+import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.NameString;
 import dev.muro.types.SearchPath;
 import dev.muro.types.StoredNames;
@@ -179,5 +181,30 @@ public final class Schemas {
         "the name \""
             + name
             + "\" in public, which begins with a schema and a dot, is not supported");
+  }
+
+  /**
+   * Returns whether {@code schema} exists, and the existing role {@code roleId} lacks USAGE on it.
+   */
+  public static boolean isHidden(Catalog catalog, int roleId, String schema) {
+    if (roleId == CurrentRole.BOOTSTRAP_ID
+        || SearchPath.isTemporarySchema(schema)
+        || !isUserSchema(catalog, schema)) {
+      return false;
+    }
+    AccessControl access = AccessControl.of(catalog);
+    return access.roles().containsKey(roleId)
+        && !access.hasPrivilege(roleId, SecuredObject.ofSchema(schema), Privilege.USAGE);
+  }
+
+  /** Returns {@code path} without the schemas that are hidden from its role. */
+  public static SearchPath removeHidden(Catalog catalog, SearchPath path) {
+    return path.roleId() == CurrentRole.BOOTSTRAP_ID
+        ? path
+        : new SearchPath(
+            path.schemas().stream()
+                .filter(schema -> !isHidden(catalog, path.roleId(), schema))
+                .toList(),
+            path.temporarySchema());
   }
 }

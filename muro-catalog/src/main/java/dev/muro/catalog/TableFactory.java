@@ -378,7 +378,12 @@ final class TableFactory {
           tableColumns.get(columns.getLast()).type(),
           target.columns().get(referencedColumn).type());
     }
-    return new ForeignKey(key.name(), List.copyOf(columns), target.id(), referenced, key.rules());
+    return new ForeignKey(
+        key.name(),
+        List.copyOf(columns),
+        target.id(),
+        referenced,
+        key.rules().withDeclaredColumns(columns.equals(key.columns()) ? List.of() : key.columns()));
   }
 
   static void checkKeyTypes(String keyName, SqlType sourceType, SqlType targetType) {

@@ -1,5 +1,7 @@
 package dev.muro.catalog;
 
+import dev.muro.types.expr.Expression;
+import dev.muro.types.expr.Expressions;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -7,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 
 /** Finds the triggers of a catalog, and removes those whose function is dropped. */
 public final class Triggers {
@@ -70,5 +73,17 @@ public final class Triggers {
           "trigger " + dependents.getFirst().name());
     }
     return SchemaObjects.replaceObjects(catalog, dependents::contains, List.of());
+  }
+
+  /**
+   * Returns the triggers of existing tables whose condition has a node that meets {@code isUse}.
+   */
+  static List<TriggerDescriptor> listByCondition(Catalog catalog, Predicate<Expression> isUse) {
+    return catalog.listObjects(TriggerDescriptor.class).stream()
+        .filter(
+            trigger ->
+                trigger.condition() != null && Expressions.containsNode(trigger.condition(), isUse))
+        .filter(trigger -> catalog.findTable(trigger.tableName()).isPresent())
+        .toList();
   }
 }

@@ -1,12 +1,12 @@
 package dev.muro.planner;
 
 import dev.muro.exec.modify.PostponedRowSpiller;
-import dev.muro.table.write.PostponedChecks;
 import dev.muro.exec.operator.RowBatch;
 import dev.muro.exec.operator.Rows;
 import dev.muro.exec.operator.SharedRows;
 import dev.muro.exec.operator.TaskContext;
 import dev.muro.exec.operator.spill.RowSpool;
+import dev.muro.table.write.PostponedChecks;
 import dev.muro.types.EvaluationContext;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;

@@ -78,7 +78,9 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
     this.isVisible = caller.getEffects().mayReadOwnWrites();
     this.allowsOrphans =
         (outer != null && outer.allowsOrphans)
-            || (((isVisible && mayShowOrphans()) || mayNeedOrphansForTriggers() || RowModifier.interleavesKeyChecks(caller.listModifiers()))
+            || (((isVisible && mayShowOrphans())
+                    || mayNeedOrphansForTriggers()
+                    || RowModifier.interleavesKeyChecks(caller.listModifiers()))
                 && findPathRewrite().isEmpty());
   }
 
@@ -90,7 +92,8 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
             table ->
                 canRestoreParents
                     || (table.parentKey() != null
-                        && caller.getEffects().readSpans().stream().anyMatch(table.getClusteredIndex().getSpan()::overlaps)));
+                        && caller.getEffects().readSpans().stream()
+                            .anyMatch(table.getClusteredIndex().getSpan()::overlaps)));
   }
 
   /** An AFTER trigger can run before the check of a row that has lost its parent. */
@@ -104,6 +107,16 @@ final class PendingChanges implements PendingRowAccess, WritePipeline.ChangeList
   public boolean tryAllowOrphans() {
     allowsOrphans |= findPathRewrite().isEmpty();
     return allowsOrphans;
+  }
+
+  @Override
+  public boolean callsRoutines() {
+    return caller.getEffects().callsRoutines();
+  }
+
+  @Override
+  public boolean isInRoutine() {
+    return outer != null;
   }
 
   /** Returns whether rows are stored without their parent, so that a routine can read them. */

@@ -119,6 +119,7 @@ final class StepExecution {
     if (points != null && (deferChecks || isOnlyStep) && context.counters() == null) {
       List<EvaluationContext> arguments = readArguments(points);
       if (arguments != null) {
+        requireNonNull(step.plan().getModifier()).checkParameters(context, pipeline);
         return isOnlyStep ? updatePoints(points, arguments) : predictPoints(points, arguments);
       }
     }

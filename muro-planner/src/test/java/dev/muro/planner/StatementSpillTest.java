@@ -3,7 +3,6 @@ package dev.muro.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.testing.ExpectedFailure;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -69,7 +68,10 @@ class StatementSpillTest {
         .hasMessageContaining("violates foreign key");
     cluster.execute("INSERT INTO parents" + ROWS);
     cluster.execute("INSERT INTO children SELECT -g, g FROM generate_series(1, 3000) g");
-    assertThat(cluster.execute("WITH d AS (DELETE FROM parents RETURNING id) INSERT INTO parents SELECT id FROM d")).isEqualTo(3000);
+    assertThat(
+            cluster.execute(
+                "WITH d AS (DELETE FROM parents RETURNING id) INSERT INTO parents SELECT id FROM d"))
+        .isEqualTo(3000);
     assertThatThrownBy(() -> cluster.execute("DELETE FROM parents"))
         .hasMessageContaining("violates foreign key");
   }
@@ -248,19 +250,22 @@ class StatementSpillTest {
   }
 
   @Test
-  
   void writeToASelfReferencingTableSpills() {
     cluster.execute(
         "CREATE TABLE notes (id int PRIMARY KEY, parent_id int REFERENCES notes, body text)");
     cluster.store.maxScanRows = 50;
-    String insertion = "INSERT INTO notes SELECT g, 3001 - g, repeat('x', 10000) FROM generate_series(1, 3000) g";
+    String insertion =
+        "INSERT INTO notes SELECT g, 3001 - g, repeat('x', 10000) FROM generate_series(1, 3000) g";
 
     assertThat(cluster.execute(insertion)).isEqualTo(3000);
-    assertThat(cluster.execute("UPDATE notes SET id = -id, parent_id = -parent_id")).isEqualTo(3000);
+    assertThat(cluster.execute("UPDATE notes SET id = -id, parent_id = -parent_id"))
+        .isEqualTo(3000);
     assertThat(cluster.execute("DELETE FROM notes")).isEqualTo(3000);
 
     // The store cannot roll back, so each failure leaves its writes.
-    assertThatThrownBy(() -> cluster.execute(insertion + " WHERE g <> 2999")).hasMessageContaining("violates foreign key");
-    assertThatThrownBy(() -> cluster.execute("DELETE FROM notes WHERE id <> 3000")).hasMessageContaining("violates foreign key");
+    assertThatThrownBy(() -> cluster.execute(insertion + " WHERE g <> 2999"))
+        .hasMessageContaining("violates foreign key");
+    assertThatThrownBy(() -> cluster.execute("DELETE FROM notes WHERE id <> 3000"))
+        .hasMessageContaining("violates foreign key");
   }
 }

@@ -42,7 +42,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Computes the catalog that a schema statement leads to. It touches no data.
  *
- * @param numbersForeignKeys whether all nodes can read the creation number of a foreign key
+ * @param numbersForeignKeys whether all nodes can read the creation number and the declared order
+ *     of a foreign key
  */
 record CatalogEditor(
     Catalog catalog,
@@ -141,9 +142,12 @@ record CatalogEditor(
 
   private Catalog numberForeignKeys(Catalog result, String tableName) {
     // A statement that renames its table adds no key.
-    return (numbersForeignKeys && result.findTable(tableName).isPresent())
+    if (result.findTable(tableName).isEmpty()) {
+      return result;
+    }
+    return numbersForeignKeys
         ? Constraints.numberNewForeignKeys(catalog, result, tableName)
-        : result;
+        : Constraints.removeDeclaredOrder(result, tableName);
   }
 
   /** Returns own keys for the tables that {@code change} keeps while it removes their parent. */

@@ -12,7 +12,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /**
  * The previous release cannot read the creation number of a foreign key, which orders its action,
- * nor its suspension.
+ * nor its declared order and its suspension.
  */
 class ForeignKeyOrderUpgradeTest {
   @ParameterizedTest
@@ -34,6 +34,14 @@ class ForeignKeyOrderUpgradeTest {
       assertThat(executeSql(connection, "SELECT name FROM log ORDER BY number"))
           .hasSize(2)
           .startsWith(expectedFirst);
+
+      executeSql(
+          connection,
+          "CREATE TABLE pairs (a int, b int, UNIQUE (a, b), FOREIGN KEY (b, a) REFERENCES pairs (b, a))");
+      assertThat(
+              executeSql(
+                  connection, "SELECT conkey FROM pg_constraint WHERE conname = 'pairs_b_a_fkey'"))
+          .containsExactly(activeVersion < 9 ? "{1,2}" : "{2,1}");
 
       String suspension = "ALTER TABLE owners DISABLE TRIGGER ALL";
       executeSql(connection, "ALTER TABLE owners ENABLE TRIGGER ALL");

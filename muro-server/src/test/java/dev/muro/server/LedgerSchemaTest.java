@@ -1,8 +1,7 @@
 package dev.muro.server;
 
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.server.differential.CascadeScriptGenerator;
 import dev.muro.server.differential.LedgerScriptGenerator;
@@ -10,10 +9,14 @@ import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlScript;
 import dev.muro.testpg.PostgresServer;
 import java.io.IOException;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -22,6 +25,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.postgresql.util.PGobject;
 
 /** Compares the features that ledgers' schemas and migrations use with a running PostgreSQL. */
 class LedgerSchemaTest extends ClusterTestBase {
@@ -60,7 +64,7 @@ class LedgerSchemaTest extends ClusterTestBase {
     return Stream.of(
         System.getProperty(
                 "muro.scripts",
-                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners,event-order,privileges,suspended-keys")
+                "actions,triggers,rows,migrations,indexes,types,domains,merge,schemas,owners,event-order,privileges,suspended-keys,dependencies")
             .split(","));
   }
 
@@ -103,6 +107,12 @@ class LedgerSchemaTest extends ClusterTestBase {
   void agreesOnRandomCascadesWithSuspendedKeys() {
     compareScripts(
         3 * SEED_COUNT, seed -> new CascadeScriptGenerator(seed).generateSuspensionScript());
+  }
+
+  @Test
+  void agreesOnRandomViolations() {
+    compareScripts(
+        2 * SEED_COUNT, seed -> new CascadeScriptGenerator(seed).generateViolationScript());
   }
 
   /** Reports the first difference of each seed. */
@@ -164,6 +174,81 @@ class LedgerSchemaTest extends ClusterTestBase {
             "DROP TABLE links")) {
       assertThat(runWithoutDetail(muro, request)).isEqualTo(runWithoutDetail(postgres, request));
     }
+  }
+
+  @Test
+  void indexMatchesTheSpellingsOfBothServers() {
+    List<String> targets =
+        List.of(
+            "(lower(v))",
+            "(v, (b % 2), (i + b))",
+            "((n * i), (d + 1))",
+            "(left(v, 2))",
+            "((c || v))",
+            "(coalesce(v, ''))",
+            "(i) WHERE v = 'open' AND d > 0 AND n > 1 AND b < 3 AND c = 'x'",
+            "(i) WHERE v IN ('a', 'b') AND c IN ('a', 'b') AND b IN (1, 2) AND n IN (1, 2.5)",
+            "(i) WHERE v NOT IN ('a', 'b') AND b NOT IN (1, 2)",
+            "(i) WHERE b NOT BETWEEN 1 AND 5 OR i BETWEEN 1 AND 5",
+            "(i) WHERE v LIKE 'a%' AND v NOT LIKE 'ab%' AND v IS NOT NULL",
+            "(i) WHERE f IS TRUE AND v IS DISTINCT FROM 'a' AND nullif(i, 1) > 0 AND CASE b WHEN 1 THEN f END",
+            "(i) WHERE (i, b) > (1, 2)",
+            "(i) WHERE t > '2027-01-01'");
+    String table =
+        "CREATE DOMAIN amount AS int; CREATE TABLE spelled (i int, b bigint, n numeric(9, 2), d amount, v varchar(9), c char(3), f bool, t timestamptz)";
+    assertThat(SqlScript.compareServers(List.of(table), postgres, muro)).isEmpty();
+    List<String> failures = new ArrayList<>();
+    for (String target : targets) {
+      for (SqlClient printer : List.of(postgres, muro)) {
+        String definition =
+            printer
+                .runRequest(
+                    "CREATE UNIQUE INDEX spelling ON spelled "
+                        + target
+                        + "; SELECT pg_get_indexdef('spelling'::regclass); DROP INDEX spelling")
+                .replaceFirst("(?s).*?\\[(CREATE.*)]; SELECT 1.*", "$1")
+                .replace("<LF>", " ");
+        String answer =
+            muro.runRequest(
+                definition
+                    + "; INSERT INTO spelled VALUES (NULL) ON CONFLICT "
+                    + target
+                    + " DO NOTHING; DROP INDEX spelling; DELETE FROM spelled");
+        if (answer.contains("error")) {
+          failures.add(definition + " -> " + answer);
+        }
+      }
+    }
+    assertThat(
+            SqlScript.compareServers(
+                List.of("DROP TABLE spelled; DROP DOMAIN amount"), postgres, muro))
+        .isEmpty();
+    assertThat(failures).isEmpty();
+  }
+
+  @Test
+  void acceptsTheOidOfADomainOrCompositeTypeForAParameter() throws SQLException {
+    executeSql(
+        "CREATE DOMAIN positive AS int CHECK (VALUE > 0); CREATE TYPE span AS (low int, high int)");
+    try (PreparedStatement query = connection.prepareStatement("SELECT ? + (?).high")) {
+      query.setObject(1, createObject("positive", "3"));
+      query.setObject(2, createObject("span", "(1,4)"));
+      assertThat(query.getParameterMetaData().getParameterTypeName(1)).isEqualTo("positive");
+      try (ResultSet result = query.executeQuery()) {
+        assertThat(result.next() ? result.getInt(1) : 0).isEqualTo(7);
+      }
+
+      query.setObject(1, createObject("positive", "0"));
+      assertThatThrownBy(query::executeQuery).hasFieldOrPropertyWithValue("SQLState", "23514");
+    }
+    executeSql("DROP DOMAIN positive; DROP TYPE span");
+  }
+
+  private static PGobject createObject(String typeName, String text) throws SQLException {
+    PGobject object = new PGobject();
+    object.setType(typeName);
+    object.setValue(text);
+    return object;
   }
 
   @Test

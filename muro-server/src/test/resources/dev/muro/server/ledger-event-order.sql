@@ -113,3 +113,11 @@ COPY slips (id, bank, code) FROM STDIN <<< 2<TAB>1<TAB>7<LF>3<TAB>7<TAB>1<LF>
 INSERT INTO slips SELECT g, NULL, 7, 1, count_slips() FROM generate_series(2, 5) g
 UPDATE slips SET bank = 7, n = count_slips()
 DROP TABLE slips, notes, codes, banks; DROP FUNCTION count_slips
+# A trigger of a later action takes the unique value of a row that an earlier action has deleted.
+CREATE TABLE users (id int PRIMARY KEY); INSERT INTO users VALUES (1), (2), (9);
+  CREATE TABLE seats (id int PRIMARY KEY, guest int REFERENCES users ON DELETE SET NULL, owner int REFERENCES users ON DELETE CASCADE, label text UNIQUE);
+  INSERT INTO seats VALUES (1, NULL, 1, 'first'), (2, 2, 9, 'second');
+  CREATE FUNCTION set_label() RETURNS trigger LANGUAGE plpgsql AS $$ BEGIN NEW.label = 'first'; RETURN NEW; END $$;
+  CREATE TRIGGER set_label BEFORE UPDATE ON seats FOR EACH ROW EXECUTE FUNCTION set_label()
+DELETE FROM users WHERE id < 3; TABLE seats
+DROP TABLE seats, users; DROP FUNCTION set_label

@@ -40,3 +40,13 @@ DROP VIEW archived; DROP TABLE entries, archive.entries; DROP FUNCTION name_tabl
 # ON COMMIT DROP follows a renamed table.
 BEGIN; CREATE TEMPORARY TABLE staged (id int) ON COMMIT DROP; ALTER TABLE staged RENAME TO checked; COMMIT
 TABLE checked
+# A star in the row of a multiple-column assignment.
+CREATE TABLE t (id int PRIMARY KEY, a int, b int); INSERT INTO t VALUES (1, 1, 0); CREATE TABLE u (a int, b int); INSERT INTO u VALUES (5, 6)
+UPDATE t SET (a, b) = ROW(u.*) FROM u RETURNING t.*
+UPDATE t SET (a, b) = (u.*) FROM u RETURNING t.*
+UPDATE t SET (id, a, b) = ROW(t.*) RETURNING t.*
+UPDATE t SET (a, b) = ROW((u).*) FROM u RETURNING t.*
+INSERT INTO t VALUES (1, 7, 8) ON CONFLICT (id) DO UPDATE SET (id, a, b) = ROW(excluded.*) RETURNING *
+UPDATE t SET (a) = ROW(u.*) FROM u
+UPDATE t SET (a, b, id) = ROW(u.*, 1) FROM u RETURNING t.*
+DROP TABLE t, u

@@ -26,6 +26,9 @@ public interface CatalogAccess {
 
   boolean containsSchema(String name);
 
+  /** Returns {@code path} without the schemas on which its role lacks USAGE. */
+  SearchPath removeHiddenSchemas(SearchPath path);
+
   /**
    * Evaluates a function such as {@code has_table_privilege}, whose first argument is the role.
    * Null for an unknown OID.

@@ -1,6 +1,7 @@
 package dev.muro.types;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -12,6 +13,9 @@ import java.util.function.UnaryOperator;
 public record RowType(String name, List<Field> fields) {
   /** The object identifiers of named row types and domains lie between this and those of enums. */
   private static final int FIRST_OID = EnumType.FIRST_OID / 2;
+
+  /** No identifier has this character. */
+  private static final String PLACEHOLDER_PREFIX = "\0";
 
   /** An attribute. */
   public record Field(String name, SqlType type) {}
@@ -32,6 +36,21 @@ public record RowType(String name, List<Field> fields) {
     return new RowType(
         name,
         fields.stream().map(field -> new Field(field.name(), mapper.apply(field.type()))).toList());
+  }
+
+  /**
+   * Returns what stands for the composite type or domain {@code oid}, or its array, until a catalog
+   * resolves it. Returns empty for an OID of another range.
+   */
+  public static Optional<SqlType> createPlaceholder(int oid) {
+    return oid >= FIRST_OID && oid < EnumType.FIRST_OID
+        ? Optional.of(new RowType(PLACEHOLDER_PREFIX + oid, List.of()).toSqlType())
+        : Optional.empty();
+  }
+
+  /** Returns the argument of {@link #createPlaceholder}, or 0 for a real type. */
+  public int getPlaceholderOid() {
+    return name.startsWith(PLACEHOLDER_PREFIX) ? Integer.parseInt(name.substring(1)) : 0;
   }
 
   /** Returns an even number. The array type has the next one. */

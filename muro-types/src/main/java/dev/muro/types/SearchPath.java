@@ -16,8 +16,9 @@ import org.jspecify.annotations.Nullable;
  *
  * @param schemas the listed schemas, which need not exist
  * @param temporarySchema the session's schema that {@code pg_temp} denotes, once it has one
+ * @param roleId the role whose lack of USAGE hides a schema
  */
-public record SearchPath(List<String> schemas, @Nullable String temporarySchema) {
+public record SearchPath(List<String> schemas, @Nullable String temporarySchema, int roleId) {
   public static final String SETTING_NAME = "search_path";
   public static final String USER_SCHEMA = "public";
   public static final String SYSTEM_SCHEMA = "pg_catalog";
@@ -37,6 +38,21 @@ public record SearchPath(List<String> schemas, @Nullable String temporarySchema)
     this(schemas, null);
   }
 
+  /** Creates a path in which no schema is hidden. */
+  public SearchPath(List<String> schemas, @Nullable String temporarySchema) {
+    this(schemas, temporarySchema, CurrentRole.BOOTSTRAP_ID);
+  }
+
+  public SearchPath withTemporarySchema(@Nullable String name) {
+    return name == null ? this : new SearchPath(schemas, name, roleId);
+  }
+
+  public SearchPath withRole(int newRoleId) {
+    return newRoleId == roleId || newRoleId == CurrentRole.UNKNOWN_ID
+        ? this
+        : new SearchPath(schemas, temporarySchema, newRoleId);
+  }
+
   /** Parses {@code text}, a comma-separated list of identifiers, or fails with 22023. */
   public static SearchPath parse(String text) {
     return parse(text, Map.of());
@@ -44,7 +60,8 @@ public record SearchPath(List<String> schemas, @Nullable String temporarySchema)
 
   /** As above. {@code $user} denotes the current role in {@code settings}. */
   public static SearchPath parse(String text, Map<String, String> settings) {
-    return parse(text, CurrentRole.getSessionRoleName(settings));
+    return parse(text, CurrentRole.getSessionRoleName(settings))
+        .withRole(CurrentRole.parseId(settings, SessionValues.ROLE_ID));
   }
 
   /** As above. {@code $user} denotes {@code userName}. */
@@ -107,7 +124,9 @@ public record SearchPath(List<String> schemas, @Nullable String temporarySchema)
             ? parse(settings.getOrDefault(SETTING_NAME, USER_SCHEMA), roleName)
             : routinePath.getPath(roleName);
     String temporary = session == null ? null : session.getSearchPath().temporarySchema;
-    return temporary == null ? path : new SearchPath(path.schemas, temporary);
+    return path.withTemporarySchema(temporary)
+        .withRole(
+            definer == null ? CurrentRole.parseId(settings, SessionValues.ROLE_ID) : definer.id());
   }
 
   /**

@@ -42,6 +42,10 @@ public final class Requirements {
                         == CurrentRole.BOOTSTRAP_ID);
   }
 
+  public List<Requirement> getEntries() {
+    return entries;
+  }
+
   /** Returns what the owner of its table needs for the referential action {@code reference}. */
   public static Requirements ofAction(Catalog catalog, TriggeredActions.Reference reference) {
     String tableName = reference.source().name();

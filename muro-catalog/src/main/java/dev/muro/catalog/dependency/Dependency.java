@@ -4,13 +4,17 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.InstalledExtension;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.Triggers;
 import dev.muro.catalog.UserType;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
+import dev.muro.types.SearchPath;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -31,7 +35,20 @@ public record Dependency(Kind kind, String name) {
     /** A word of a routine's body, which is bound only when it runs: any of the kinds above. */
     IDENTIFIER,
     /** All rows of a table of the system catalog, as for a name that is computed at run time. */
-    SYSTEM_TABLE
+    SYSTEM_TABLE,
+    /**
+     * Whether a role lacks USAGE on a schema. The name is the role's identifier, a space and the
+     * schema.
+     */
+    HIDDEN_SCHEMA
+  }
+
+  /** Returns a dependency on each schema of {@code path} that is hidden from its role. */
+  public static Set<Dependency> collectHiddenSchemas(Catalog catalog, SearchPath path) {
+    return path.schemas().stream()
+        .filter(schema -> Schemas.isHidden(catalog, path.roleId(), schema))
+        .map(schema -> new Dependency(Kind.HIDDEN_SCHEMA, path.roleId() + " " + schema))
+        .collect(Collectors.toCollection(LinkedHashSet::new));
   }
 
   public static Dependency of(BaseTable table) {
@@ -54,7 +71,14 @@ public record Dependency(Kind kind, String name) {
           Stream.of(Kind.RELATION, Kind.TYPE, Kind.ROUTINE)
               .allMatch(namespace -> new Dependency(namespace, name).isUnchanged(used, other));
       case SYSTEM_TABLE -> PostgresCatalog.hasEqualRows(used, other, BaseTable.valueOf(name));
+      case HIDDEN_SCHEMA -> isHiddenIn(used) == isHiddenIn(other);
     };
+  }
+
+  private boolean isHiddenIn(Catalog catalog) {
+    int separator = name.indexOf(' ');
+    return Schemas.isHidden(
+        catalog, Integer.parseInt(name.substring(0, separator)), name.substring(separator + 1));
   }
 
   private List<?> describeRelation(Catalog catalog) {

@@ -227,12 +227,12 @@ final class CatalogRows {
           table,
           key.name(),
           "f",
-          key.columns(),
+          key.listDeclaredColumns(),
           "FOREIGN KEY %s REFERENCES %s%s%s"
               .formatted(
-                  Definitions.formatColumns(table, key.columns()),
+                  Definitions.formatColumns(table, key.listDeclaredColumns()),
                   definitions.formatRelationName(target.name()),
-                  Definitions.formatColumns(target, key.referencedColumns()),
+                  Definitions.formatColumns(target, key.listDeclaredTargets()),
                   Definitions.formatRules(table, key.getRules())),
           getRelationOid(target.findUniqueIndex(key.referencedColumns()).orElseThrow().name()),
           key);
@@ -375,7 +375,7 @@ final class CatalogRows {
         key == null ? 0 : getRelationOid(catalog.getTable(key.referencedTableId()).name()),
         key == null
             ? null
-            : toColumnNumbers(catalog.getTable(key.referencedTableId()), key.referencedColumns()),
+            : toColumnNumbers(catalog.getTable(key.referencedTableId()), key.listDeclaredTargets()),
         key == null ? " " : key.getRules().onUpdate().getCatalogCode(),
         key == null ? " " : key.getRules().onDelete().getCatalogCode(),
         deleteColumns.isEmpty() ? null : toColumnNumbers(table, deleteColumns),

@@ -90,7 +90,9 @@ public final class PostgresCatalog implements CatalogAccess {
 
   @Override
   public @Nullable NamedOid findObject(
-      TypeKind kind, String text, SearchPath inputPath, SearchPath outputPath) {
+      TypeKind kind, String text, SearchPath listedInputPath, SearchPath listedOutputPath) {
+    SearchPath inputPath = removeHiddenSchemas(listedInputPath);
+    SearchPath outputPath = removeHiddenSchemas(listedOutputPath);
     ObjectIndex index = objects.computeIfAbsent(kind, this::indexObjects);
     if (text.matches("-|[0-9]+")) {
       NamedOid number = parseWithoutCatalog(kind, text);
@@ -142,6 +144,11 @@ public final class PostgresCatalog implements CatalogAccess {
     String storedName =
         Schemas.findStoredName(catalog, schema, new LongNames(catalog).resolveIdentifier(name));
     return storedName != null && catalog.containsName(storedName) ? storedName : null;
+  }
+
+  @Override
+  public SearchPath removeHiddenSchemas(SearchPath path) {
+    return Schemas.removeHidden(catalog, path);
   }
 
   @Override
@@ -230,7 +237,8 @@ public final class PostgresCatalog implements CatalogAccess {
   }
 
   private SearchPath parsePath() {
-    return SearchPath.parse(
-        settings.getOrDefault(SearchPath.SETTING_NAME, SearchPath.USER_SCHEMA), settings);
+    return removeHiddenSchemas(
+        SearchPath.parse(
+            settings.getOrDefault(SearchPath.SETTING_NAME, SearchPath.USER_SCHEMA), settings));
   }
 }

@@ -1,6 +1,8 @@
 package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import java.util.ArrayList;
@@ -39,6 +41,26 @@ public final class TypeOids {
       }
       offsets.put(type.getUserTypeName(), offset);
     }
+  }
+
+  /**
+   * Returns {@code type}, or that for which it is a {@linkplain RowType#createPlaceholder
+   * placeholder}.
+   */
+  public static SqlType resolvePlaceholder(Catalog catalog, SqlType type) {
+    int oid = type.rowType() == null ? 0 : type.rowType().getPlaceholderOid();
+    if (oid == 0) {
+      return type;
+    }
+    TypeOids oids = new TypeOids(catalog);
+    return TypeRows.listNamedTypes(catalog).stream()
+        .filter(candidate -> oids.getOid(candidate) == (oid & ~1))
+        .map(found -> oid % 2 == 0 ? found : found.getArrayType())
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new MuroException(
+                    SqlState.UNDEFINED_OBJECT, "type with OID " + oid + " does not exist"));
   }
 
   public int getOid(SqlType type) {

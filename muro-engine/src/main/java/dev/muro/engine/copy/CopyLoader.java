@@ -3,13 +3,11 @@ package dev.muro.engine.copy;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
-import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.ResultColumn;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.write.TableWriter;
-import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
 import java.util.ArrayDeque;
@@ -62,7 +60,9 @@ public final class CopyLoader implements CopySink {
       TableWriter writer,
       EvaluationContext evaluation,
       LedgerAccount memory,
-      LoadPlanner planner, Runnable finalCheck, UnaryOperator<MuroException> errorTranslator) {
+      LoadPlanner planner,
+      Runnable finalCheck,
+      UnaryOperator<MuroException> errorTranslator) {
     this.planner = planner;
     this.batchWriter = rows -> writer.insertCheckedRows(copy.table(), rows);
     this.copy = copy;

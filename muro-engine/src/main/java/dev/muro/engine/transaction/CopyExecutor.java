@@ -1,10 +1,7 @@
 package dev.muro.engine.transaction;
 
-import java.util.Optional;
-import dev.muro.table.write.UniqueKeys;
-import dev.muro.catalog.ConstraintViolationException;
-import dev.muro.planner.CopyInput;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -17,6 +14,7 @@ import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.exec.modify.WritePipeline;
 import dev.muro.exec.modify.WriteStrategy;
 import dev.muro.pgwire.engine.CopySink;
+import dev.muro.planner.CopyInput;
 import dev.muro.schema.BulkLoad;
 import dev.muro.schema.SchemaTransaction;
 import dev.muro.schema.store.SystemKeys;
@@ -24,10 +22,12 @@ import dev.muro.schema.store.TemporaryObjects;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.write.PostponedChecks;
 import dev.muro.table.write.TableWriter;
+import dev.muro.table.write.UniqueKeys;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,8 @@ final class CopyExecutor {
                 PostgresCatalog.attachCatalog(session, catalog).attach(owner), () -> catalog);
     closeSpillOwner();
     postponedChecks = new PostponedChecks(_ -> true);
-    spillOwner = owner.services.queries().openCopyInput(catalog, access.transaction(), evaluation, () -> {});
+    spillOwner =
+        owner.services.queries().openCopyInput(catalog, access.transaction(), evaluation, () -> {});
     spillOwner.enableSpilling(postponedChecks);
     return new CopyLoader(
         access.getCopy(),
@@ -93,7 +94,8 @@ final class CopyExecutor {
     } catch (ConstraintViolationException violation) {
       // PostgreSQL checks unique keys first, and the commit that would check them does not follow.
       if (deferringAccess != null) {
-        UniqueKeys.checkWrittenKeysAreNew(deferringAccess.transaction(), deferringAccess.getCopy().table());
+        UniqueKeys.checkWrittenKeysAreNew(
+            deferringAccess.transaction(), deferringAccess.getCopy().table());
       }
       throw violation;
     } finally {
@@ -110,7 +112,7 @@ final class CopyExecutor {
     Catalog catalog = access.statement().getSchema().catalog();
 
     boolean defersChecks = owner.options.singleStatement();
-    
+
     TableWriter writer =
         new WritePipeline(
                 catalog,
@@ -125,7 +127,7 @@ final class CopyExecutor {
             .openWriter(WriteStrategy.Shape.INSERTION);
 
     deferringWriter = defersChecks ? writer : null;
- deferringAccess = defersChecks ? access : null;
+    deferringAccess = defersChecks ? access : null;
     return writer;
   }
 
@@ -164,7 +166,6 @@ final class CopyExecutor {
     return restarted.getCopy().insertion() == null
         && restarted.getCopy().table().name().equals(table.name())
         && restarted.getCopy().table().columns().equals(table.columns())
-        
         && restarted.getCopy().table().checks().equals(table.checks())
         && restarted.getCopy().table().primaryKey().equals(table.primaryKey())
         && !TemporaryObjects.listAffectedTables(before, after).contains(table);
@@ -178,7 +179,7 @@ final class CopyExecutor {
   }
 
   void releaseMemory() {
- closeSpillOwner();
+    closeSpillOwner();
     memory.close();
   }
 

@@ -7,6 +7,7 @@ import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.operator.RowProjector;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.sql.plan.Arbiters;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.write.UniqueKeys;
@@ -38,7 +39,11 @@ final class ConflictResolver {
   private static final int MAX_SCORE = 16;
 
   private final TableDescriptor table;
-  private final List<IndexDescriptor> arbiters;
+  private final Arbiters declaredArbiters;
+
+  /** Null if they depend on the execution. */
+  private final @Nullable List<IndexDescriptor> constantArbiters;
+
   private final RowProjector assignedValues;
   private final Evaluator condition;
   private final AtomicInteger conflictScore = new AtomicInteger();
@@ -46,9 +51,17 @@ final class ConflictResolver {
   ConflictResolver(
       TableDescriptor table, BoundStatement.OnConflict clause, RowProjector assignedValues) {
     this.table = table;
-    this.arbiters = clause.arbiters();
+    this.declaredArbiters = clause.arbiters();
+    this.constantArbiters =
+        declaredArbiters.dependsOnExecution()
+            ? null
+            : declaredArbiters.selectIndexes(EvaluationContext.EMPTY);
     this.assignedValues = assignedValues;
     this.condition = ExpressionCompiler.compile(clause.condition());
+  }
+
+  List<IndexDescriptor> selectArbiters(EvaluationContext evaluation) {
+    return constantArbiters != null ? constantArbiters : declaredArbiters.selectIndexes(evaluation);
   }
 
   /**
@@ -56,7 +69,10 @@ final class ConflictResolver {
    * NOTHING may assume that there are none, which the commit then verifies.
    */
   Map<Bytes, @Nullable Object[]> findStoredRows(
-      List<@Nullable Object[]> rows, TableReader reader, boolean deferChecks) {
+      List<IndexDescriptor> arbiters,
+      List<@Nullable Object[]> rows,
+      TableReader reader,
+      boolean deferChecks) {
     Map<Bytes, @Nullable Object[]> storedRows = new HashMap<>();
     int score = conflictScore.get();
     if (!deferChecks
@@ -71,6 +87,7 @@ final class ConflictResolver {
   }
 
   void resolveRow(
+      List<IndexDescriptor> arbiters,
       @Nullable Object[] row,
       Map<Bytes, @Nullable Object[]> storedRows,
       TaskContext context,

@@ -242,8 +242,9 @@ final class EventRunner {
       int entryIndex) {
     if ((pipeline.hasPostponedChecks()
             || event.key().getRules().skipsActions()
+            || queue.getHistory().hasRechecks()
             || queue.getHistory().hasRemovedKeysOf(event.key().referencedTableId()))
-        && isViolated(event, entry.second(), lookups, entryIndex)) {
+        && isViolated(event, entry, lookups, entryIndex)) {
       throw createViolations()
           .createMissingKeyViolation(
               event.source(),
@@ -255,10 +256,10 @@ final class EventRunner {
 
   private boolean isViolated(
       QueuedEvent.KeyCheck event,
-      @Nullable Object record,
+      QueuedEvent.Entry entry,
       ReferenceLookups lookups,
       int entryIndex) {
-    Predicate<@Nullable Object[]> isChecked = row -> isCheckedRow(event.source(), row, record);
+    Predicate<@Nullable Object[]> isChecked = row -> isCheckedRow(event.source(), row, entry);
     List<@Nullable Object[]> parents = new ArrayList<>(1);
     lookups.visitReferencedRow(entryIndex, parents::add);
     if (parents.isEmpty()) {
@@ -273,7 +274,7 @@ final class EventRunner {
             parents.getFirst(),
             key.referencedColumns());
     return parentMask != 0
-        && record != null
+        && entry.second() != null
         && key.getRules().onUpdate() == ReferentialAction.CASCADE
         && lookups.hasReferencingRow(
             entryIndex,
@@ -284,12 +285,12 @@ final class EventRunner {
   }
 
   /**
-   * Returns whether {@code row} is that of the check with {@code record}. One that an action has
-   * updated since then has a later check.
+   * Returns whether {@code row} is that of the check {@code entry}. One that an action has updated
+   * since then has a later check.
    */
   private boolean isCheckedRow(
-      TableDescriptor table, @Nullable Object[] row, @Nullable Object record) {
-    if (!(record instanceof SqlArray fields)) {
+      TableDescriptor table, @Nullable Object[] row, QueuedEvent.Entry entry) {
+    if (!(entry.second() instanceof SqlArray fields)) {
       return true;
     }
     int fieldIndex = 0;
@@ -302,7 +303,7 @@ final class EventRunner {
         }
       }
     }
-    return !queue.getHistory().isSupersededVersion(table, fields);
+    return queue.getHistory().countSupersessions(table, fields) == entry.changeMask();
   }
 
   /** The writer has found no reference, which holds unless one has been written since. */

@@ -30,12 +30,13 @@ final class KeyHistory {
   private long generationNumber;
   private long runNumber;
   private boolean exchangesKeys;
+  private boolean hasRechecks;
 
   private enum Kind {
     /** A referenced key that one of the statement's own updates has given a row. */
     TAKEN_KEY,
     WRITTEN_ROW,
-    /** The values of a written row that an action has updated again. */
+    /** The n-th version of a written row with these values that an action has updated again. */
     SUPERSEDED_VERSION,
     /** The n-th row that has been written with a primary key. */
     OCCUPANT,
@@ -66,6 +67,15 @@ final class KeyHistory {
         addKey(Kind.TAKEN_KEY, scope, newKey);
       }
     }
+  }
+
+  /** Records a check that no writer has made, since its row has kept its key. */
+  void recordRecheck() {
+    hasRechecks = true;
+  }
+
+  boolean hasRechecks() {
+    return hasRechecks;
   }
 
   void recordReference(TableDescriptor source) {
@@ -100,11 +110,19 @@ final class KeyHistory {
   }
 
   void recordSupersededVersion(TableDescriptor table, SqlArray record) {
-    addKey(Kind.SUPERSEDED_VERSION, List.of(table.id()), encodeRecord(record));
+    addKey(
+        Kind.SUPERSEDED_VERSION,
+        List.of(table.id(), countSupersessions(table, record)),
+        encodeRecord(record));
   }
 
-  boolean isSupersededVersion(TableDescriptor table, SqlArray record) {
-    return containsKey(Kind.SUPERSEDED_VERSION, List.of(table.id()), encodeRecord(record));
+  /** An action can write the values that a row already has, so several versions can be equal. */
+  int countSupersessions(TableDescriptor table, SqlArray record) {
+    int count = 0;
+    while (containsKey(Kind.SUPERSEDED_VERSION, List.of(table.id(), count), encodeRecord(record))) {
+      count++;
+    }
+    return count;
   }
 
   private static List<@Nullable Object> encodeRecord(SqlArray record) {

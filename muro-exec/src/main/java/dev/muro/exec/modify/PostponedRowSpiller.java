@@ -1,10 +1,10 @@
 package dev.muro.exec.modify;
 
-import dev.muro.exec.operator.spill.TemporaryFile;
 import dev.muro.exec.column.ColumnBatch;
-import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.operator.TaskContext;
+import dev.muro.exec.operator.memory.MemoryAccount;
 import dev.muro.exec.operator.spill.SpillFile;
+import dev.muro.exec.operator.spill.TemporaryFile;
 import dev.muro.table.write.PostponedChecks;
 import java.util.List;
 import java.util.function.Supplier;

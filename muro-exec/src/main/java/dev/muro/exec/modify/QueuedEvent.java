@@ -68,7 +68,8 @@ sealed interface QueuedEvent {
   /**
    * One entry of the queue.
    *
-   * @param changeMask for a removed key, see {@link KeyHistory#computeChangeMask}
+   * @param changeMask for a removed key, see {@link KeyHistory#computeChangeMask}; for a check,
+   *     {@link KeyHistory#countSupersessions} when it was queued
    */
   record Entry(
       QueuedEvent event, @Nullable Object first, @Nullable Object second, long changeMask) {

@@ -42,6 +42,7 @@ final class ReferentialActionRunner implements AutoCloseable {
   private final RowEvents events;
   private final RowChanges changes;
   private final RowProjector values;
+  private final Runnable pendingRowWriter;
 
   /** Whether the action assigns a unique column, or one of its triggers has. */
   private boolean changesUniqueKeys;
@@ -61,6 +62,7 @@ final class ReferentialActionRunner implements AutoCloseable {
       Runnable pendingRowWriter) {
     Catalog catalog = pipeline.getCatalog();
     this.pipeline = pipeline;
+    this.pendingRowWriter = pendingRowWriter;
     this.triggers = pipeline.getTriggerQueue(statementContext);
     this.target = removal.target();
     this.reference = removal.reference();
@@ -144,19 +146,14 @@ final class ReferentialActionRunner implements AutoCloseable {
       for (@Nullable Object[] match : rows) {
         triggers.checkUnchanged(source, match);
         @Nullable Object[] result =
-            changes.addReplacement(match, values.project(match, context.evaluation()));
+            changes.addReplacement(
+                match,
+                values.project(match, context.evaluation()),
+                newRow -> detectUniqueChange(match, newRow));
         if (result != null) {
           @Nullable Object[] newRow =
               values.getWidth() == 0 ? null : Arrays.copyOf(result, rowWidth);
 
-          if (newRow != null && callsRoutines && !changesUniqueKeys) {
-            changesUniqueKeys =
-                RowChanges.mayChangeUniqueKey(
-                    source,
-                    IntStream.range(0, source.columns().size())
-                        .filter(column -> !Objects.equals(match[column], newRow[column]))
-                        .toArray());
-          }
           listener.accept(match, newRow);
         }
       }
@@ -164,6 +161,20 @@ final class ReferentialActionRunner implements AutoCloseable {
     matches.reset();
     triggers.close();
     triggers.finishModification(events);
+  }
+
+  /** Writes the pending rows of all runners before the first whose trigger changes a unique key. */
+  private void detectUniqueChange(@Nullable Object[] oldRow, @Nullable Object[] newRow) {
+    if (callsRoutines && !changesUniqueKeys && values.getWidth() > 0) {
+      int[] changedColumns =
+          IntStream.range(0, source.columns().size())
+              .filter(column -> !Objects.equals(oldRow[column], newRow[column]))
+              .toArray();
+      changesUniqueKeys = RowChanges.mayChangeUniqueKey(source, changedColumns);
+      if (changesUniqueKeys) {
+        pendingRowWriter.run();
+      }
+    }
   }
 
   boolean hasPendingRows() {

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the open locking queries of a transaction which rows it replaces. Not thread-safe. */
@@ -21,6 +22,12 @@ public final class ReplacedRowTracker {
   public interface Owner {
     ReplacedRowTracker getReplacedRowTracker();
   }
+
+  /** Bounds the memory of {@link #recentWrites}. Further rows are not checked again. */
+  private static final int MAX_RECENT_WRITE_COUNT = 100_000;
+
+  /** The rows written during the outermost statement whose routines run while keys are missing. */
+  private @Nullable Subscription recentWrites;
 
   private final List<Subscription> subscriptions = new ArrayList<>(0);
 
@@ -51,6 +58,34 @@ public final class ReplacedRowTracker {
     Subscription subscription = subscribeTo(tableIds, memory, () -> {});
     subscription.includesNewRows = true;
     return subscription;
+  }
+
+  /** Starts to collect the rows for {@link #isRecentlyWritten}. Returns null if that has begun. */
+  @Nullable Subscription trackRecentWrites(
+      Set<Integer> tableIds, Supplier<MemoryAccount> memoryFactory) {
+    if (recentWrites != null) {
+      return null;
+    }
+    recentWrites = subscribeToAllWrites(tableIds, memoryFactory.get());
+    return recentWrites;
+  }
+
+  static boolean tracksRecentWrites(EvaluationContext evaluation) {
+    ReplacedRowTracker tracker = findActive(evaluation);
+    return tracker != null && tracker.recentWrites != null;
+  }
+
+  /**
+   * Returns whether the running statement or its routines have written {@code row}. PostgreSQL
+   * checks all foreign keys of such a row when it is updated.
+   */
+  static boolean isRecentlyWritten(
+      EvaluationContext evaluation, TableDescriptor table, @Nullable Object[] row) {
+    ReplacedRowTracker tracker = findActive(evaluation);
+    Subscription writes = tracker == null ? null : tracker.recentWrites;
+    return writes != null
+        && writes.shortage == null
+        && writes.isReplaced(table.id(), ModifiedRows.selectPrimaryKey(table, row));
   }
 
   static void recordNewRows(
@@ -140,12 +175,16 @@ public final class ReplacedRowTracker {
     @Override
     public void close() {
       subscriptions.remove(this);
+      recentWrites = equals(recentWrites) ? null : recentWrites;
       memory.close();
     }
 
     private void addRow(int tableId, @Nullable Object[] primaryKey) {
       Integer subscribedId = subscribedIds.get(tableId);
-      if (isPaused || shortage != null || subscribedId == null) {
+      if (isPaused
+          || shortage != null
+          || subscribedId == null
+          || (equals(recentWrites) && rows.size() >= MAX_RECENT_WRITE_COUNT)) {
         return;
       }
       rows.addKey(ModifiedRows.encodeIdentity(subscribedId, primaryKey));

@@ -349,6 +349,14 @@ public final class RowChanges {
    */
   @Nullable Object @Nullable [] addReplacement(
       @Nullable Object[] sourceRow, @Nullable Object[] values) {
+    return addReplacement(sourceRow, values, _ -> {});
+  }
+
+  /** As above. {@code observer} gets the row that the triggers leave, before it is pending. */
+  @Nullable Object @Nullable [] addReplacement(
+      @Nullable Object[] sourceRow,
+      @Nullable Object[] values,
+      Consumer<@Nullable Object[]> observer) {
     @Nullable Object[] newRow = sourceRow.clone();
     for (int index = 0; index < values.length; index++) {
       newRow[declaredColumns[index]] = values[index];
@@ -360,6 +368,7 @@ public final class RowChanges {
       }
       replacementEvents.recordChange(sourceRow, successor);
     }
+    observer.accept(newRow);
     @Nullable Object[] entry = Arrays.copyOf(sourceRow, getRowWidth() + assignedColumns.length);
     for (int index = 0; index < assignedColumns.length; index++) {
       entry[getRowWidth() + index] = newRow[assignedColumns[index]];

@@ -129,17 +129,32 @@ final class RowEvents {
     boolean isChangedAgain =
         oldRow != null && recordsWrittenRows && history.isWrittenRow(table, oldRow);
     if (isChangedAgain) {
+      history.recordRecheck();
       history.recordSupersededVersion(table, requireNonNull(actions.toRecord(oldRow)));
+    }
+    boolean isRechecked =
+        oldRow != null && ReplacedRowTracker.isRecentlyWritten(evaluation, table, oldRow);
+    if (isRechecked) {
+      history.recordRecheck();
     }
     for (QueuedEvent.KeyCheck check : actions.keyChecks) {
       List<@Nullable Object> key = IndexKeys.selectValues(newRow, check.key().columns());
       if (!key.contains(null)
           && (oldRow == null
               || isChangedAgain
+              || isRechecked
               || !key.equals(IndexKeys.selectValues(oldRow, check.key().columns())))) {
         history.recordReference(table);
         if (!check.key().getRules().skipsChecks()) {
-          queue.addEntry(check, SqlArray.of(key), hasWholeRows ? actions.toRecord(newRow) : null);
+          SqlArray record = hasWholeRows ? actions.toRecord(newRow) : null;
+          queue.addEntry(
+              new QueuedEvent.Entry(
+                  check,
+                  SqlArray.of(key),
+                  record,
+                  isChangedAgain && record != null
+                      ? history.countSupersessions(table, record)
+                      : 0));
         }
       }
     }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.ForeignKey;
+import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.TriggeredActions;
@@ -50,6 +51,7 @@ public final class RowModifier {
   private final int[] assignedColumns;
   private final RowProjector assignedValues;
   private final RowProjector returning;
+  private final ParameterCasts parameterCasts;
   private final boolean mayRepeatRows;
   private final boolean changesPrimaryKey;
   private final boolean ignoresOldValues;
@@ -118,6 +120,7 @@ public final class RowModifier {
             || Arrays.stream(assignedColumns).anyMatch(table.primaryKey()::contains)
             || (merge != null && merge.mayReuseKeys());
     this.returning = new RowProjector(modification.returning());
+    this.parameterCasts = new ParameterCasts(modification);
     this.mayRepeatRows = modification.mayRepeatRows();
     List<Expression> expressions =
         Stream.concat(
@@ -170,12 +173,13 @@ public final class RowModifier {
   /** Returns whether it can separate a stored row from the parent under which that is clustered. */
   public boolean mayOrphanStoredRows() {
     ForeignKey parentKey = table.parentKey();
-    return removesReferencedKeys() || (parentKey != null
+    return removesReferencedKeys()
+        || (parentKey != null
             && (mayChangeAnyColumn()
                 || Arrays.stream(assignedColumns).anyMatch(parentKey.columns()::contains)));
   }
 
-  private boolean removesReferencedKeys() {
+  boolean removesReferencedKeys() {
     return streamActions().anyMatch(actions -> !actions.definition.incomingKeys().isEmpty());
   }
 
@@ -348,6 +352,9 @@ public final class RowModifier {
       }
       throw error;
     }
+    if (changes.getRowCount() == 0 || conflicts != null || merge != null) {
+      checkParameters(context, pipeline);
+    }
     if (deletions != null) {
       pipeline.finishModification(deletions);
     }
@@ -358,6 +365,13 @@ public final class RowModifier {
       pipeline.finishModification(insertions);
     }
     return changes;
+  }
+
+  /** Fails if a parameter does not fit its column. A SQL routine's need not, as in PostgreSQL. */
+  public void checkParameters(TaskContext context, WritePipeline pipeline) {
+    if (!pipeline.isInRoutine()) {
+      parameterCasts.checkValues(context.evaluation());
+    }
   }
 
   private static void addProposals(
@@ -412,11 +426,11 @@ public final class RowModifier {
         throw violation;
       }
     }
+    List<IndexDescriptor> arbiters = requireNonNull(conflicts).selectArbiters(context.evaluation());
     Map<Bytes, @Nullable Object[]> storedRows =
-        requireNonNull(conflicts)
-            .findStoredRows(rows, context.tableReader(), writer.defersChecks());
+        conflicts.findStoredRows(arbiters, rows, context.tableReader(), writer.defersChecks());
     for (@Nullable Object[] row : rows) {
-      conflicts.resolveRow(row, storedRows, context, modified, changes, pipeline);
+      conflicts.resolveRow(arbiters, row, storedRows, context, modified, changes, pipeline);
     }
   }
 

@@ -25,6 +25,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,6 +49,11 @@ public final class WritePipeline implements AutoCloseable {
 
     /** Lets the statement's routines read rows without their parent, or returns false. */
     boolean tryAllowOrphans();
+
+    /** Returns whether the statement calls routines, which include its triggers. */
+    boolean callsRoutines();
+
+    boolean isInRoutine();
   }
 
   private final Catalog catalog;
@@ -62,6 +68,11 @@ public final class WritePipeline implements AutoCloseable {
   private boolean recordsEvents;
 
   private boolean mayRunActions;
+
+  /** Whether the first modification starts {@link #recentWrites}. */
+  private boolean needsRecentWrites;
+
+  private ReplacedRowTracker.@Nullable Subscription recentWrites;
 
   /** The writers that were opened without {@link #allowsOrphans} while it records events. */
   private final List<TableWriter> writers = new ArrayList<>(0);
@@ -160,11 +171,19 @@ public final class WritePipeline implements AutoCloseable {
 
   /**
    * Queues the events of all modifications if one of {@code modifiers} sets something off, or if
-   * one may reference a key that another removes under RESTRICT, or if only the queue has the order of their checks.
+   * one may reference a key that another removes under RESTRICT, or if only the queue has the order
+   * of their checks.
    */
   public void prepareEvents(List<RowModifier> modifiers, boolean mayViolateRestriction) {
     recordsEvents =
-        mayViolateRestriction || RowModifier.interleavesKeyChecks(modifiers) || modifiers.stream().anyMatch(RowModifier::hasTriggeredActions);
+        mayViolateRestriction
+            || RowModifier.interleavesKeyChecks(modifiers)
+            || modifiers.stream().anyMatch(RowModifier::hasTriggeredActions)
+            || (!modifiers.isEmpty() && ReplacedRowTracker.tracksRecentWrites(evaluation));
+    needsRecentWrites =
+        recordsEvents
+            && modifiers.stream().anyMatch(RowModifier::removesReferencedKeys)
+            && requireNonNull(listener, "listener").callsRoutines();
     mayRunActions =
         recordsEvents && modifiers.stream().anyMatch(RowModifier::hasReferentialActions);
   }
@@ -231,6 +250,13 @@ public final class WritePipeline implements AutoCloseable {
     if (events != null) {
       events.triggers().close();
     }
+    if (recentWrites != null) {
+      recentWrites.close();
+    }
+  }
+
+  boolean isInRoutine() {
+    return requireNonNull(listener, "listener").isInRoutine();
   }
 
   Catalog getCatalog() {
@@ -289,6 +315,19 @@ public final class WritePipeline implements AutoCloseable {
     queue.enableSpilling(() -> new PostponedRowSpiller(context));
     if (actions == null || !recordsEvents) {
       return null;
+    }
+    if (needsRecentWrites) {
+      needsRecentWrites = false;
+      recentWrites =
+          evaluation
+              .getAttachment(ReplacedRowTracker.Owner.class)
+              .getReplacedRowTracker()
+              .trackRecentWrites(
+                  catalog.tables().values().stream()
+                      .filter(table -> !table.foreignKeys().isEmpty())
+                      .map(TableDescriptor::id)
+                      .collect(Collectors.toSet()),
+                  context.memory()::createSibling);
     }
     RowEvents modification =
         new RowEvents(

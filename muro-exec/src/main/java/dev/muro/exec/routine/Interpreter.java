@@ -25,8 +25,6 @@ import dev.muro.types.TypeKind;
 import dev.muro.types.UnsupportedUnitException;
 import dev.muro.types.expr.Evaluator;
 import dev.muro.types.format.TextFormat;
-import dev.muro.types.function.CastContext;
-import dev.muro.types.function.Casts;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -406,32 +404,8 @@ final class Interpreter {
         .forEach(row -> addResult(frame.convertRow(row, columns, types)));
   }
 
-  /**
-   * Returns the types of the routine's result, or fails if {@code columns} cannot be assigned to
-   * them.
-   */
   private List<SqlType> matchResultTypes(List<ResultColumn> columns) {
-    RoutineDescriptor descriptor = routine.descriptor;
-    List<SqlType> types =
-        descriptor.resultColumns().stream().map(RoutineDescriptor.Column::type).toList();
-    if (columns.size() != types.size()
-        || !IntStream.range(0, types.size())
-            .allMatch(
-                index ->
-                    columns.get(index).type().equals(SqlType.TEXT)
-                        || Casts.canCast(
-                            columns.get(index).type().kind(),
-                            types.get(index).kind(),
-                            CastContext.ASSIGNMENT))) {
-      throw new MuroException(
-          descriptor.language() == RoutineDescriptor.Language.SQL
-              ? SqlState.INVALID_FUNCTION_DEFINITION
-              : SqlState.DATATYPE_MISMATCH,
-          "function %s must return %s, not %s"
-              .formatted(
-                  descriptor.name(), types, columns.stream().map(ResultColumn::type).toList()));
-    }
-    return types;
+    return routine.descriptor.matchResultTypes(columns.stream().map(ResultColumn::type).toList());
   }
 
   private void addResult(@Nullable Object[] row) {

@@ -49,6 +49,7 @@ final class ClientStatement {
   /** The search path of {@link #prepared}. */
   private SearchPath preparedPath;
 
+  private final List<Integer> declaredOids;
   private boolean hasRun;
 
   /** Null if the statement has no string literal, or runs directly after it is parsed. */
@@ -72,6 +73,7 @@ final class ClientStatement {
 
     checkpointNumber = transactions.getCheckpointNumber();
     preparedPath = getSessionPath();
+    this.declaredOids = declaredOids;
     declaredTypes = ParameterCodec.resolveTypes(declaredOids);
     if (parsed == null || parsed.getSyntax() instanceof Statement.SessionStatement) {
       parameterTypes = declaredTypes;
@@ -136,11 +138,19 @@ final class ClientStatement {
         : parameterTypes;
   }
 
-  /** Returns the parameter types for a Describe message. */
-  List<SqlType> describeParameters() {
+  /** Returns the parameters' OIDs for a Describe message. A declared domain keeps its own. */
+  List<Integer> describeParameters() {
     List<SqlType> types = getParameterTypes();
     areTypesExposed = true;
-    return types;
+    return IntStream.range(0, types.size())
+        .mapToObj(
+            index ->
+                index < declaredOids.size()
+                        && declaredOids.get(index) != 0
+                        && types.get(index).domain() != null
+                    ? declaredOids.get(index)
+                    : types.get(index).getOid())
+        .toList();
   }
 
   /** Returns the types of the values that a Bind message supplies in {@code formats}. */

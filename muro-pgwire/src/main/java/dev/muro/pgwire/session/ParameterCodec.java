@@ -5,6 +5,7 @@ import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.pgwire.protocol.FrontendMessage;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeModifiers;
 import dev.muro.types.expr.DomainChecker;
@@ -91,6 +92,7 @@ final class ParameterCodec {
     return oid == 0
         ? SqlType.UNKNOWN
         : SqlType.findByOid(oid)
+            .or(() -> RowType.createPlaceholder(oid))
             .orElseThrow(
                 () ->
                     new MuroException(

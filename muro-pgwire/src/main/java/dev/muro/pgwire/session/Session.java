@@ -469,8 +469,7 @@ public final class Session {
       admitStep(statement.getSyntax());
     }
     if (portal == null) {
-      writer.writeParameterDescription(
-          statement.describeParameters().stream().map(SqlType::getOid).toList());
+      writer.writeParameterDescription(statement.describeParameters());
     }
     columns
         .get()

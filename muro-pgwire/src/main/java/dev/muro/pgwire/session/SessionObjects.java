@@ -83,9 +83,7 @@ final class SessionObjects {
   }
 
   SearchPath getSearchPath(SessionState state) {
-    SearchPath path = state.settings().getSearchPath();
-    String name = temporarySchema.findName();
-    return name == null ? path : new SearchPath(path.schemas(), name);
+    return state.settings().getSearchPath().withTemporarySchema(temporarySchema.findName());
   }
 
   TemporarySchema getTemporarySchema() {

@@ -285,7 +285,8 @@ final class TransactionLookahead {
       searchPath =
           new SearchPath(
               (value == null ? SearchPath.DEFAULT : SearchPath.parse(value)).schemas(),
-              searchPath.temporarySchema());
+              searchPath.temporarySchema(),
+              searchPath.roleId());
     }
   }
 

@@ -3,6 +3,7 @@ package dev.muro.planner.physical;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.planner.logical.Relation;
 import dev.muro.planner.logical.Variables;
+import dev.muro.types.expr.CanonicalForms;
 import dev.muro.types.expr.ComparisonOperator;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expression.ColumnReference;
@@ -68,9 +69,13 @@ record ColumnCondition(
               ComparisonOperator.EQUAL,
               List.of(term));
     }
+    List<Expression> forms = keys.stream().map(CanonicalForms::normalizeExpression).toList();
     return match(
         conjunct,
-        operand -> keys.contains(operand) ? index.columns().get(keys.indexOf(operand)) : -1,
+        operand -> {
+          int position = forms.indexOf(CanonicalForms.normalizeExpression(operand));
+          return position < 0 ? -1 : index.columns().get(position);
+        },
         outerVariables);
   }
 

@@ -57,6 +57,70 @@ public final class CascadeScriptGenerator {
     return script;
   }
 
+  /** Returns statements that often have several reasons to fail, on tables without triggers. */
+  public List<String> generateViolationScript() {
+    List<String> plain = generateScript();
+    List<String> script = new ArrayList<>(plain.subList(0, 1));
+    for (int count = 0; count < STATEMENT_COUNT; count++) {
+      script.addAll(
+          List.of(
+              "BEGIN",
+              generateDefinition(),
+              "ROLLBACK",
+              "BEGIN",
+              generateViolation(),
+              "ROLLBACK",
+              "DEALLOCATE ALL"));
+    }
+    // Outside a block, COPY leaves its unique keys to the commit.
+    script.addAll(List.of(generateCopy(), generateCopy(), plain.getLast()));
+    return script;
+  }
+
+  private String generateViolation() {
+    String table = pickTable();
+    return switch (random.nextInt(4)) {
+      case 0 -> generateCopy();
+      case 1 -> generateInsertion();
+      case 2 ->
+          "CREATE FUNCTION count_rows() RETURNS bigint LANGUAGE sql AS 'SELECT count(*) - %d FROM %s'; INSERT INTO %s SELECT i, %d, %d, count_rows() FROM generate_series(6, 8) i"
+              .formatted(2 + random.nextInt(5), table, table, pickKey(), pickKey());
+      default ->
+          "PREPARE change(bigint) AS %s; EXECUTE change(%s)"
+              .formatted(
+                  pickOne(
+                          "UPDATE %s SET n = $1 WHERE id = %d",
+                          "INSERT INTO %s (id, n) SELECT 9, $1 WHERE %d < 3",
+                          "INSERT INTO %s VALUES (%d) ON CONFLICT (id) DO UPDATE SET n = $1")
+                      .formatted(table, pickKey()),
+                  pickOne("1", "5000000000"));
+    };
+  }
+
+  private String generateCopy() {
+    return IntStream.range(0, 1 + random.nextInt(3))
+        .mapToObj(
+            _ -> "%d<TAB>%d<TAB>%d<LF>".formatted(4 + random.nextInt(5), pickKey(), pickKey()))
+        .collect(Collectors.joining("", "COPY " + pickTable() + " (id, a, b) FROM STDIN <<< ", ""));
+  }
+
+  private String generateDefinition() {
+    if (random.nextInt(3) == 0) {
+      return "CREATE FUNCTION read_value(v int) RETURNS int LANGUAGE sql AS 'SELECT %s FROM %s'"
+          .formatted(pickOne("a", "v", "c", "abs(v)", "absent(v)"), pickOne("t0", "t0", "t9"));
+    }
+    String[] keys = {"x", "x, y", "y, x"};
+    return "CREATE TABLE d (x int, y int, z %s, %s (%s), UNIQUE (%s), CONSTRAINT k UNIQUE (%s), FOREIGN KEY (%s) REFERENCES t0 (%s)); CREATE INDEX ON d (z); SELECT conname, conkey, confkey, pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'd'::regclass"
+        .formatted(
+            pickOne("jsonb", "text", "int", "json"),
+            pickOne("PRIMARY KEY", "UNIQUE"),
+            pickOne(keys),
+            pickOne(keys),
+            pickOne(keys),
+            pickOne("x, y", "y, x"),
+            pickOne("a, id", "id, a"));
+  }
+
   public List<String> generateScript() {
     schema.add("SET client_min_messages = warning");
     ROLES.forEach(role -> schema.add("CREATE ROLE " + role));

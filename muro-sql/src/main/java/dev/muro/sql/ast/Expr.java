@@ -103,7 +103,15 @@ public sealed interface Expr {
   record ScalarSubquery(Query query) implements Expr {}
 
   /** A parenthesized list of two or more values. */
-  record Row(List<Expr> fields) implements Expr {}
+  record Row(List<Expr> fields) implements Expr {
+    public boolean hasStar() {
+      return fields.stream()
+          .anyMatch(
+              field ->
+                  field instanceof WholeRow
+                      || (field instanceof Field all && all.name().equals("*")));
+    }
+  }
 
   /** CAST, {@code ::} or a typed literal. */
   record Cast(Expr operand, TypeName type) implements Expr {}

@@ -63,8 +63,17 @@ public sealed interface Statement {
       List<SelectItem> returning)
       implements Statement {}
 
-  /** {@code column = value} in the SET clause of UPDATE. */
-  record Assignment(String column, Expr value) {}
+  /**
+   * {@code column = value} in the SET clause of UPDATE. Unless {@code fieldCount} is 0, {@code
+   * value} is a row with a star that must have so many fields, and the column gets that at {@code
+   * fieldIndex}.
+   */
+  record Assignment(String column, Expr value, int fieldIndex, int fieldCount) {
+    /** Assigns {@code value} itself. */
+    public Assignment(String column, Expr value) {
+      this(column, value, 0, 0);
+    }
+  }
 
   /** DELETE. */
   record Delete(

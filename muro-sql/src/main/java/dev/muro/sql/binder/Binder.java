@@ -3,6 +3,7 @@ package dev.muro.sql.binder;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.postgres.TypeOids;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.BindException;
@@ -68,7 +69,13 @@ public final class Binder {
     return bindForTypes(
         statement,
         resolver,
-        () -> declaredTypes.stream().map(resolver::refreshType).toList(),
+        () ->
+            declaredTypes.stream()
+                .map(
+                    type ->
+                        resolver.refreshType(
+                            TypeOids.resolvePlaceholder(resolver.getCatalog(), type)))
+                .toList(),
         isCursor);
   }
 

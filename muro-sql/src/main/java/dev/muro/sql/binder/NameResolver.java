@@ -76,6 +76,7 @@ public final class NameResolver {
 
   public NameResolver(Catalog catalog, List<SystemView> systemViews, SearchPath searchPath) {
     this(catalog, systemViews, searchPath, new LinkedHashSet<>(), new LinkedHashSet<>(), null);
+    dependencies.addAll(Dependency.collectHiddenSchemas(catalog, searchPath));
   }
 
   private NameResolver(
@@ -87,7 +88,7 @@ public final class NameResolver {
       @Nullable ViewDescriptor view) {
     this.catalog = catalog;
     this.systemViews = systemViews;
-    this.searchPath = searchPath;
+    this.searchPath = Schemas.removeHidden(catalog, searchPath);
     this.dependencies = dependencies;
     this.requirements = requirements;
     this.view = view;

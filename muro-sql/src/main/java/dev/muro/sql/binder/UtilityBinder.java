@@ -5,12 +5,14 @@ import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.access.Privilege;
 import dev.muro.catalog.access.Requirement;
 import dev.muro.catalog.access.SecuredObject;
+import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.sql.SqlErrors;
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.ast.Statement;
+import dev.muro.sql.binder.ddl.ViewBinder;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.LogicalPlan;
@@ -57,7 +59,10 @@ record UtilityBinder(BindContext context) {
       String relationName = view == null ? names.resolveUtilityTarget(name).name() : view.name();
       names.requirePrivilege(
           SecuredObject.ofTable(relationName), statement.privilege(), Requirement.TABLE_LOCK);
-      addRelation(relationName, relationNames, statement.privilege());
+      relationNames.add(relationName);
+      if (view != null) {
+        addViewRelations(view, relationNames, statement.privilege());
+      }
     }
     List<Expression> calls = new ArrayList<>();
     if (statement.strength() != Statement.TableLockStrength.NONE) {
@@ -82,22 +87,26 @@ record UtilityBinder(BindContext context) {
   }
 
   /**
-   * Adds {@code name} to {@code names}, and for a view also what that reads, on which its owner
-   * needs {@code privilege}.
+   * Adds to {@code names} what {@code view} reads, through other views too. Each view's owner needs
+   * {@code privilege} on its own relations.
    */
-  private void addRelation(String name, Set<String> names, Privilege privilege) {
-    Catalog catalog = context.getNames().getCatalog();
-    ViewDescriptor view = catalog.views().get(name);
-    if (catalog.containsName(name) && names.add(name) && view != null) {
-      for (String dependency : view.dependencies()) {
-        if (catalog.findTable(dependency).isPresent() || catalog.views().containsKey(dependency)) {
-          context
-              .getNames()
-              .enterView(view)
-              .requirePrivilege(
-                  SecuredObject.ofTable(dependency), privilege, Requirement.TABLE_LOCK);
-        }
-        addRelation(dependency, names, privilege);
+  private void addViewRelations(ViewDescriptor view, Set<String> names, Privilege privilege) {
+    NameResolver outer = context.getNames();
+    Catalog catalog = outer.getCatalog();
+    // The stored dependencies include the tables that are only named, as a type or regclass.
+    NameResolver reader = new NameResolver(catalog, outer.getSystemViews(), outer.getSearchPath());
+    new ViewBinder(new BindContext(reader, List.of(), null)).bindReference(view);
+
+    Dependencies dependencies = reader.getDependencies();
+    dependencies.getEntries().forEach(outer::addDependency);
+    for (Requirement read : dependencies.getRequirements().getEntries()) {
+      String name = read.object().name();
+      ViewDescriptor owner = read.viewName() == null ? null : catalog.views().get(read.viewName());
+      if (owner != null
+          && read.privilege() == Privilege.SELECT
+          && (catalog.findTable(name).isPresent() || catalog.views().containsKey(name))) {
+        outer.enterView(owner).requirePrivilege(read.object(), privilege, Requirement.TABLE_LOCK);
+        names.add(name);
       }
     }
   }

@@ -174,8 +174,14 @@ final class ModificationParser {
     }
     List<String> columns = tokens.parseOptionalColumnList();
     tokens.expect("=");
-    if (!(queries.getExpressionParser().parseExpression() instanceof Expr.Row(List<Expr> values))) {
+    if (!(queries.getExpressionParser().parseExpression() instanceof Expr.Row row)) {
       throw SqlErrors.createUnsupported("multiple-column UPDATE from anything but a row of values");
+    }
+    List<Expr> values = row.fields();
+    if (row.hasStar()) {
+      return IntStream.range(0, columns.size())
+          .mapToObj(i -> new Statement.Assignment(columns.get(i), row, i, columns.size()))
+          .toList();
     }
     if (values.size() != columns.size()) {
       throw SqlErrors.createSyntaxError("number of columns does not match number of values");

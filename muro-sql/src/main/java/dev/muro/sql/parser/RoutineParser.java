@@ -18,6 +18,7 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.ast.TypeName;
 import dev.muro.sql.ast.VariableType;
 import dev.muro.sql.parser.Token.Kind;
+import dev.muro.types.NameString;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
 import java.util.ArrayDeque;
@@ -107,6 +108,22 @@ public final class RoutineParser {
       }
     }
     return words;
+  }
+
+  /** Returns the names that precede an opening parenthesis in the body of {@code routine}. */
+  public static Set<NameString> listCalledNames(RoutineDescriptor routine, Catalog catalog) {
+    List<Token> tokens =
+        Lexer.tokenize(routine.body(), new LongNames(catalog, routine.truncatesByBytes()));
+    Set<NameString> names = new HashSet<>();
+    for (int index = 0; index + 1 < tokens.size(); index++) {
+      if (tokens.get(index + 1).is("(")) {
+        boolean isQualified = index >= 2 && tokens.get(index - 1).is(".");
+        names.add(
+            new NameString(
+                isQualified ? tokens.get(index - 2).text() : null, tokens.get(index).text()));
+      }
+    }
+    return names;
   }
 
   /**

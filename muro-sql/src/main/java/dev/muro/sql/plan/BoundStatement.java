@@ -5,7 +5,6 @@ import static java.util.Objects.requireNonNull;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.IndexDefinition;
-import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.TableAlteration;
 import dev.muro.catalog.TableDefinition;
@@ -196,8 +195,7 @@ public record BoundStatement(
    * @param arbiters the unique indexes whose conflicts it handles
    * @param assignments empty for DO NOTHING
    */
-  public record OnConflict(
-      List<IndexDescriptor> arbiters, List<Assignment> assignments, Expression condition) {}
+  public record OnConflict(Arbiters arbiters, List<Assignment> assignments, Expression condition) {}
 
   /**
    * A statement with data-modifying WITH items. No step reads the writes of another.

@@ -1,6 +1,5 @@
 package dev.muro.table.write;
 
-import java.util.Comparator;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
@@ -30,6 +29,7 @@ import dev.muro.types.expr.ExpressionCompiler;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -135,17 +135,14 @@ public final class ConstraintChecker {
   }
 
   /** Returns the stored rows that have a unique key of one of {@code oldRows}. */
-  List<@Nullable Object[]> findRowsWithSameKeys(TableDescriptor table, List<@Nullable Object[]> oldRows) {
+  List<@Nullable Object[]> findRowsWithSameKeys(
+      TableDescriptor table, List<@Nullable Object[]> oldRows) {
     BitSet allColumns = TableScan.ofWholeRows(table, false).projection();
     List<@Nullable Object[]> presentRows = new ArrayList<>();
     for (IndexDescriptor index : table.indexes()) {
       if (index.unique() && index.isPlain()) {
         reader
-            .findRows(
-                table,
-                index.columns(),
-                selectKeys(oldRows, index.columns()),
-                allColumns)
+            .findRows(table, index.columns(), selectKeys(oldRows, index.columns()), allColumns)
             .stream()
             .filter(Objects::nonNull)
             .forEach(presentRows::add);
@@ -162,10 +159,17 @@ public final class ConstraintChecker {
     MuroException first = null;
     int endIndex = rows.size();
     for (ForeignKey key : table.foreignKeys()) {
-      List<@Nullable Object[]> candidates = key.getRules().skipsChecks() ? List.of() : selectRowsWithKey(rows.subList(0, endIndex), key.columns());
-      Set<Bytes> ownKeys = key.referencedTableId() == table.id() ? indexByKey(rows, key).keySet() : Set.of();
+      List<@Nullable Object[]> candidates =
+          key.getRules().skipsChecks()
+              ? List.of()
+              : selectRowsWithKey(rows.subList(0, endIndex), key.columns());
+      Set<Bytes> ownKeys =
+          key.referencedTableId() == table.id() ? indexByKey(rows, key).keySet() : Set.of();
       List<@Nullable Bytes> suffixes =
-          reader.findSuffixes(catalog.getTable(key.referencedTableId()), key.referencedColumns(), selectKeys(candidates, key.columns()));
+          reader.findSuffixes(
+              catalog.getTable(key.referencedTableId()),
+              key.referencedColumns(),
+              selectKeys(candidates, key.columns()));
       for (int index = 0; index < candidates.size(); index++) {
         @Nullable Object[] row = candidates.get(index);
         if (suffixes.get(index) == null && !ownKeys.contains(encodeKey(row, key.columns()))) {
@@ -258,7 +262,8 @@ public final class ConstraintChecker {
       boolean enforcesRestrictions) {
     for (Map.Entry<TableDescriptor, ForeignKey> reference : listCheckedReferences(table)) {
       ForeignKey key = reference.getValue();
-      Map<Bytes, @Nullable Object[]> removedRows = indexByKey(selectRemovedRows(key, oldRows, newRows), key);
+      Map<Bytes, @Nullable Object[]> removedRows =
+          indexByKey(selectRemovedRows(key, oldRows, newRows), key);
       if (!removedRows.isEmpty() && !(enforcesRestrictions && isRestricted(key, newRows))) {
         presentRows.forEach(row -> removedRows.remove(encodeKey(row, key.referencedColumns())));
       }
@@ -269,7 +274,8 @@ public final class ConstraintChecker {
   }
 
   /** Returns the enabled keys to {@code table} that no action enforces, oldest first. */
-  private List<Map.Entry<TableDescriptor, ForeignKey>> listCheckedReferences(TableDescriptor table) {
+  private List<Map.Entry<TableDescriptor, ForeignKey>> listCheckedReferences(
+      TableDescriptor table) {
     List<Map.Entry<TableDescriptor, ForeignKey>> references = new ArrayList<>(0);
     for (TableDescriptor source : catalog.tables().values()) {
       List<ForeignKey> keys =
@@ -278,7 +284,9 @@ public final class ConstraintChecker {
               : Stream.concat(source.foreignKeys().stream(), listShadowForeignKeys(source).stream())
                   .toList();
       for (ForeignKey key : keys) {
-        if (key.referencedTableId() == table.id() && !key.getRules().skipsActions() && !hasAction.test(source, key)) {
+        if (key.referencedTableId() == table.id()
+            && !key.getRules().skipsActions()
+            && !hasAction.test(source, key)) {
           references.add(Map.entry(source, key));
         }
       }

@@ -1,14 +1,14 @@
 package dev.muro.table.write;
 
-import java.util.function.Consumer;
-import java.util.function.Supplier;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.catalog.PendingRewriteException;
 import dev.muro.catalog.Rewrites;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -100,10 +100,15 @@ public final class PostponedChecks {
     checks.add(() -> retainConflict(conflict));
   }
 
-  /** Keeps {@code rows} for {@code retry}, which must not hold them, or throws {@code violation}. */
+  /**
+   * Keeps {@code rows} for {@code retry}, which must not hold them, or throws {@code violation}.
+   */
   void postponeCheck(
-      ConstraintViolationException violation, List<@Nullable Object[]> rows, Consumer<List<@Nullable Object[]>> retry) {
-    Supplier<List<@Nullable Object[]>> spilled = isFinishing || spiller == null ? null : spiller.trySpillRows(rows);
+      ConstraintViolationException violation,
+      List<@Nullable Object[]> rows,
+      Consumer<List<@Nullable Object[]>> retry) {
+    Supplier<List<@Nullable Object[]>> spilled =
+        isFinishing || spiller == null ? null : spiller.trySpillRows(rows);
     if (isFinishing || (spilled == null && !rowReserver.test(rows))) {
       throw violation;
     }

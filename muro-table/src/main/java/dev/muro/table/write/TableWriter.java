@@ -24,7 +24,6 @@ import dev.muro.table.rewrite.ShadowWriter;
 import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
@@ -238,13 +237,17 @@ public final class TableWriter {
         table, IndexKeys.selectChanged(oldRows, newRows, table.getClusteredIndex().columns()));
     entries.replaceEntries(table, oldRows, newRows, vacatedIndexes);
     InvalidIndexScanner.checkWrite(reader, violations, table, oldRows, newRows);
-    replaceReferencedRows(table, oldRows, newRows, () -> {
-    for (ForeignKey key : table.foreignKeys()) {
-      if (needsReferenceCheck(table, key)) {
-        checkReferences(table, key, IndexKeys.selectChanged(oldRows, newRows, key.columns()));
-      }
-    }
-    });
+    replaceReferencedRows(
+        table,
+        oldRows,
+        newRows,
+        () -> {
+          for (ForeignKey key : table.foreignKeys()) {
+            if (needsReferenceCheck(table, key)) {
+              checkReferences(table, key, IndexKeys.selectChanged(oldRows, newRows, key.columns()));
+            }
+          }
+        });
   }
 
   /**
@@ -279,10 +282,14 @@ public final class TableWriter {
   }
 
   /**
-   * The check finds children under their old parent, or by its key if the reader allows orphans. As in PostgreSQL, {@code ownKeyCheck} follows it.
+   * The check finds children under their old parent, or by its key if the reader allows orphans. As
+   * in PostgreSQL, {@code ownKeyCheck} follows it.
    */
   private void replaceReferencedRows(
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows, Runnable ownKeyCheck) {
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows,
+      Runnable ownKeyCheck) {
     if (reader.allowsOrphans()) {
       replaceDependentRows(table, oldRows, newRows);
       checkUnreferenced(table, oldRows, newRows);
@@ -347,7 +354,9 @@ public final class TableWriter {
       postponed.postponeCheck(
           violation,
           rows,
-          kept -> checkReferences(table, key, checker.selectCurrentReferences(table, key, kept), isInsertion));
+          kept ->
+              checkReferences(
+                  table, key, checker.selectCurrentReferences(table, key, kept), isInsertion));
     }
   }
 
@@ -363,13 +372,18 @@ public final class TableWriter {
     }
   }
 
-  private void postponeRemovalCheck(ConstraintViolationException violation,
-      TableDescriptor table, List<@Nullable Object[]> oldRows, List<@Nullable Object[]> newRows) {
+  private void postponeRemovalCheck(
+      ConstraintViolationException violation,
+      TableDescriptor table,
+      List<@Nullable Object[]> oldRows,
+      List<@Nullable Object[]> newRows) {
     int oldCount = oldRows.size();
     postponed.postponeCheck(
         violation,
         Stream.concat(oldRows.stream(), newRows.stream()).toList(),
-        kept -> recheckUnreferenced(table, kept.subList(0, oldCount), kept.subList(oldCount, kept.size())));
+        kept ->
+            recheckUnreferenced(
+                table, kept.subList(0, oldCount), kept.subList(oldCount, kept.size())));
   }
 
   /** Repeats the check for the keys of {@code oldRows} that no row of {@code table} has now. */

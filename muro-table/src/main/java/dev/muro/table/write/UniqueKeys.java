@@ -1,22 +1,22 @@
 package dev.muro.table.write;
 
-import dev.muro.txn.api.ConditionFailedException;
-import dev.muro.txn.api.ReadMode;
-import dev.muro.common.Futures;
-import dev.muro.txn.api.ReadResult;
-import dev.muro.txn.api.ReadRequest;
-import dev.muro.common.Span;
-import dev.muro.txn.api.KvTransaction;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.table.IndexExpressions;
 import dev.muro.table.read.IndexRange;
 import dev.muro.table.read.TableReader;
 import dev.muro.table.read.TableScan;
+import dev.muro.txn.api.ConditionFailedException;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
+import dev.muro.txn.api.ReadRequest;
+import dev.muro.txn.api.ReadResult;
 import dev.muro.types.KeyCodec;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -27,9 +27,9 @@ import org.jspecify.annotations.Nullable;
 /** Finds the stored rows that new rows would conflict with. */
 public final class UniqueKeys {
   /** The keys of one round of reads. */
- private static final int MAX_CHECKED_KEY_COUNT = 4096;
+  private static final int MAX_CHECKED_KEY_COUNT = 4096;
 
- private UniqueKeys() {}
+  private UniqueKeys() {}
 
   /**
    * Returns a value that is equal for two rows exactly if they conflict in the unique {@code
@@ -101,13 +101,20 @@ public final class UniqueKeys {
       Span span = index.getSpan();
       List<Bytes> keys = index.unique() ? transaction.listWrittenKeys(span) : List.of();
       while (!keys.isEmpty()) {
-        List<ReadRequest> reads = keys.stream().limit(MAX_CHECKED_KEY_COUNT).<ReadRequest>map(ReadRequest.Get::new).toList();
-        for (ReadResult result : Futures.await(transaction.lockSpans(reads, false, ReadMode.DEFAULT))) {
+        List<ReadRequest> reads =
+            keys.stream()
+                .limit(MAX_CHECKED_KEY_COUNT)
+                .<ReadRequest>map(ReadRequest.Get::new)
+                .toList();
+        for (ReadResult result :
+            Futures.await(transaction.lockSpans(reads, false, ReadMode.DEFAULT))) {
           if (!result.rows().isEmpty()) {
             throw new ConditionFailedException(result.rows().getFirst().key());
           }
         }
-        keys = transaction.listWrittenKeys(new Span(keys.get(reads.size() - 1).successor(), span.end()));
+        keys =
+            transaction.listWrittenKeys(
+                new Span(keys.get(reads.size() - 1).successor(), span.end()));
       }
     }
   }

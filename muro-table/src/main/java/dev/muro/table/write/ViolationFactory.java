@@ -84,7 +84,7 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
             .formatted(table.name(), key.name()),
         "%s is not present in table \"%s\"."
             .formatted(
-                describeKey(table, key.columns(), row),
+                describeKey(table, key.listDeclaredColumns(), row),
                 Schemas.splitName(catalog, catalog.getTable(key.referencedTableId()).name())
                     .name()),
         table.name(),
@@ -101,7 +101,7 @@ public record ViolationFactory(Catalog catalog, ZoneId timeZone) {
             .formatted(target.name(), key.name(), source.name()),
         "%s is still referenced from table \"%s\"."
             .formatted(
-                describeKey(target, key.referencedColumns(), removedRow),
+                describeKey(target, key.listDeclaredTargets(), removedRow),
                 Schemas.splitName(catalog, source.name()).name()),
         source.name(),
         key.name(),

@@ -59,7 +59,9 @@ public interface KvTransaction extends LockingReader {
     return false;
   }
 
-  /** Returns the first keys of {@code span} that this transaction has written, at least one if any. */
+  /**
+   * Returns the first keys of {@code span} that this transaction has written, at least one if any.
+   */
   default List<Bytes> listWrittenKeys(Span span) {
     throw new UnsupportedOperationException("the transaction " + this + " cannot list its writes");
   }

@@ -13,12 +13,21 @@ public final class Implications {
    * Constants must be folded in both.
    */
   public static boolean isImplied(Expression condition, List<Expression> facts) {
+    return isImpliedByAny(
+        CanonicalForms.normalizeExpression(condition),
+        facts.stream()
+            .map(CanonicalForms::normalizeExpression)
+            .flatMap(fact -> Expressions.splitConjuncts(fact).stream())
+            .toList());
+  }
+
+  private static boolean isImpliedByAny(Expression condition, List<Expression> facts) {
     return facts.stream().anyMatch(fact -> isImpliedBy(condition, fact))
         || switch (condition) {
           case Expression.And(var operands) ->
-              operands.stream().allMatch(operand -> isImplied(operand, facts));
+              operands.stream().allMatch(operand -> isImpliedByAny(operand, facts));
           case Expression.Or(var operands) ->
-              operands.stream().anyMatch(operand -> isImplied(operand, facts));
+              operands.stream().anyMatch(operand -> isImpliedByAny(operand, facts));
           default -> false;
         };
   }
@@ -39,7 +48,10 @@ public final class Implications {
   private static boolean isImpliedBy(Expression condition, Expression fact) {
     List<Expression> alternatives = listAlternatives(fact);
     if (!alternatives.isEmpty()
-        && alternatives.stream().allMatch(alternative -> isImpliedBy(condition, alternative))) {
+        && alternatives.stream()
+            .allMatch(
+                alternative ->
+                    isImpliedByAny(condition, Expressions.splitConjuncts(alternative)))) {
       return true;
     }
     if (!(fact instanceof Expression.Comparison(var operator, var left, var right))

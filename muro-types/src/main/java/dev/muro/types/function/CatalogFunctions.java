@@ -10,6 +10,7 @@ import static dev.muro.types.TypeKind.TEXT;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.CatalogAccess;
+import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
@@ -119,7 +120,11 @@ public final class CatalogFunctions {
   }
 
   static List<String> listExistingSchemas(
-      SearchPath path, boolean includesImplicit, EvaluationContext context) {
+      SearchPath listedPath, boolean includesImplicit, EvaluationContext context) {
+    SearchPath path =
+        listedPath.roleId() == CurrentRole.BOOTSTRAP_ID
+            ? listedPath
+            : getCatalog(context).removeHiddenSchemas(listedPath);
     return (includesImplicit ? path.listSearchedSchemas() : path.schemas())
         .stream()
             .map(path::resolveAlias)

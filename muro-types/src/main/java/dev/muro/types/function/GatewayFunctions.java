@@ -334,7 +334,10 @@ public final class GatewayFunctions {
     CatalogFunctions.checkSchemaExists(name, context);
     // Like a literal, the name must exist in the statement's catalog. The counters use a newer one.
     CatalogAccess catalog = context.findAttachment(CatalogAccess.class);
-    SearchPath path = SearchPath.of(context);
+    SearchPath path =
+        catalog == null
+            ? SearchPath.of(context)
+            : catalog.removeHiddenSchemas(SearchPath.of(context));
     for (String schema :
         name.schema() == null
             ? path.listSearchedSchemas()

@@ -4,6 +4,7 @@ import dev.muro.types.KeyCodec;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
+import dev.muro.types.expr.CanonicalForms;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
 import dev.muro.types.json.Json;
@@ -61,7 +62,11 @@ public final class IndexTerms {
         || call.arguments().size() != 2) {
       return null;
     }
-    long keyIndex = Expressions.getChildren(terms).indexOf(call.arguments().getFirst());
+    long keyIndex =
+        Expressions.getChildren(terms).stream()
+            .map(CanonicalForms::normalizeExpression)
+            .toList()
+            .indexOf(CanonicalForms.normalizeExpression(call.arguments().getFirst()));
     Expression operand = call.arguments().getLast();
     return keyIndex < 0 || !Expressions.isRowIndependent(operand) || Expressions.isVolatile(operand)
         ? null

@@ -96,7 +96,8 @@ final class SystemFunctions {
   }
 
   private static SearchPath getSearchPath(EvaluationContext context) {
-    return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context), getCurrentUser(context));
+    return SearchPath.parse(getSetting(SearchPath.SETTING_NAME, context), getCurrentUser(context))
+        .withRole(SearchPath.of(context).roleId());
   }
 
   static @Nullable String findSetting(String name, EvaluationContext context) {

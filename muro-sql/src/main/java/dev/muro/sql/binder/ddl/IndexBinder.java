@@ -19,6 +19,7 @@ import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.ColumnNames;
 import dev.muro.sql.binder.query.FromBinder;
 import dev.muro.sql.plan.BoundStatement;
+import dev.muro.types.SqlType;
 import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
@@ -38,9 +39,10 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
     List<IndexDefinition.Column> columns = new ArrayList<>();
     for (Statement.IndexColumn column : create.columns()) {
       if (column.value() instanceof Expr.Column plain) {
+        checkColumnType(plain.name());
         columns.add(new IndexDefinition.Column(plain.name(), column.descending()));
       } else {
-        Expression value = bindOverRow(column.value(), context.getBuilder()::requireComparable);
+        Expression value = bindKey(column);
         String name = ColumnNames.deriveName(context, column.value(), value);
         columns.add(
             new IndexDefinition.Column(
@@ -174,7 +176,32 @@ record IndexBinder(BindContext context, Statement.CreateIndex create) {
   }
 
   private Expression bindKey(Statement.IndexColumn column) {
-    return bindOverRow(column.value(), context.getBuilder()::requireComparable);
+    return bindOverRow(
+        column.value(),
+        value -> {
+          checkKeyType(value.type());
+          return context.getBuilder().requireComparable(value);
+        });
+  }
+
+  /** A missing table or column fails when the change is applied. */
+  private void checkColumnType(String name) {
+    context
+        .getNames()
+        .getCatalog()
+        .findTable(context.getNames().resolveRelation(create.table()).name())
+        .stream()
+        .flatMap(table -> table.columns().stream())
+        .filter(column -> !column.hidden() && column.name().equals(name))
+        .forEach(column -> checkKeyType(column.type()));
+  }
+
+  static void checkKeyType(SqlType type) {
+    if (type.kind() == TypeKind.JSON) {
+      throw new MuroException(
+          SqlState.UNDEFINED_OBJECT,
+          "data type json has no default operator class for an index; use jsonb");
+    }
   }
 
   private static String chooseUnusedName(String base, List<IndexDefinition.Column> earlier) {

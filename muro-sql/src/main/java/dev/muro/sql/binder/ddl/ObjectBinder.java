@@ -203,6 +203,7 @@ public record ObjectBinder(BindContext context) {
         context.getNames().getCatalog());
     RoutineDescriptor routine =
         specification.hasReturnBody() ? ReturnBodyBinder.bindCreation(unbound, context) : unbound;
+    StringBodyValidator.validateBody(routine, context);
     return createChange(
         routine.isProcedure() ? "CREATE PROCEDURE" : "CREATE FUNCTION",
         (catalog, _) -> {

@@ -273,8 +273,9 @@ public final class SchemaBinder {
   private TableDefinition bindTable(Statement.CreateTable create) {
     String table = context.getNames().resolveNewName(create.name());
     createdNames.add(table);
-    collectNames(create);
-    KeyDefinition primaryKey = bindPrimaryKey(table, create.constraints());
+    List<TableConstraint> constraints = TableConstraint.mergeEqualKeys(create.constraints());
+    collectNames(create.columns(), constraints);
+    KeyDefinition primaryKey = bindPrimaryKey(table, constraints);
     List<ColumnDescriptor> columns = new ArrayList<>();
     for (ColumnSpecification column : create.columns()) {
       boolean isKey = primaryKey != null && primaryKey.columns().contains(columns.size());
@@ -285,7 +286,7 @@ public final class SchemaBinder {
         table,
         columns,
         primaryKey,
-        create.constraints().stream()
+        constraints.stream()
             .map(each -> each instanceof TableConstraint.NotValid(var inner) ? inner : each)
             .toList());
   }
@@ -357,6 +358,9 @@ public final class SchemaBinder {
       }
     }
 
+    Stream.concat(uniqueKeys.stream(), Stream.ofNullable(primaryKey))
+        .flatMap(key -> key.columns().stream())
+        .forEach(column -> IndexBinder.checkKeyType(columns.get(column).type()));
     if (!context.getParameterTypes().isEmpty()) {
       throw new MuroException(
           SqlState.UNDEFINED_PARAMETER, "a table definition cannot have parameters");
@@ -381,15 +385,15 @@ public final class SchemaBinder {
     return new ForeignKeyRules(key.onUpdate(), key.onDelete(), deleteColumns, isNotValid);
   }
 
-  private void collectNames(Statement.CreateTable create) {
-    checkColumnCount(create.columns().size());
-    for (ColumnSpecification column : create.columns()) {
+  private void collectNames(List<ColumnSpecification> columns, List<TableConstraint> constraints) {
+    checkColumnCount(columns.size());
+    for (ColumnSpecification column : columns) {
       if (columnNames.contains(column.name())) {
         throw SqlErrors.createDuplicateColumn(column.name());
       }
       columnNames.add(column.name());
     }
-    collectConstraintNames(create.constraints());
+    collectConstraintNames(constraints);
   }
 
   private void collectConstraintNames(List<TableConstraint> constraints) {

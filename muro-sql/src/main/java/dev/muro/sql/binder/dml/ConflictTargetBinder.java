@@ -10,11 +10,12 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.FromBinder;
+import dev.muro.sql.plan.Arbiters;
+import dev.muro.types.EvaluationContext;
 import dev.muro.types.TypeKind;
-import dev.muro.types.expr.ComparisonOperator;
+import dev.muro.types.expr.CanonicalForms;
 import dev.muro.types.expr.Expression;
 import dev.muro.types.expr.Expressions;
-import dev.muro.types.expr.Implications;
 import java.util.List;
 import java.util.Set;
 
@@ -22,7 +23,7 @@ import java.util.Set;
  * Selects the unique indexes of an ON CONFLICT clause; {@code target} is the scan of {@code table}.
  */
 record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBinder.Source target) {
-  List<IndexDescriptor> findArbiters(Statement.OnConflict clause) {
+  Arbiters findArbiters(Statement.OnConflict clause) {
     // A clustered index that extends the primary key, or has a generated one, adds no constraint.
     List<IndexDescriptor> candidates =
         table.indexes().stream()
@@ -55,10 +56,10 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
                               .formatted(name, table.name())));
       // A conflict shows that a row has the key.
       context.getNames().requireTablePrivilege(table.name(), Privilege.SELECT, arbiter.columns());
-      return List.of(arbiter);
+      return Arbiters.of(List.of(arbiter));
     }
     if (clause.keys().isEmpty()) {
-      return candidates;
+      return Arbiters.of(candidates);
     }
     ExpressionBinder binder = new ExpressionBinder(context, target.scope(), "index expressions");
     Set<Expression> keys =
@@ -70,55 +71,38 @@ record ConflictTargetBinder(BindContext context, TableDescriptor table, FromBind
                         .map(binder::bindWithoutSubquery)
                         .map(this::normalizeExpression)
                         .toList()));
-    List<Expression> conjuncts =
-        target.relation().resolveAll(binder.bindConjuncts(clause.keyPredicate())).stream()
-            .map(this::normalizeExpression)
-            .toList();
-    List<IndexDescriptor> arbiters =
-        candidates.stream()
-            .filter(
-                index ->
-                    keys.equals(
+    Arbiters arbiters =
+        new Arbiters(
+            candidates.stream()
+                .filter(
+                    index ->
+                        keys.equals(
                             Set.copyOf(
                                 index.listKeys(table).stream()
                                     .map(this::normalizeExpression)
-                                    .toList()))
-                        && (index.predicate() == null
-                            || Implications.isImplied(
-                                normalizeExpression(index.predicate()), conjuncts)))
-            .toList();
-    if (arbiters.isEmpty()) {
-      throw new MuroException(
-          SqlState.INVALID_COLUMN_REFERENCE,
-          "there is no unique or exclusion constraint matching the ON CONFLICT specification");
-    }
-    return arbiters;
+                                    .toList())))
+                .map(
+                    index ->
+                        new Arbiters.Candidate(
+                            index,
+                            index.predicate() == null
+                                ? Expression.Constant.TRUE
+                                : rebindExpression(index.predicate())))
+                .toList(),
+            target.relation().resolveAll(binder.bindConjuncts(clause.keyPredicate())).stream()
+                .map(this::rebindExpression)
+                .toList());
+    return arbiters.dependsOnExecution()
+        ? arbiters
+        : Arbiters.of(arbiters.selectIndexes(EvaluationContext.EMPTY));
   }
 
   private Expression normalizeExpression(Expression expression) {
-    return Expressions.rewrite(
-        Expressions.foldConstants(Expressions.rewrite(expression, this::rebindNode)),
-        ConflictTargetBinder::simplifyCondition);
+    return CanonicalForms.normalizeExpression(rebindExpression(expression));
   }
 
-  /** Gives the spellings of a condition one form, as PostgreSQL's planner does. */
-  private static Expression simplifyCondition(Expression node) {
-    return switch (node) {
-      case Expression.Not(Expression.Not(var operand)) -> operand;
-      case Expression.Not(Expression.Comparison(var operator, var left, var right))
-          when operator.isStrict() ->
-          new Expression.Comparison(operator.negate(), left, right);
-      case Expression.Comparison(var operator, Expression.Constant left, var right)
-          when !(right instanceof Expression.Constant) ->
-          simplifyCondition(new Expression.Comparison(operator.commute(), right, left));
-      case Expression.Comparison(var operator, var left, Expression.Constant right)
-          when (operator == ComparisonOperator.EQUAL || operator == ComparisonOperator.NOT_EQUAL)
-              && right.getValue() instanceof Boolean value ->
-          value == (operator == ComparisonOperator.EQUAL)
-              ? left
-              : simplifyCondition(new Expression.Not(left));
-      default -> node;
-    };
+  private Expression rebindExpression(Expression expression) {
+    return Expressions.foldConstants(Expressions.rewrite(expression, this::rebindNode));
   }
 
   /** Maps the forms in which an index of format 2 stores a cast or a jsonb subscript to today's. */

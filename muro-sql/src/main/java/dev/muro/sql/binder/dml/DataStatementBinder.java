@@ -43,11 +43,11 @@ public final class DataStatementBinder {
     boolean replacesRows =
         main.action() instanceof BoundStatement.Modification modification
             && (!(modification instanceof BoundStatement.Insert) || modification.mayRepeatRows());
-    if (context.getRoutineUsage().writesRows() && (replacesRows || !items.isEmpty())) {
+    if (context.getRoutineUsage().callsWritingRoutine() && (replacesRows || !items.isEmpty())) {
       throw SqlErrors.createUnsupported(
           "a function that writes rows inside UPDATE, DELETE, MERGE, ON CONFLICT or a data-modifying WITH");
     }
-    if (context.getRoutineUsage().writesRows()) {
+    if (context.getRoutineUsage().callsWritingRoutine()) {
       WritingCallValidator.validateAction(main.action());
     }
     Stream.concat(Stream.of(main.action()), items.stream().map(BoundStatement.Step::action))

@@ -2,7 +2,6 @@ package dev.muro.sql.binder.dml;
 
 import dev.muro.catalog.CheckConstraint;
 import dev.muro.catalog.ColumnDescriptor;
-import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TriggerDescriptor;
@@ -30,6 +29,7 @@ import dev.muro.sql.binder.query.QueryBlock;
 import dev.muro.sql.binder.query.Relation;
 import dev.muro.sql.binder.query.SelectBinder;
 import dev.muro.sql.binder.routine.RoutineCallBinder;
+import dev.muro.sql.plan.Arbiters;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.Assignment;
 import dev.muro.sql.plan.LogicalPlan;
@@ -114,8 +114,7 @@ public final class ModificationBinder {
       FromBinder.Source target,
       FromBinder from) {
     overridesSystemValue = false;
-    List<IndexDescriptor> arbiters =
-        new ConflictTargetBinder(context, table, target).findArbiters(clause);
+    Arbiters arbiters = new ConflictTargetBinder(context, table, target).findArbiters(clause);
     FromBinder.Source excluded =
         from.bindTable(table, new FromItem.Alias("excluded", List.of()), false);
     Relation rows = target.relation().crossJoin(excluded.relation());
@@ -237,10 +236,25 @@ public final class ModificationBinder {
     List<Integer> indexes = List.copyOf(targets);
     List<Expression> values =
         bindColumnValues(
-            table, indexes, clauses.stream().map(Statement.Assignment::value).toList(), binder);
+            table,
+            indexes,
+            clauses.stream().map(clause -> selectValue(clause, binder)).toList(),
+            binder);
     return IntStream.range(0, values.size())
         .mapToObj(i -> new Assignment(indexes.get(i), values.get(i)))
         .toList();
+  }
+
+  private static Expr selectValue(Statement.Assignment clause, ExpressionBinder binder) {
+    if (clause.fieldCount() == 0) {
+      return clause.value();
+    }
+    List<Expr> fields =
+        binder.createCompositeBinder().replaceStars(((Expr.Row) clause.value()).fields());
+    if (fields.size() != clause.fieldCount()) {
+      throw SqlErrors.createSyntaxError("number of columns does not match number of values");
+    }
+    return fields.get(clause.fieldIndex());
   }
 
   BoundStatement bindDelete(Statement.Delete delete, Scope scope) {

@@ -53,7 +53,7 @@ public record AddedFields(BindContext context) {
             .filter(index -> !names.get(index).isEmpty())
             .boxed()
             .toList();
-    if (source instanceof Expr.Row row && CompositeBinder.hasStar(row)) {
+    if (source instanceof Expr.Row row && row.hasStar()) {
       // A dump could not leave out a part of the star.
       known.forEach(index -> context.recordColumnSource(value, table, index));
       context.getUseListener(value).run();

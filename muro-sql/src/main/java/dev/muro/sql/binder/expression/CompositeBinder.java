@@ -88,14 +88,6 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
     return values;
   }
 
-  static boolean hasStar(Expr.Row row) {
-    return row.fields().stream()
-        .anyMatch(
-            field ->
-                field instanceof Expr.WholeRow
-                    || (field instanceof Expr.Field all && all.name().equals(ALL_FIELDS)));
-  }
-
   /** Returns {@code exprs} with a reference to each field in place of {@code row.*}. */
   public List<Expr> replaceStars(List<Expr> exprs) {
     List<Expr> result = new ArrayList<>(exprs.size());

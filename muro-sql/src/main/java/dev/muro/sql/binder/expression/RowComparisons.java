@@ -20,7 +20,7 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
   /** Binds IS DISTINCT FROM. */
   Expression bindDistinction(Expr.Row leftRow, Expr.Row rightRow) {
     List<Expression> tests = new ArrayList<>();
-    if (CompositeBinder.hasStar(leftRow) || CompositeBinder.hasStar(rightRow)) {
+    if (leftRow.hasStar() || rightRow.hasStar()) {
       List<Expression> left = binder.createCompositeBinder().bindFields(leftRow, binder::bindOnce);
       List<Expression> right =
           binder.createCompositeBinder().bindFields(rightRow, binder::bindOnce);
@@ -53,8 +53,7 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
     int fieldCount = left.size();
     // Only an inequality grows with the square of the fields.
     if (fieldCount > MAX_FIELD_COUNT
-        && !(List.of("=", "<>").contains(symbol)
-            && (CompositeBinder.hasStar(leftRow) || CompositeBinder.hasStar(rightRow)))) {
+        && !(List.of("=", "<>").contains(symbol) && (leftRow.hasStar() || rightRow.hasStar()))) {
       throw SqlErrors.createTooComplex("row value has more than " + MAX_FIELD_COUNT + " fields");
     }
     List<Expression> equalities = new ArrayList<>();
@@ -93,7 +92,7 @@ record RowComparisons(ExpressionBuilder builder, ExpressionBinder binder) {
    */
   private void bindFields(
       Expr.Row leftRow, Expr.Row rightRow, List<Expression> left, List<Expression> right) {
-    if (CompositeBinder.hasStar(leftRow) || CompositeBinder.hasStar(rightRow)) {
+    if (leftRow.hasStar() || rightRow.hasStar()) {
       left.addAll(binder.createCompositeBinder().bindFields(leftRow, binder::bind));
       right.addAll(binder.createCompositeBinder().bindFields(rightRow, binder::bind));
       checkSameSize(left, right);

@@ -57,6 +57,10 @@ public final class RoutineUsage {
   private boolean hasSideEffects;
   private boolean needsGateway;
   private boolean writesRows;
+
+  /** Unlike {@link #writesRows}, it ignores the namesakes that no call can reach. */
+  private boolean callsWritingRoutine;
+
   private boolean sharesLocks;
   private boolean hasLockingClause;
   private boolean acquiresAdvisoryLock;
@@ -108,6 +112,10 @@ public final class RoutineUsage {
 
   public boolean needsGateway() {
     return needsGateway;
+  }
+
+  public boolean callsWritingRoutine() {
+    return callsWritingRoutine;
   }
 
   public boolean writesRows() {
@@ -243,11 +251,8 @@ public final class RoutineUsage {
     hasVolatileReads |=
         routine.volatility() == Volatility.VOLATILE
             && !(spans.isEmpty() && catalogTables.isEmpty());
-    boolean hasForShare = words.containsAll(List.of("for", "share")) || words.contains("lock");
-    sharesLocks |= hasForShare;
-    boolean writes =
-        routine.volatility() == Volatility.VOLATILE
-            && (!Collections.disjoint(words, WRITING_KEYWORDS) || hasForShare);
+    sharesLocks |= hasSharedLock(words);
+    boolean writes = routine.volatility() == Volatility.VOLATILE && hasWrite(words);
     needsGateway = true;
     callsRoutines = true;
     if (runsAfterWrites) {
@@ -259,7 +264,21 @@ public final class RoutineUsage {
                 words.stream().flatMap(word -> catalog.listRoutines(word).stream()))
             .anyMatch(called -> called.volatility() == Volatility.VOLATILE);
     writesRows |= writes;
-    return writes;
+    // The effects stay an upper bound. The result decides where a call is refused.
+    boolean reachesWrite =
+        writes
+            && WritingRoutines.mayWrite(
+                catalog, routine, resolver.getSearchPath(), RoutineUsage::hasWrite);
+    callsWritingRoutine |= reachesWrite;
+    return reachesWrite;
+  }
+
+  private static boolean hasWrite(Set<String> words) {
+    return !Collections.disjoint(words, WRITING_KEYWORDS) || hasSharedLock(words);
+  }
+
+  private static boolean hasSharedLock(Set<String> words) {
+    return words.containsAll(List.of("for", "share")) || words.contains("lock");
   }
 
   public FunctionEffects getEffects() {
