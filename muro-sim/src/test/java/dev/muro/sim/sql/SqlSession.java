@@ -1,5 +1,9 @@
 package dev.muro.sim.sql;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.function.Function;
+import dev.muro.catalog.ConstraintViolationException;
+import dev.muro.pgwire.engine.EngineSavepoint;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.catalog.Catalog;
@@ -97,6 +101,28 @@ final class SqlSession implements StatementContext {
             session);
     LongStream.range(0, rowCount)
         .forEach(id -> sink.addRow(new Object[] {id, "x".repeat(100_000)}, id + 1));
+    sink.finish();
+    return transaction;
+  }
+
+  /**
+   * Runs {@code update}, undoes the failure of {@code insertion}, loads one row with {@code copy},
+   * and leaves the transaction open.
+   */
+  static EngineTransaction beginCopyAfterFailure(SqlNode node, String update, String insertion, String copy) {
+    SqlSession session = new SqlSession(node);
+    Function<String, PreparedStatement> preparer =
+        sql -> session.engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
+    EngineTransaction transaction = session.engine.begin(new TransactionOptions(false, false, false, false, Duration.ZERO, null));
+    transaction.execute(preparer.apply(update), session).close();
+
+    EngineSavepoint savepoint = transaction.createSavepoint();
+    assertThatThrownBy(() -> transaction.execute(preparer.apply(insertion), session)).isInstanceOf(ConstraintViolationException.class);
+    transaction.confirmReads();
+    savepoint.undoChanges();
+
+    CopySink sink = transaction.beginCopy(preparer.apply(copy), session);
+    sink.addRow(new Object[] {1L}, 1);
     sink.finish();
     return transaction;
   }
