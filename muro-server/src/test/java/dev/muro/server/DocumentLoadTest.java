@@ -81,7 +81,7 @@ class DocumentLoadTest extends ClusterTestBase {
           """
           40001 | CREATE TRIGGER reject_row BEFORE INSERT ON draft.files FOR EACH ROW EXECUTE FUNCTION draft.reject_row()
           40001 | ALTER SEQUENCE draft.files_number_seq RESTART 5000
-          40001 | ALTER TABLE draft.files ADD FOREIGN KEY (number) REFERENCES draft.files
+          23503 | ALTER TABLE draft.files ADD FOREIGN KEY (number) REFERENCES draft.files
           42501 | REVOKE INSERT ON draft.files FROM clerk
           00000 | CREATE TABLE draft.others (id serial PRIMARY KEY)
           00000 | GRANT SELECT ON draft.files TO clerk

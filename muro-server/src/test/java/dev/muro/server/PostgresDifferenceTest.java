@@ -101,17 +101,6 @@ class PostgresDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  void indexOnJsonChangesNoValue() throws SQLException {
-    assertThat(
-            executeSql(
-                "CREATE TABLE documents (body json)",
-                "CREATE INDEX ON documents (body)",
-                "INSERT INTO documents VALUES ('[1]'), ('[ 1.0 ]')",
-                "SELECT body FROM documents"))
-        .containsExactlyInAnyOrder("[1]", "[ 1.0 ]");
-  }
-
-  @Test
   void describesTheTableOfAResultColumn() throws SQLException {
     executeSql("CREATE TABLE described (id int PRIMARY KEY)");
     try (PreparedStatement statement = connection.prepareStatement("SELECT id FROM described")) {

@@ -21,15 +21,21 @@ class FailedInsertTest {
             "CREATE TRIGGER read_account AFTER INSERT ON postings FOR EACH ROW EXECUTE FUNCTION read_account()")
         .forEach(sql -> cluster.runStatement(0, sql));
 
-    long confirmationNanos = cluster.await(cluster.submitTask(SqlCluster.SITE_COUNT - 1, this::measureConfirmation));
+    long confirmationNanos =
+        cluster.await(cluster.submitTask(SqlCluster.SITE_COUNT - 1, this::measureConfirmation));
 
-    assertThat(confirmationNanos).as("virtual time of the request to the delta's leader").isPositive();
+    assertThat(confirmationNanos)
+        .as("virtual time of the request to the delta's leader")
+        .isPositive();
   }
 
   private long measureConfirmation(SqlNode node) {
     EngineTransaction transaction =
         SqlSession.beginCopyAfterFailure(
-            node, "UPDATE accounts SET balance = balance - 1 WHERE id = 1", "INSERT INTO notes VALUES (NULL)", "COPY postings FROM STDIN");
+            node,
+            "UPDATE accounts SET balance = balance - 1 WHERE id = 1",
+            "INSERT INTO notes VALUES (NULL)",
+            "COPY postings FROM STDIN");
     long startNanos = cluster.getSimulation().getNowNanos();
     transaction.confirmReads();
     long elapsedNanos = cluster.getSimulation().getNowNanos() - startNanos;

@@ -1,17 +1,16 @@
 package dev.muro.sim.sql;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.function.Function;
-import dev.muro.catalog.ConstraintViolationException;
-import dev.muro.pgwire.engine.EngineSavepoint;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ConstraintViolationException;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.pgwire.engine.CopySink;
 import dev.muro.pgwire.engine.Engine;
+import dev.muro.pgwire.engine.EngineSavepoint;
 import dev.muro.pgwire.engine.EngineTransaction;
 import dev.muro.pgwire.engine.PreparedStatement;
 import dev.muro.pgwire.engine.RetryTransactionException;
@@ -29,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.LongStream;
 
 /** Runs whole transactions on a node's engine and replays them, as a PostgreSQL session does. */
@@ -109,15 +109,21 @@ final class SqlSession implements StatementContext {
    * Runs {@code update}, undoes the failure of {@code insertion}, loads one row with {@code copy},
    * and leaves the transaction open.
    */
-  static EngineTransaction beginCopyAfterFailure(SqlNode node, String update, String insertion, String copy) {
+  static EngineTransaction beginCopyAfterFailure(
+      SqlNode node, String update, String insertion, String copy) {
     SqlSession session = new SqlSession(node);
     Function<String, PreparedStatement> preparer =
-        sql -> session.engine.prepare(SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
-    EngineTransaction transaction = session.engine.begin(new TransactionOptions(false, false, false, false, Duration.ZERO, null));
+        sql ->
+            session.engine.prepare(
+                SqlParser.parseWithText(sql).getFirst(), List.of(), SearchPath.DEFAULT);
+    EngineTransaction transaction =
+        session.engine.begin(
+            new TransactionOptions(false, false, false, false, Duration.ZERO, null));
     transaction.execute(preparer.apply(update), session).close();
 
     EngineSavepoint savepoint = transaction.createSavepoint();
-    assertThatThrownBy(() -> transaction.execute(preparer.apply(insertion), session)).isInstanceOf(ConstraintViolationException.class);
+    assertThatThrownBy(() -> transaction.execute(preparer.apply(insertion), session))
+        .isInstanceOf(ConstraintViolationException.class);
     transaction.confirmReads();
     savepoint.undoChanges();
 
