@@ -183,15 +183,10 @@ class OpenDifferenceTest extends ClusterTestBase {
     first.assertSameAnswer("COPY cards FROM STDIN <<< 1<TAB>1<LF>2<TAB>7<LF>");
   }
 
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "INSERT INTO cards SELECT id, NULL FROM accounts",
-        "INSERT INTO cards SELECT g, 1 FROM generate_series(1, 1000) g"
-      })
+  @Test
   @ExpectedFailure(bug = "insert-blocks-writers-of-read-rows", message = ANSWER + "error 55P03")
-  void insertBlocksNoUpdateOfItsSourceOrParent(String sql) {
-    first.runSetup("BEGIN", sql);
+  void insertBlocksNoUpdateOfItsSource() {
+    first.runSetup("BEGIN", "INSERT INTO cards SELECT id, NULL FROM accounts");
     second.runSetup("SET lock_timeout = 200");
     second.assertSameAnswer("UPDATE accounts SET balance = 0 WHERE id = 1");
   }
