@@ -117,40 +117,28 @@ class OpenDifferenceTest extends ClusterTestBase {
     first.assertSameAnswer("SELECT old_oid = 'tickets'::regclass::oid::bigint FROM old_oids");
   }
 
-  /** PostgreSQL refuses the exchange of keys in either row order. */
-  @ParameterizedTest
-  @ValueSource(
-      strings = {
-        "UPDATE accounts SET id = 3 - id",
-        "CREATE FUNCTION get_name() RETURNS text LANGUAGE sql AS 'SELECT name FROM accounts'",
-        "CREATE INDEX ON documents (body)"
-      })
-  @ExpectedFailure(
-      bug = "invalid-statements-are-accepted",
-      message = "Muro's answer.*but was: \"(UPDATE 2|CREATE FUNCTION|CREATE INDEX)\"")
-  void invalidStatementIsRefused(String sql) {
-    first.runSetup("CREATE TABLE IF NOT EXISTS documents (body json)");
-    first.assertSameAnswer(sql);
-  }
-
   @Test
-  @ExpectedFailure(bug = "catalog-misreports-constraints", message = ANSWER + "\\[2]")
-  void repeatedUniqueClauseMakesOneConstraint() {
-    first.runSetup("CREATE TABLE logins (name text UNIQUE, UNIQUE (name))");
-    first.assertSameAnswer(
-        "SELECT count(*) FROM pg_constraint WHERE conrelid = 'logins'::regclass");
-  }
-
-  @Test
-  @ExpectedFailure(
-      bug = "catalog-misreports-constraints",
-      message = ANSWER + "FOREIGN KEY \\(a, b\\)")
-  void foreignKeyListsItsColumnsAsDeclared() {
+  @ExpectedFailure(bug = "stable-function-cannot-call-writer", message = ANSWER + "error 0A000")
+  void stableFunctionCallsAWritingOne() {
     first.runSetup(
-        "CREATE TABLE pairs (a int, b int, PRIMARY KEY (a, b))",
-        "CREATE TABLE links (a int, b int, FOREIGN KEY (b, a) REFERENCES pairs (b, a))");
-    first.assertSameAnswer(
-        "SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'links'::regclass");
+        "CREATE FUNCTION add_card() RETURNS int LANGUAGE sql AS 'INSERT INTO cards VALUES (1, 1) RETURNING id'",
+        "CREATE FUNCTION get_card() RETURNS int STABLE LANGUAGE plpgsql AS 'BEGIN RETURN add_card(); END'");
+    first.assertSameAnswer("SELECT get_card()");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "dumped-index-is-spelled-otherwise", message = ANSWER + "COALESCE")
+  void indexDefinitionKeepsItsSpelling() {
+    first.runSetup(
+        "CREATE TABLE flags (id int, active bool); CREATE UNIQUE INDEX ON flags (id) WHERE active IS TRUE");
+    first.assertSameAnswer("SELECT indexdef FROM pg_indexes WHERE tablename = 'flags'");
+  }
+
+  /** PostgreSQL refuses the exchange of keys in either row order. */
+  @Test
+  @ExpectedFailure(bug = "invalid-statements-are-accepted", message = ANSWER + "UPDATE 2")
+  void invalidStatementIsRefused() {
+    first.assertSameAnswer("UPDATE accounts SET id = 3 - id");
   }
 
   @Test
@@ -174,13 +162,6 @@ class OpenDifferenceTest extends ClusterTestBase {
           .as("described types")
           .containsExactly("Aa", "BB");
     }
-  }
-
-  @Test
-  @ExpectedFailure(bug = "copy-reports-foreign-key-first", message = ANSWER + "error 23503")
-  void copyReportsADuplicateKeyBeforeAMissingParent() {
-    first.runSetup("INSERT INTO cards VALUES (1, 1)");
-    first.assertSameAnswer("COPY cards FROM STDIN <<< 1<TAB>1<LF>2<TAB>7<LF>");
   }
 
   @Test

@@ -49,24 +49,8 @@ public final class CanonicalForms {
                           normalizeNode(
                               Expression.Constant.of(element, array.type().getElementType())))
                   .toList());
-      case Expression.And(var operands) ->
-          new Expression.And(
-              operands.stream()
-                  .flatMap(
-                      each ->
-                          each instanceof Expression.And inner
-                              ? inner.operands().stream()
-                              : Stream.of(each))
-                  .toList());
-      case Expression.Or(var operands) ->
-          new Expression.Or(
-              operands.stream()
-                  .flatMap(
-                      each ->
-                          each instanceof Expression.Or inner
-                              ? inner.operands().stream()
-                              : Stream.of(each))
-                  .toList());
+      case Expression.And _ -> new Expression.And(flattenOperands(node));
+      case Expression.Or _ -> new Expression.Or(flattenOperands(node));
       case Expression.Call call
           when call.type().kind().isInteger() && INTEGER_OPERATORS.contains(call.getName()) ->
           widenOperands(call);
@@ -80,6 +64,19 @@ public final class CanonicalForms {
           value == (operator == ComparisonOperator.EQUAL) ? left : negateCondition(left);
       default -> node;
     };
+  }
+
+  /**
+   * Returns the operands of an AND or OR, with those of each operand of the same kind in its place.
+   */
+  private static List<Expression> flattenOperands(Expression node) {
+    return Expressions.getChildren(node).stream()
+        .flatMap(
+            each ->
+                each.getClass().equals(node.getClass())
+                    ? Expressions.getChildren(each).stream()
+                    : Stream.of(each))
+        .toList();
   }
 
   /** Returns {@code call} with the overload whose integer operands all have its result's type. */
