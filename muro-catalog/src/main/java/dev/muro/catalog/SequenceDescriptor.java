@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param firstValue the first value of the counter
  * @param originalCounterId the first {@code counterId}, or 0 until a restart replaces that
  * @param cacheSize the value of CACHE. Stored formats 1 to 3 lack it, which stands for 1
+ * @param revision a random identifier of the last ALTER SEQUENCE. Always 0 in protocol version 8
  */
 @CachedEncoding
 public record SequenceDescriptor(
@@ -32,7 +33,8 @@ public record SequenceDescriptor(
     boolean cycles,
     @Nullable Owner owner,
     @AddedField long originalCounterId,
-    @AddedField long cacheSize)
+    @AddedField long cacheSize,
+    @AddedField long revision)
     implements SchemaObject {
   /** The key spaces from here on hold counters, so that the allocator can place each sequence. */
   public static final int FIRST_KEY_SPACE = 0x7000_0000;
@@ -71,7 +73,25 @@ public record SequenceDescriptor(
         cycles,
         newOwner,
         originalCounterId,
-        cacheSize);
+        cacheSize,
+        revision);
+  }
+
+  public SequenceDescriptor withRevision(long newRevision) {
+    return new SequenceDescriptor(
+        name,
+        counterId,
+        type,
+        startValue,
+        firstValue,
+        increment,
+        minValue,
+        maxValue,
+        cycles,
+        owner,
+        originalCounterId,
+        cacheSize,
+        newRevision);
   }
 
   /** Returns this sequence with an unused counter that begins at {@code value}. */
@@ -93,7 +113,8 @@ public record SequenceDescriptor(
         cycles,
         owner,
         getId(),
-        cacheSize);
+        cacheSize,
+        revision);
   }
 
   /** Returns an identifier that lasts from the creation of the sequence until it is dropped. */
@@ -117,13 +138,16 @@ public record SequenceDescriptor(
     return writer.toBytes();
   }
 
-  /** Returns whether {@code other} derives the same values from the same counter. */
+  /**
+   * Returns whether {@code other} derives the same values from the same counter, in one revision.
+   */
   public boolean hasSameValuesAs(SequenceDescriptor other) {
     return counterId == other.counterId
         && increment == other.increment
         && minValue == other.minValue
         && maxValue == other.maxValue
-        && cycles == other.cycles;
+        && cycles == other.cycles
+        && revision == other.revision;
   }
 
   public Identity getIdentity() {

@@ -75,6 +75,7 @@ public final class SchemaTransaction {
   private final KvTransaction transaction;
   private final ToDoubleFunction<TableDescriptor> tableSizes;
   private final SequenceAllocator sequences;
+  private final SequenceAlterations alterations;
   private final StoredCatalog original;
 
   /** The key spaces of the tables that were changed or removed since {@code original}. */
@@ -92,6 +93,7 @@ public final class SchemaTransaction {
       SequenceAllocator sequences,
       ToDoubleFunction<TableDescriptor> tableSizes) {
     this.sequences = sequences;
+    this.alterations = new SequenceAlterations(sequences, store.getTopology().isVersionActive(9));
     this.store = store;
     this.rewrites = rewrites;
     this.transaction = transaction;
@@ -120,6 +122,12 @@ public final class SchemaTransaction {
         (earlier == null ? original : earlier)
             .catalog()
             .raiseNextKeySpaceId(current.catalog().nextKeySpaceId()));
+    alterations.undoChanges(current.catalog());
+  }
+
+  /** Undoes the use of the altered sequences, unless the transaction may have committed. Blocks. */
+  public void restoreSequences() {
+    alterations.undoChanges(original.catalog());
   }
 
   /** Applies {@code change}, which is bound to {@link #getSchema}. */
@@ -188,14 +196,17 @@ public final class SchemaTransaction {
             ? new BoundStatement.SetLayout(set.change(), false)
             : null);
     if (change instanceof BoundStatement.TableRewrite) {
-      rewriteTables(target, context);
+      Catalog changed =
+          alterations.applyChanges(original.catalog(), current.catalog(), target.catalog());
+      rewriteTables(new RewriteTarget(changed, target.fillValues()), context);
     } else if (!target.catalog().equals(current.catalog())) {
       Rewrites.checkNoConflict(current.catalog(), target.catalog());
-      sequences.applyAlterations(original.catalog(), current.catalog(), target.catalog());
+      Catalog changed =
+          alterations.applyChanges(original.catalog(), current.catalog(), target.catalog());
       setCatalog(
           SchemaObjects.removeOrphans(
               ObjectIdentifiers.assignNewOids(
-                  current.catalog(), target.catalog(), rewrites.getMonotonicNanos())));
+                  current.catalog(), changed, rewrites.getMonotonicNanos())));
     }
     if (change instanceof BoundStatement.AlterTypes(TypeChange types, var _)
         && !types.conversions().isEmpty()) {
@@ -322,6 +333,7 @@ public final class SchemaTransaction {
     }
     transaction.setSchemaVersion(version);
     loadedSpans = List.of();
+    alterations.keepChanges();
     store.announceCatalog(result, Futures.await(transaction.commit()));
     if (!usedSpans.isEmpty()) {
       rewrites.startClearing(dropped);

@@ -411,6 +411,7 @@ public final class MuroNode implements AutoCloseable {
     resources.push(
         () -> {
           if (stopsCleanly) {
+            sql.sequences().storePositions();
             CompletableFuture.completedFuture(data.replicas())
                 .thenComposeAsync(ReplicaManager::prepareStop, loop)
                 .join();

@@ -44,7 +44,10 @@ import java.util.concurrent.Executor;
  * @param refreshTasks by subject, the blocking tasks that the node must repeat every few seconds
  */
 public record SqlServices(
-    EngineServices engine, ClusterAdminService admin, Map<String, Runnable> refreshTasks) {
+    EngineServices engine,
+    ClusterAdminService admin,
+    SequenceAllocator sequences,
+    Map<String, Runnable> refreshTasks) {
   /** The key in {@code refreshTasks} of the refresh of the cached catalog. */
   static final String CATALOG_TASK = "catalog";
 
@@ -189,6 +192,6 @@ public record SqlServices(
     refreshTasks.put(
         "temporary schemas", () -> engine.temporarySchemas().dropUnusedSchemas(engine));
     batches.complete(BatchService.start(environment, engine, data.jobs(), executor));
-    return new SqlServices(engine, cluster, refreshTasks);
+    return new SqlServices(engine, cluster, sequences, refreshTasks);
   }
 }

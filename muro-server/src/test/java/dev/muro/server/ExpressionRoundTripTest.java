@@ -102,6 +102,9 @@ class ExpressionRoundTripTest extends RoundTripTestBase {
     runOnBoth(
         "DROP TABLE IF EXISTS samples; CREATE TABLE samples (%s); INSERT INTO samples VALUES %s"
             .formatted(ExpressionGenerator.COLUMNS, ExpressionGenerator.ROWS));
+    assertThat(postgres.runRequest("BEGIN; " + change + "; ROLLBACK"))
+        .as(change)
+        .doesNotContain("error");
     List<String> expressions = new ArrayList<>();
     StringJoiner clauses = new StringJoiner(", ADD ", "ALTER TABLE samples ADD ", "");
     while (expressions.size() < EXPRESSION_COUNT) {

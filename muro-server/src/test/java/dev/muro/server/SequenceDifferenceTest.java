@@ -54,6 +54,34 @@ class SequenceDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  void cleanRestartSkipsNoValue() throws Exception {
+    executeSql("CREATE SEQUENCE receipts", "SELECT nextval('receipts')");
+    long lastValue = 1;
+    for (int nodeIndex = 0; nodeIndex < 3; nodeIndex++) {
+      cluster.restartNode(nodeIndex);
+      cluster.awaitService(nodeIndex);
+
+      assertThat(executeSql("SELECT nextval('receipts')"))
+          .containsExactly(Long.toString(++lastValue));
+    }
+  }
+
+  @Test
+  void rollbackOfAnAlterationKeepsTheValuesOfOtherSessions() throws SQLException {
+    executeSql(
+        "CREATE SEQUENCE stubs",
+        "BEGIN",
+        "ALTER SEQUENCE stubs START 5",
+        "SELECT nextval('stubs')");
+    try (Connection other = cluster.connect(0)) {
+      assertThat(TestCluster.executeSql(other, "SELECT nextval('stubs')")).containsExactly("2");
+    }
+
+    assertThat(executeSql("SELECT setval('stubs', 1)", "ROLLBACK", "SELECT nextval('stubs') > 2"))
+        .containsExactly("t");
+  }
+
+  @Test
   void valuesAscendAcrossNodes() throws SQLException {
     executeSql("CREATE SEQUENCE turns", "SELECT nextval('turns')");
     try (Connection other = cluster.connect(0)) {

@@ -84,6 +84,11 @@ class TellerSqlTest extends ClusterTestBase {
   }
 
   @Test
+  void agreesOnUndoneAlterationsOfSequences() throws Exception {
+    assertAgreement(RecordedAnswersTest.readResource("undone-sequences.sql").lines().toList());
+  }
+
+  @Test
   void agreesOnSavepoints() throws Exception {
     assertAgreement(RecordedAnswersTest.readResource("teller-savepoints.sql").lines().toList());
   }

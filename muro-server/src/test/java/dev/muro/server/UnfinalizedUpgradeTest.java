@@ -85,7 +85,10 @@ class UnfinalizedUpgradeTest {
           .isThrownBy(() -> executeSql(connection, definition))
           .withMessageContaining("--finalize")
           .matches(error -> error.getSQLState().equals("55000"));
-      executeSql(connection, "CREATE TABLE payments (id int)");
+      assertThatExceptionOfType(SQLException.class)
+          .isThrownBy(() -> executeSql(connection, "CREATE TABLE terms AS SELECT interval '1' day"))
+          .withMessageContaining("--finalize");
+      executeSql(connection, "CREATE TABLE payments (due date DEFAULT now() + interval '1' day)");
 
       MembershipProtocol.finalizeUpgrade(cluster.openSession());
       assertThat(executeSql(connection, definition, "SELECT 5::amount")).containsExactly("5");

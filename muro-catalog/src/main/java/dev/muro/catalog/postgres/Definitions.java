@@ -350,7 +350,8 @@ public record Definitions(Catalog catalog, SearchPath path) {
   private static Expression toWrittenCast(Expression parent, Expression operand) {
     if (operand instanceof Expression.Cast cast) {
       // Dropping the modifiers needs no cast there.
-      return cast.type().equals(cast.operand().type().withoutModifiers())
+      return (cast.type().equals(cast.operand().type().withoutModifiers())
+              && !cast.operand().type().isDomain())
           ? cast
           : makeCastExplicit(cast);
     }
@@ -373,9 +374,34 @@ public record Definitions(Catalog catalog, SearchPath path) {
             && (kind == TypeKind.VARCHAR
                 ? expected == TypeKind.TEXT
                 : kind.isInteger() && expected.isInteger());
+    Expression value = makeCastExplicit(operand);
+    if (operand.type().isDomain()
+        && !(isOmitted && kind == TypeKind.VARCHAR)
+        && needsBaseType(parent, operand)) {
+      value = new Expression.Cast(value, operand.type().withoutModifiers(), true);
+    }
     return isOmitted && !(operand instanceof Expression.Constant)
-        ? new Expression.Cast(makeCastExplicit(operand), SqlType.of(expected), true)
-        : makeCastExplicit(operand);
+        ? new Expression.Cast(value, SqlType.of(expected), true)
+        : value;
+  }
+
+  /** Returns whether PostgreSQL casts {@code operand}, of a domain, to its base type. */
+  private static boolean needsBaseType(Expression parent, Expression operand) {
+    return switch (parent) {
+      case Expression.Comparison _,
+          Expression.InList _,
+          Expression.And _,
+          Expression.Or _,
+          Expression.Not _ ->
+          true;
+      case Expression.Call call -> {
+        TypeKind kind =
+            FunctionRegistry.getFunction(call.signature())
+                .getParameterKind(call.arguments().indexOf(operand));
+        yield !kind.isPseudoType() && !call.type().equals(operand.type());
+      }
+      default -> false;
+    };
   }
 
   /** Tools recognize serial columns and string defaults by PostgreSQL's exact text. */

@@ -539,6 +539,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     } finally {
       releaseResources();
     }
+    Optional.ofNullable(catalog.findChanges()).ifPresent(SchemaTransaction::restoreSequences);
   }
 
   /** Releases all that the transaction holds, and undoes it unless its commit was sent. */

@@ -90,7 +90,8 @@ public final class RestoredCounters {
                     new Fallback(
                         convertSequence(fallback.definition()),
                         fallback.value(),
-                        fallback.isUnused()))
+                        fallback.isUnused(),
+                        0))
             .toList(),
         null);
   }

@@ -31,6 +31,7 @@ import dev.muro.schema.sequence.SequenceProtocol.TakeValues;
 import dev.muro.schema.sequence.SequenceProtocol.UnusedBlocks;
 import dev.muro.txn.api.KvClient;
 import dev.muro.types.SequenceAccess;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -43,12 +44,19 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * A node's sequence service. An ordered sequence is served by one {@link SequenceLeaseholder} in
  * the cluster, and a cached one from each node's {@link SequenceBlockCache}. Thread-safe.
  */
 public final class SequenceAllocator {
+  private static final Logger LOG = LoggerFactory.getLogger(SequenceAllocator.class);
+
+  /** One commit. Without a majority, a stopping node leaves its ceilings. */
+  private static final long STOP_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
   private static final long INVALIDATION_TIMEOUT_NANOS = TimeUnit.SECONDS.toNanos(1);
 
   /** Several round trips. A failover of an ordered sequence can wait this long. */
@@ -89,8 +97,14 @@ public final class SequenceAllocator {
   /**
    * The last {@code value} of {@code definition}, or its next one if {@code isUnused}. Another
    * definition can move the counter back.
+   *
+   * @param transactionId a random identifier of the transaction that has replaced the definition
    */
-  record Fallback(SequenceDescriptor definition, long value, @AddedField boolean isUnused) {}
+  record Fallback(
+      SequenceDescriptor definition,
+      long value,
+      @AddedField boolean isUnused,
+      @AddedField long transactionId) {}
 
   private final SequenceCounters counters;
   private final Clock clock;
@@ -173,8 +187,12 @@ public final class SequenceAllocator {
   /**
    * Makes each sequence that {@code target} alters continue after its last issued value. Fails with
    * 22023 if that is out of its new bounds.
+   *
+   * @return the replaced definitions
    */
-  public void applyAlterations(Catalog committed, Catalog current, Catalog target) {
+  public List<SequenceDescriptor> applyAlterations(
+      Catalog committed, Catalog current, Catalog target, long transactionId) {
+    List<SequenceDescriptor> replacedDefinitions = new ArrayList<>();
     for (SequenceDescriptor altered : target.listObjects(SequenceDescriptor.class)) {
       if (current
           .findSequence(altered.name())
@@ -185,9 +203,38 @@ public final class SequenceAllocator {
         continueFromLastValue(
             altered,
             replaced,
-            committed.findSequence(altered.name()).filter(replaced::hasSameValuesAs).isPresent());
+            committed.findSequence(altered.name()).filter(replaced::hasSameValuesAs).isPresent(),
+            transactionId);
+        replacedDefinitions.add(replaced);
       }
     }
+    return replacedDefinitions;
+  }
+
+  /**
+   * Discards the values that the transaction {@code transactionId} has taken or set since it
+   * altered {@code restored}. Blocks. A failure only leaves a gap.
+   */
+  public void undoAlteration(SequenceDescriptor restored, long transactionId) {
+    try {
+      counters.undoAlteration(restored, transactionId);
+    } catch (MuroException error) {
+      LOG.debug("sequence {} keeps the values of an undone transaction", restored.name(), error);
+    }
+  }
+
+  /** Lets the sequences that this stopping node serves continue without a gap. Blocks. */
+  public void storePositions() {
+    CompletableFuture.allOf(
+            leaseholders.values().stream()
+                .map(
+                    holder ->
+                        CompletableFuture.runAsync(
+                            holder::storePosition, Thread::startVirtualThread))
+                .toArray(CompletableFuture[]::new))
+        .orTimeout(STOP_TIMEOUT_NANOS, TimeUnit.NANOSECONDS)
+        .exceptionally(_ -> null)
+        .join();
   }
 
   SequenceBlockCache getBlockCache(SequenceDescriptor sequence, Catalog catalog) {
@@ -302,7 +349,10 @@ public final class SequenceAllocator {
   }
 
   private void continueFromLastValue(
-      SequenceDescriptor sequence, SequenceDescriptor replaced, boolean isCommitted) {
+      SequenceDescriptor sequence,
+      SequenceDescriptor replaced,
+      boolean isCommitted,
+      long transactionId) {
     List<Block> unusedBlocks =
         Futures.await(
                 discardBlocks(
@@ -313,7 +363,7 @@ public final class SequenceAllocator {
             .toList();
     checkBounds(
         sequence,
-        counters.releaseBlocks(replaced, unusedBlocks, isCommitted).value(),
+        counters.releaseBlocks(replaced, unusedBlocks, isCommitted, transactionId).value(),
         SqlState.INVALID_PARAMETER_VALUE,
         "current value");
   }

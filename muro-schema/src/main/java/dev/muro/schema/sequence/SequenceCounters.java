@@ -172,9 +172,13 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
    * Moves the counter back over those of {@code unusedBlocks} that no issued value follows.
    *
    * @param isCommitted whether no rollback can restore a definition before {@code sequence}
+   * @param transactionId see {@link Fallback#transactionId}
    */
   Counter releaseBlocks(
-      SequenceDescriptor sequence, List<Block> unusedBlocks, boolean isCommitted) {
+      SequenceDescriptor sequence,
+      List<Block> unusedBlocks,
+      boolean isCommitted,
+      long transactionId) {
     return changeUnleasedCounter(
         sequence,
         (counter, writer) -> {
@@ -196,11 +200,52 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
                   counter.holders(),
                   replaceFallback(
                       isCommitted ? List.of() : counter.fallbacks(),
-                      new Fallback(sequence, value, !isCalled)),
+                      new Fallback(sequence, value, !isCalled, transactionId)),
                   null);
           writer.accept(changed);
           return changed;
         });
+  }
+
+  /**
+   * Moves the counter to the last value of {@code restored}, after the rollback of its alteration
+   * in {@code transactionId}. It does nothing if another transaction has altered or set it since.
+   */
+  void undoAlteration(SequenceDescriptor restored, long transactionId) {
+    changeUnleasedCounter(
+        restored,
+        (counter, writer) -> {
+          Position position =
+              findFallback(counter, restored)
+                  .filter(fallback -> fallback.transactionId() == transactionId)
+                  .map(fallback -> new Position(restored, fallback.value(), !fallback.isUnused()))
+                  .orElse(null);
+          writer.accept(
+              position == null ? removeLease(counter) : moveCounter(counter, position, null));
+          return true;
+        });
+  }
+
+  /** Replaces the ceiling of a lease that was released at {@code position}, if it still applies. */
+  void storePosition(long leaseId, Position position) {
+    changeReservation(
+        position.definition(),
+        (counter, writer) -> {
+          if (counter.hasLease(leaseId)) {
+            writer.accept(moveCounter(counter, position, null));
+          }
+          return true;
+        });
+  }
+
+  private static Counter removeLease(Counter counter) {
+    return new Counter(
+        counter.value(),
+        counter.isCalled(),
+        counter.epoch(),
+        counter.holders(),
+        counter.fallbacks(),
+        null);
   }
 
   /** Returns the counter with every change that was acknowledged before this call. */
@@ -261,11 +306,17 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
 
   /** Returns the fallbacks of {@code counter}, with that of the position's definition updated. */
   private static List<Fallback> updateFallback(Counter counter, Position position) {
-    return findFallback(counter, position.definition()).isEmpty()
-        ? counter.fallbacks()
-        : replaceFallback(
-            counter.fallbacks(),
-            new Fallback(position.definition(), position.value(), !position.isCalled()));
+    return findFallback(counter, position.definition())
+        .map(
+            old ->
+                replaceFallback(
+                    counter.fallbacks(),
+                    new Fallback(
+                        position.definition(),
+                        position.value(),
+                        !position.isCalled(),
+                        old.transactionId())))
+        .orElse(counter.fallbacks());
   }
 
   /**
@@ -308,14 +359,7 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
     return changeUnleasedCounter(
         sequence,
         (counter, writer) -> {
-          writer.accept(
-              new Counter(
-                  counter.value(),
-                  counter.isCalled(),
-                  counter.epoch(),
-                  counter.holders(),
-                  counter.fallbacks(),
-                  null));
+          writer.accept(removeLease(counter));
           return counter;
         });
   }

@@ -116,6 +116,14 @@ final class SequenceLeaseholder {
         .orElse(null);
   }
 
+  /** Ends the present lease, and stores its last value in place of the ceiling. Blocks. */
+  void storePosition() {
+    LeasedRange range = findNewestRange();
+    if (range != null) {
+      counters.storePosition(range.getLeaseId(), range.releaseLease());
+    }
+  }
+
   synchronized long getIdleNanos() {
     return isServing ? 0 : clock.getMonotonicNanos() - lastRequestNanos;
   }

@@ -13,20 +13,21 @@ public final class ExpressionGenerator {
       """
       CREATE TYPE mood AS ENUM ('low', 'high');
       CREATE DOMAIN cents AS bigint CHECK (VALUE > -9000000000);
+      CREATE DOMAIN code AS varchar(4);
       CREATE TYPE pair AS (x int, y numeric(6, 2))""";
 
   public static final String COLUMNS =
       """
       s smallint, i int, l bigint, n numeric, m numeric(12, 2), r real, f float8, c cents, t text,
-      v varchar(8), h char(3), b bool, d date, w timestamp, a int[], j jsonb, e mood, p pair""";
+      v varchar(8), h char(3), b bool, d date, w timestamp, a int[], j jsonb, e mood, p pair, k code""";
 
   public static final String ROWS =
       """
       (1, 7, 1000099, 2.5, 19.99, 0.1, 0.3, 250, 'ab', '12', 'a', true, '2027-01-31',
-        '2027-03-01 10:30', '{1,7}', '{"k": 3}', 'low', '(1,1.5)'),
+        '2027-03-01 10:30', '{1,7}', '{"k": 3}', 'low', '(1,1.5)', '10'),
       (-3, 1999, 3, 7, 4, -2.5, 9, -7, 'it''s', '3 ', 'ab', false, '2024-02-29',
-        '1999-12-31', '{}', '[2]', 'high', '(,)'),
-      (2, NULL, NULL, 3, NULL, NULL, 2, NULL, NULL, '5', NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""";
+        '1999-12-31', '{}', '[2]', 'high', '(,)', '9'),
+      (2, NULL, NULL, 3, NULL, NULL, 2, NULL, NULL, '5', NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL, NULL)""";
 
   /** In a form, {@code #x} stands for an expression of the category {@code x}. */
   private static final Pattern PLACEHOLDER = Pattern.compile("#([a-z])");
@@ -38,7 +39,7 @@ public final class ExpressionGenerator {
           "n",
               "n;m;r;f;100::numeric;1e2;-4::numeric;0.50;-1.5;3::numeric(5, 1);2::float8;0.1::real;NULL::numeric;(p).y",
           "t",
-              "t;v;h;'a'::text;'it''s'::text;'a\\b'::varchar;'a'::char(3);'abc'::varchar(2);'n'::name;NULL::text",
+              "t;v;h;k;'a'::text;'it''s'::text;'a\\b'::varchar;'a'::char(3);'abc'::varchar(2);'n'::name;NULL::text",
           "b",
               "b;true;NULL::bool;p IS NULL;p IS NOT NULL;p IS DISTINCT FROM NULL;e = 'low';j ? 'k';p = ROW(1, 1.5)::pair",
           "d", "d;w;date '2027-01-02';timestamp '2027-01-02 03:04:05.6';NULL::date",
@@ -91,6 +92,8 @@ public final class ExpressionGenerator {
             "r float8",
             "f numeric;f int",
             "v text;v int USING v::int;v varchar(20)",
+            "c numeric;c float8;c int",
+            "k int USING k::int;k text",
             "h text",
             "d timestamp",
             "w date");

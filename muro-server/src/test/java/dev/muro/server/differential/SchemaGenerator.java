@@ -17,6 +17,15 @@ public final class SchemaGenerator {
     String name;
     final Map<String, Type> columns = new LinkedHashMap<>();
 
+    /** Also has the columns that every table has. */
+    final List<String> columnOrder = new ArrayList<>();
+
+    /**
+     * PostgreSQL gives a stored literal the default of an added column until the table is
+     * rewritten, and misreads it after a type change.
+     */
+    boolean hasRowLiteral;
+
     Table(String name) {
       this.name = name;
     }
@@ -42,6 +51,10 @@ public final class SchemaGenerator {
     }
     types.addAll(scalarTypes);
     statements.add("CREATE SCHEMA north; CREATE SCHEMA south; SET search_path = north, south");
+    statements.add("SET TimeZone = 'Asia/Tokyo'");
+    statements.add("CREATE TYPE north.period AS (starts_at timestamptz, day_count bigint)");
+    statements.add(
+        "CREATE FUNCTION south.round(x float8, n int) RETURNS float8 RETURN round(x::numeric, n) + 100");
     for (int step = 0; step < 45; step++) {
       switch (step < 4 ? 0 : step < 6 ? 1 : choices.nextInt(9)) {
         case 0 -> addType();
@@ -52,6 +65,7 @@ public final class SchemaGenerator {
         default -> alterTable(choices.pickOne(tables));
       }
     }
+    statements.add("SET TimeZone = 'UTC'");
     for (Table table : tables) {
       probes.add("TABLE " + table.name);
       probes.add(
@@ -60,6 +74,13 @@ public final class SchemaGenerator {
       probes.add("DELETE FROM %s WHERE id = 1".formatted(table.name));
     }
     views.forEach(view -> probes.add("TABLE " + view));
+    // Whether a drop succeeds shows the columns on which the restored views depend.
+    for (Table table : tables) {
+      table
+          .columns
+          .keySet()
+          .forEach(column -> probes.add("ALTER TABLE %s DROP %s".formatted(table.name, column)));
+    }
   }
 
   public List<String> getStatements() {
@@ -143,10 +164,11 @@ public final class SchemaGenerator {
     String name = createName();
     Type type = pickType();
     table.columns.put(name, type);
+    table.columnOrder.add(name);
     return name
         + " "
         + type.name()
-        + (choices.nextBoolean(50) ? " DEFAULT " + pickValue(type) : "");
+        + (choices.nextBoolean(50) && !table.hasRowLiteral ? " DEFAULT " + pickValue(type) : "");
   }
 
   private void addTable() {
@@ -163,6 +185,8 @@ public final class SchemaGenerator {
             addColumn(table),
             choices.pickOne(numberDefaults),
             addColumn(table));
+    table.columnOrder.add(1, "id");
+    table.columnOrder.addAll(3, List.of("amount", "rate"));
     tables.add(table);
     for (int id = 1; id <= 2; id++) {
       addStatement(
@@ -189,17 +213,35 @@ public final class SchemaGenerator {
             "(p, q) AS SELECT t.id, u.id FROM %1$s t JOIN %4$s u USING (id)",
             "AS SELECT id, amount / 100::numeric AS units, %3$s AS fixed FROM %1$s",
             "AS SELECT id, count(*), max(%2$s::text), amount FROM %1$s GROUP BY id",
+            "AS SELECT (coalesce(t, %5$s)).*, (CASE WHEN t.id = 2 THEN t ELSE %5$s END)::text AS whole FROM (VALUES (2), (9)) v (n) LEFT JOIN %1$s t ON t.id = n",
+            "AS SELECT to_jsonb(r) FROM (SELECT t FROM %1$s t UNION ALL SELECT %5$s) s (r)",
+            "AS SELECT to_jsonb(ARRAY[t, %5$s]) AS first, to_jsonb(r) FROM %1$s t, LATERAL (VALUES (t), (%5$s)) v (r)",
+            "AS SELECT round(rate, 1) AS exact, round(amount / 7::float8, 1) AS rough, round(rate) FROM %1$s",
+            "AS SELECT id, (ROW('2027-02-01 00:00', amount)::north.period).starts_at FROM %1$s",
+            "AS SELECT id, amount * interval '1' hour AS span, interval '1' day AS term FROM %1$s",
             "AS WITH c AS (SELECT id, %2$s FROM %1$s) SELECT * FROM c UNION ALL TABLE c");
+    table.hasRowLiteral |= query.contains("%5$s");
     views.add(
         addObject(
             "CREATE VIEW @ " + query,
             table.name,
             pickColumn(table),
             pickValue(pickType()),
-            choices.pickOne(tables).name));
+            choices.pickOne(tables).name,
+            formatRowLiteral(table)));
     if (choices.nextBoolean(30)) {
       views.add(addObject("CREATE VIEW @ (renamed) AS SELECT * FROM %s", choices.pickOne(views)));
     }
+  }
+
+  /**
+   * Returns an untyped literal of a row with an id, an amount and a rate, unless a change failed.
+   */
+  private static String formatRowLiteral(Table table) {
+    Map<String, String> values = Map.of("id", "7", "amount", "5", "rate", "9");
+    return table.columnOrder.stream()
+        .map(name -> values.getOrDefault(name, ""))
+        .collect(Collectors.joining(",", "'(", ")'"));
   }
 
   private void addRoutine(Table table) {
@@ -276,12 +318,18 @@ public final class SchemaGenerator {
       case 2 -> {
         addStatement("ALTER TABLE %s DROP %s, ADD %s", table.name, column, addColumn(table));
         table.columns.remove(column);
+        table.columnOrder.remove(column);
       }
       case 3 -> {
         addStatement("ALTER TABLE %s RENAME %s TO %s", table.name, column, name);
         table.columns.put(name, table.columns.remove(column));
+        table.columnOrder.replaceAll(old -> old.equals(column) ? name : old);
       }
-      case 4 -> addStatement("ALTER TABLE %s ALTER amount TYPE bigint", table.name);
+      case 4 -> {
+        if (!table.hasRowLiteral) {
+          addStatement("ALTER TABLE %s ALTER amount TYPE bigint", table.name);
+        }
+      }
       default -> {
         if (statements.stream()
             .noneMatch(

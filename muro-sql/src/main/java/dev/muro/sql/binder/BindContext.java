@@ -16,6 +16,7 @@ import dev.muro.sql.ast.FromItem;
 import dev.muro.sql.ast.QualifiedName;
 import dev.muro.sql.binder.ddl.ViewColumnUsage;
 import dev.muro.sql.binder.ddl.ViewDefinition;
+import dev.muro.sql.binder.expression.AddedFields;
 import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.OuterAggregates;
 import dev.muro.sql.binder.expression.OuterReferences;
@@ -125,6 +126,7 @@ public final class BindContext {
               }
             },
             this::resolveTimeLiteral,
+            new AddedFields(this)::adaptRow,
             new LongNames(resolver.getCatalog())::resolveIdentifier);
   }
 
@@ -140,12 +142,20 @@ public final class BindContext {
 
   public Expression bindLiteral(Expr.StringLiteral literal) {
     addPlanHeapBytes(CONSTANT_COPY_COUNT * literal.value().length());
-    Expression constant = Expression.Constant.of(literal.value(), SqlType.UNKNOWN);
+    Expression.Constant constant = Expression.Constant.of(literal.value(), SqlType.UNKNOWN);
     // The offsets of a literal in a referenced view belong to another text.
     if (timeLiterals != null && view == null) {
       timeLiterals.recordSource(constant, literal);
     }
-    return constant;
+    return recordRowSource(constant, literal);
+  }
+
+  /** Returns {@code value}, a literal or row constructor that is bound from {@code source}. */
+  public Expression recordRowSource(Expression value, Expr source) {
+    if (view != null) {
+      wholeRows.recordSource(value, source);
+    }
+    return value;
   }
 
   public boolean isSchemaChange() {
@@ -395,7 +405,7 @@ public final class BindContext {
   /** Declares that {@code reference} stands for the column {@code index} of {@code table}. */
   public void recordColumnSource(Expression reference, TableDescriptor table, int index) {
     if (columnUsage != null) {
-      columnUsage.recordSource(reference, table, index);
+      columnUsage.recordSource(view, reference, table, index);
     }
   }
 

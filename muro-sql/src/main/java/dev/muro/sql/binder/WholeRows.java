@@ -1,10 +1,12 @@
 package dev.muro.sql.binder;
 
+import dev.muro.sql.ast.Expr;
 import dev.muro.types.RowType;
 import dev.muro.types.expr.Composites;
 import dev.muro.types.expr.Expression;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /** What a whole-row reference needs to know about the FROM items of one statement. */
 public final class WholeRows {
   private final Map<List<Expression>, Supplier<Expression>> rows = new HashMap<>(0);
+  private final IdentityHashMap<Expression, Expr> sources = new IdentityHashMap<>(0);
   private final Set<Expression> storedRows = new HashSet<>(0);
   private final Map<List<Expression>, Expression> presenceMarkers = new HashMap<>(0);
   private final Set<List<Expression>> nullableItems = new HashSet<>(0);
@@ -21,6 +24,15 @@ public final class WholeRows {
   /** Declares that {@code row} binds the whole row of the FROM item with {@code columns}. */
   public void recordRow(List<NamedValue> columns, Supplier<Expression> row) {
     rows.put(listValues(columns), row);
+  }
+
+  void recordSource(Expression value, Expr source) {
+    sources.put(value, source);
+  }
+
+  /** Returns the literal or row constructor, in the text of a view, that {@code value} is. */
+  public @Nullable Expr findSource(Expression value) {
+    return sources.get(value);
   }
 
   /** Declares that {@code columns} are those of {@code tableName} in one of its checks. */

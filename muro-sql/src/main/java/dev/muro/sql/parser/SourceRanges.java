@@ -22,10 +22,16 @@ public final class SourceRanges {
 
   private final IdentityHashMap<Object, Selection> selections = new IdentityHashMap<>();
   private final NavigableMap<Integer, Object> namedNodes = new TreeMap<>();
+  private final IdentityHashMap<Object, Integer> nameOffsets = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Range> ranges = new IdentityHashMap<>();
 
   public @Nullable Range findRange(Object node) {
     return ranges.get(node);
+  }
+
+  /** Returns the offset of the name of {@code call}, or null if the parser has made it up. */
+  public @Nullable Integer findNameOffset(Expr.Call call) {
+    return nameOffsets.get(call);
   }
 
   /** Returns the calls and type names by the offsets of their names. */
@@ -45,6 +51,7 @@ public final class SourceRanges {
       Object node, int start, int end) { // A later range of the same call includes its parentheses.
     if ((node instanceof Expr.Call || node instanceof TypeName) && !ranges.containsKey(node)) {
       namedNodes.putIfAbsent(start, node);
+      nameOffsets.put(node, start);
     }
     ranges.put(node, new Range(start, end));
   }

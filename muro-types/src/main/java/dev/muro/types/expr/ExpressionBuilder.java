@@ -1,5 +1,8 @@
 package dev.muro.types.expr;
 
+import static dev.muro.types.expr.ComparisonTypes.findComparisonType;
+import static dev.muro.types.expr.ComparisonTypes.findListType;
+
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.Identifiers;
@@ -31,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -54,6 +58,7 @@ public final class ExpressionBuilder {
   private final ParameterTypeListener listener;
   private final UnaryOperator<String> nameResolver;
   private final Function<Cast, Expression> timeLiteralResolver;
+  private final BiFunction<Expression, SqlType, Expression> rowAdapter;
 
   /** Receives the type inferred for a parameter whose type was unknown. */
   @FunctionalInterface
@@ -64,17 +69,20 @@ public final class ExpressionBuilder {
 
   /** Creates a builder whose time literals are read in the session of each execution. */
   public ExpressionBuilder(ParameterTypeListener listener) {
-    this(listener, cast -> cast, Identifiers::truncateName);
+    this(listener, cast -> cast, (value, _) -> value, Identifiers::truncateName);
   }
 
   /**
    * Creates a builder that passes {@code timeLiteralResolver} the cast of each literal whose value
-   * depends on the session or the transaction's time.
+   * depends on the session or the transaction's time, and {@code rowAdapter} each value that is
+   * about to get a row type.
    */
   public ExpressionBuilder(
       ParameterTypeListener listener,
       Function<Cast, Expression> timeLiteralResolver,
+      BiFunction<Expression, SqlType, Expression> rowAdapter,
       UnaryOperator<String> nameResolver) {
+    this.rowAdapter = rowAdapter;
     this.nameResolver = nameResolver;
     this.listener = listener;
     this.timeLiteralResolver = timeLiteralResolver;
@@ -238,20 +246,6 @@ public final class ExpressionBuilder {
     return tests.size() == 1 ? tests.getFirst() : new Expression.Or(List.copyOf(tests));
   }
 
-  /** Returns the type to which an operand and its elements convert, or null if none exists. */
-  private static @Nullable SqlType findListType(SqlType operandType, List<SqlType> elementTypes) {
-    SqlType common = operandType;
-    for (SqlType type : elementTypes) {
-      boolean fits = Casts.canCast(type.kind(), common.kind(), CastContext.IMPLICIT);
-      if (type.hasOtherEnumThan(common)
-          || (!fits && !Casts.canCast(common.kind(), type.kind(), CastContext.IMPLICIT))) {
-        return null;
-      }
-      common = fits ? common : type;
-    }
-    return findComparisonType(ComparisonOperator.EQUAL, common, common);
-  }
-
   /** Builds {@code ARRAY[elements]}. An enclosing cast supplies {@code elementType}. */
   public Expression buildArray(List<Expression> elements, @Nullable SqlType elementType) {
     if (elements.isEmpty() && elementType == null) {
@@ -359,8 +353,9 @@ public final class ExpressionBuilder {
     return expression.type().kind() == TypeKind.UNKNOWN ? castToText(expression) : expression;
   }
 
-  /** Converts {@code expression} to {@code type}, or fails with 42846 if no such cast exists. */
-  public Expression coerce(Expression expression, SqlType type, CastContext context) {
+  /** Converts {@code value} to {@code type}, or fails with 42846 if no such cast exists. */
+  public Expression coerce(Expression value, SqlType type, CastContext context) {
+    Expression expression = type.rowType() == null ? value : rowAdapter.apply(value, type);
     SqlType source = expression.type();
     if (source.equals(type)) {
       return expression;
@@ -438,60 +433,6 @@ public final class ExpressionBuilder {
       return SqlType.TEXT;
     }
     return types.stream().allMatch(common::equals) ? common : common.withoutModifiers();
-  }
-
-  private static SqlType findComparisonType(
-      ComparisonOperator operator, SqlType left, SqlType right) {
-    TypeKind kind;
-    List<TypeKind> kinds = List.of(left.kind(), right.kind());
-    if (!kinds.stream().allMatch(TypeKind::isComparable) || left.hasOtherEnumThan(right)) {
-      throw createOperatorError(operator, left, right);
-    }
-    if (kinds.stream().anyMatch(TypeKind::isNamedOid)
-        && !kinds.contains(TypeKind.UNKNOWN)
-        && kinds.stream()
-            .allMatch(operand -> Casts.canCast(operand, TypeKind.OID, CastContext.IMPLICIT))) {
-      kind = TypeKind.OID;
-    } else if (kinds.containsAll(List.of(TypeKind.CIDR, TypeKind.UNKNOWN))) {
-      kind = TypeKind.INET;
-    } else if (kinds.contains(TypeKind.FLOAT4)
-        && left.kind() != right.kind()
-        && kinds.stream().allMatch(TypeKind::isNumber)) {
-      kind = TypeKind.FLOAT8;
-    } else if (kinds.contains(TypeKind.CHAR) && kinds.stream().allMatch(TypeKind::isCharacter)) {
-      boolean isPadded = List.of(TypeKind.CHAR, TypeKind.VARCHAR).containsAll(kinds);
-      kind = isPadded ? TypeKind.CHAR : TypeKind.TEXT;
-    } else if (kinds.stream().allMatch(TypeKind::isArray)
-        && left.kind().isVector() != right.kind().isVector()) {
-      throw createOperatorError(operator, left, right);
-    } else if (Casts.canCast(left.kind(), right.kind(), CastContext.IMPLICIT)) {
-      kind = right.kind();
-    } else if (Casts.canCast(right.kind(), left.kind(), CastContext.IMPLICIT)) {
-      kind = left.kind();
-    } else {
-      throw createOperatorError(operator, left, right);
-    }
-    if (kind.hasRowType()) {
-      SqlType known = left.rowType() == null ? right : left;
-      if (!known.streamNestedTypes().allMatch(type -> type.kind().isComparable())
-          || !(kinds.contains(TypeKind.UNKNOWN)
-              || Composites.haveSameRepresentation(left, right))) {
-        throw createOperatorError(operator, left, right);
-      }
-      return known;
-    }
-    if (kind.hasEnumType()) {
-      return (left.enumType() == null ? right : left).toBaseType();
-    }
-    return kind == TypeKind.UNKNOWN || kind.isString() ? SqlType.TEXT : SqlType.of(kind);
-  }
-
-  private static MuroException createOperatorError(
-      ComparisonOperator operator, SqlType left, SqlType right) {
-    return new MuroException(
-        SqlState.UNDEFINED_FUNCTION,
-        "operator does not exist: %s %s %s"
-            .formatted(left.withoutModifiers(), operator.getSymbol(), right.withoutModifiers()));
   }
 
   /** Builds a call of the overload {@code function}, which accepts {@code arguments}. */

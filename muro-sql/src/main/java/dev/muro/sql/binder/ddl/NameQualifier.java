@@ -14,13 +14,28 @@ import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.parser.SourceRanges;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.Identifiers;
+import dev.muro.types.function.FunctionRegistry;
 import java.util.List;
 
 /** Lets {@code reader} find the routines and types that the text of {@code view} names. */
 record NameQualifier(ViewDescriptor view, NameResolver reader) {
   /**
-   * Adds the schema to each name in {@code text} for which the reader would not find the view's
-   * object.
+   * Returns what must precede {@code call}, so that the reader finds only {@code routine}'s name.
+   */
+  String formatQualifier(Expr.Call call, RoutineDescriptor routine) {
+    List<RoutineDescriptor> candidates = reader.listRoutines(call.getQualifiedName());
+    boolean isFound =
+        !candidates.isEmpty()
+            && candidates.stream().allMatch(other -> other.name().equals(routine.name()))
+            && FunctionRegistry.listOverloads(call.name()).isEmpty();
+    return (isFound || call.getQualifiedName().schema() != null)
+        ? ""
+        : Identifiers.quoteIfNeeded(Schemas.getSchema(reader.getCatalog(), routine.name())) + ".";
+  }
+
+  /**
+   * Adds the schema to each name of a type or an extension's function in {@code text} for which the
+   * reader would not find the view's object.
    */
   String qualifyRoutinesAndTypes(StringBuilder text, LongNames longNames) {
     SourceRanges names = new SourceRanges();
@@ -58,16 +73,14 @@ record NameQualifier(ViewDescriptor view, NameResolver reader) {
   }
 
   /**
-   * Returns the stored names that the call or type name {@code node} can denote, if it is
-   * unqualified.
+   * Returns the stored names that the call of an extension or the type name {@code node} can
+   * denote, if it is unqualified.
    */
   private static List<String> listObjects(NameResolver resolver, Object node) {
     if (node instanceof Expr.Call call && call.getQualifiedName().schema() == null) {
       return resolver.findExtensionOfFunction(call.getQualifiedName()).isPresent()
           ? List.of(call.name())
-          : resolver.listRoutines(call.getQualifiedName()).stream()
-              .map(RoutineDescriptor::name)
-              .toList();
+          : List.of();
     }
     if (node instanceof TypeName type && type.schema() == null) {
       QualifiedName resolved = resolver.resolveTypeName(new QualifiedName(null, type.name()));

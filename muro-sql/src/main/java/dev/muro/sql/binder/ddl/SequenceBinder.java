@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.OptionalLong;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -31,7 +32,7 @@ final class SequenceBinder {
         .forEach(option -> numbers.putIfAbsent(option, OptionalLong.empty()));
     return alterSequence(
         catalog,
-        new SequenceDescriptor(name, 0, defaultType, 1, 1, 1, 1, 1, false, null, 0, 1),
+        new SequenceDescriptor(name, 0, defaultType, 1, 1, 1, 1, 1, false, null, 0, 1, 0),
         new SequenceOptions(numbers, options.type(), options.cycles(), options.ownedBy(), null));
   }
 
@@ -88,7 +89,8 @@ final class SequenceBinder {
             Objects.requireNonNullElse(options.cycles(), old.cycles()),
             chooseOwner(catalog, old, options.ownedBy()),
             old.originalCounterId(),
-            cacheSize);
+            cacheSize,
+            old.revision());
     return options.numbers().containsKey(Option.RESTART)
         ? altered.restartAt(restartValue)
         : altered;
@@ -98,8 +100,12 @@ final class SequenceBinder {
   static CatalogEdit bindAlteration(String name, SequenceOptions options) {
     return (catalog, _) -> {
       SequenceDescriptor old = catalog.getSequence(name);
-      return SchemaObjects.replaceObjects(
-          catalog, old::equals, List.of(alterSequence(catalog, old, options)));
+      SequenceDescriptor altered = alterSequence(catalog, old, options);
+      // After any option but OWNED BY, PostgreSQL's rollback undoes the later use of the sequence.
+      if (!options.numbers().isEmpty() || options.type() != null || options.cycles() != null) {
+        altered = altered.withRevision(ThreadLocalRandom.current().nextLong());
+      }
+      return SchemaObjects.replaceObjects(catalog, old::equals, List.of(altered));
     };
   }
 

@@ -6,20 +6,33 @@ import dev.muro.catalog.Views;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.types.expr.Expression;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
-/** Observes whether the text of a view reads one column of a table. */
+/** Observes which columns of tables the text of a view reads. */
 public final class ViewColumnUsage {
-  private final String tableName;
-  private final int columnIndex;
-  private final Set<Expression> references = new HashSet<>();
-  private boolean isUsed;
+  /** A column of a table. */
+  record Column(String tableName, int index) {}
 
-  private ViewColumnUsage(String tableName, int columnIndex) {
-    this.tableName = tableName;
-    this.columnIndex = columnIndex;
+  /** Null to include the views that the text reads. */
+  private final @Nullable ViewDescriptor observedView;
+
+  private final Map<Expression, Set<Column>> sources = new HashMap<>();
+  private final Set<Column> usedColumns = new HashSet<>();
+
+  private ViewColumnUsage(@Nullable ViewDescriptor observedView) {
+    this.observedView = observedView;
+  }
+
+  /** Returns the columns that the text of {@code view} itself reads. */
+  static Set<Column> collectUsedColumns(NameResolver resolver, ViewDescriptor view) {
+    ViewColumnUsage usage = new ViewColumnUsage(view);
+    ViewBinder.bindDefinition(resolver, view, usage);
+    return usage.usedColumns;
   }
 
   /**
@@ -31,9 +44,9 @@ public final class ViewColumnUsage {
     List<String> names = new ArrayList<>();
     for (ViewDescriptor view : Views.listDefinitions(resolver.getCatalog())) {
       if (Views.hasColumnsOf(resolver.getCatalog(), view, table)) {
-        ViewColumnUsage usage = new ViewColumnUsage(table.name(), columnIndex);
+        ViewColumnUsage usage = new ViewColumnUsage(null);
         ViewBinder.bindDefinition(resolver, view, usage);
-        if (usage.isUsed) {
+        if (usage.usedColumns.contains(new Column(table.name(), columnIndex))) {
           names.add(view.name());
         }
       }
@@ -41,13 +54,15 @@ public final class ViewColumnUsage {
     return names;
   }
 
-  public void recordSource(Expression reference, TableDescriptor table, int index) {
-    if (index == columnIndex && table.name().equals(tableName)) {
-      references.add(reference);
+  /** Declares that {@code reference}, in the text of {@code view}, is a column of {@code table}. */
+  public void recordSource(
+      @Nullable ViewDescriptor view, Expression reference, TableDescriptor table, int index) {
+    if (observedView == null || observedView.equals(view)) {
+      sources.computeIfAbsent(reference, _ -> new HashSet<>()).add(new Column(table.name(), index));
     }
   }
 
   public void recordUse(Expression value) {
-    isUsed |= references.contains(value);
+    usedColumns.addAll(sources.getOrDefault(value, Set.of()));
   }
 }

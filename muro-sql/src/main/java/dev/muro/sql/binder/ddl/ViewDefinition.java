@@ -65,7 +65,11 @@ public final class ViewDefinition {
   /** By offset. Each precedes a replacement that starts there. */
   private final Map<Integer, String> insertions = new TreeMap<>();
 
+  /** By the offset of a call, its schema. Each follows all other text that is added there. */
+  private final NavigableMap<Integer, String> qualifiers = new TreeMap<>();
+
   private final SourceRanges ranges = new SourceRanges();
+  private Set<ViewColumnUsage.Column> usedColumns = Set.of();
 
   /** The names with an overload that the view does not see, but that its text would. */
   private final Set<String> overloadedNames;
@@ -139,6 +143,12 @@ public final class ViewDefinition {
   /** Returns the text from the offset {@code start} up to {@code end}, with the edits so far. */
   private StringBuilder formatRange(int start, int end) {
     NavigableMap<Integer, Replacement> edits = new TreeMap<>(replacements);
+    qualifiers.forEach(
+        (offset, schema) ->
+            edits.merge(
+                offset,
+                new Replacement(offset, schema),
+                (other, _) -> new Replacement(other.end(), other.text() + schema)));
     insertions.forEach(
         (offset, inserted) ->
             edits.merge(
@@ -177,6 +187,9 @@ public final class ViewDefinition {
         new BindContext(
             reader, routine == null ? List.of() : ReturnBodyBinder.listInputTypes(routine), null);
     context.setViewDefinition(this);
+    if (!view.alteredTables().isEmpty()) {
+      usedColumns = ViewColumnUsage.collectUsedColumns(reader, view);
+    }
     Query query =
         ((Statement.Select) SqlParser.parseWithRanges(view.sql(), longNames, ranges)).query();
     if (routine == null) {
@@ -277,7 +290,10 @@ public final class ViewDefinition {
       String name = isKnown ? aliases.next() : nameAddedColumn(alias, index);
       if (keepsRowType ? isPresent : isKnown) {
         names.add(name);
-        values.add(isPresent ? Identifiers.quoteIfNeeded(presentNames.get(index)) : "NULL");
+        // Selecting an unused column would need its privilege, and prevent its drop.
+        boolean isSelected =
+            isPresent && usedColumns.contains(new ViewColumnUsage.Column(table.name(), index));
+        values.add(isSelected ? Identifiers.quoteIfNeeded(presentNames.get(index)) : "NULL");
       }
       if (keepsRowType && isPresent && !isKnown) {
         widenedAliases.add(alias.name());
@@ -432,6 +448,11 @@ public final class ViewDefinition {
   }
 
   public void recordRoutineCall(Expr.Call call, RoutineDescriptor routine) {
+    String qualifier = new NameQualifier(view, reader).formatQualifier(call, routine);
+    Integer offset = ranges.findNameOffset(call);
+    if (offset != null && !qualifier.isEmpty()) {
+      qualifiers.put(offset, qualifier);
+    }
     if (!overloadedNames.contains(routine.name())) {
       return;
     }
@@ -514,6 +535,7 @@ public final class ViewDefinition {
       text.add(field == null ? "NULL" : formatRange(field.start(), field.end()));
     }
     replacements.subMap(range.start(), range.end()).clear();
+    qualifiers.subMap(range.start(), range.end()).clear();
     insertions.keySet().removeIf(offset -> offset > range.start() && offset < range.end());
     replacements.put(range.start(), new Replacement(range.end(), text.toString()));
   }

@@ -25,26 +25,20 @@ import org.jspecify.annotations.Nullable;
  * are NULL, and dropped ones are left out.
  */
 public record AddedFields(BindContext context) {
-  /** Binds the {@code elements} of an array constructor whose cast gives them {@code type}. */
-  List<Expression> bindElements(List<Expr> elements, SqlType type, ExpressionBinder binder) {
-    return elements.stream().map(element -> addNulls(element, binder.bind(element), type)).toList();
-  }
-
   private static SqlArray selectFields(SqlArray row, List<Integer> positions) {
     List<@Nullable Object> values = new ArrayList<>();
     positions.forEach(position -> values.add(position < 0 ? null : row.get(position)));
     return SqlArray.of(Collections.nCopies(values.size(), ""), values);
   }
 
-  /**
-   * Returns {@code value}, which is bound from {@code source}, for a conversion to {@code type}.
-   */
-  public Expression addNulls(Expr source, Expression value, SqlType type) {
+  /** Returns {@code value} for its conversion to the composite {@code type}, or an array of it. */
+  public Expression adaptRow(Expression value, SqlType type) {
+    Expr source = context.getWholeRows().findSource(value);
     TableDescriptor table =
-        context.isInViewText() && type.rowType() != null
+        source != null && context.isInViewText()
             ? CompositeBinder.findRowTable(context, type)
             : null;
-    if (table == null) {
+    if (source == null || table == null) {
       return value;
     }
     List<String> names = context.listColumnNames(table);

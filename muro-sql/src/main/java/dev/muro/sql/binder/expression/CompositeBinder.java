@@ -109,7 +109,7 @@ public record CompositeBinder(BindContext context, Scope scope, ExpressionBinder
       fields.add(
           new NamedValue("f" + (fields.size() + 1), context.getBuilder().resolveUnknown(value)));
     }
-    return WholeRows.constructRow("", fields);
+    return context.recordRowSource(WholeRows.constructRow("", fields), row);
   }
 
   /** Returns the row of the FROM item {@code alias}, or else the record variable of that name. */

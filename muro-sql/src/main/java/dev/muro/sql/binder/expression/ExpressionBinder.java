@@ -263,12 +263,10 @@ public final class ExpressionBinder {
     if (type.kind().isNamedOid() && cast.operand() instanceof Expr.StringLiteral literal) {
       return new NameStringBinder(context).bindObjectLiteral(literal, type, this);
     }
-    AddedFields rows = new AddedFields(context);
     Expression value =
         cast.operand() instanceof Expr.Array(List<Expr> elements) && type.kind().isArray()
-            ? builder.buildArray(
-                rows.bindElements(elements, type.getElementType(), this), type.getElementType())
-            : rows.addNulls(cast.operand(), bind(cast.operand()), type);
+            ? builder.buildArray(bindAll(elements), type.getElementType())
+            : bind(cast.operand());
     return new SystemCatalogBinder(context).castValue(value, type);
   }
 

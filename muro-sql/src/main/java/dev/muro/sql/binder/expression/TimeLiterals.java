@@ -1,5 +1,6 @@
 package dev.muro.sql.binder.expression;
 
+import dev.muro.common.Bytes;
 import dev.muro.sql.ast.Expr;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.expr.Expression;
@@ -17,7 +18,10 @@ import java.util.function.BinaryOperator;
  */
 public final class TimeLiterals {
   private final EvaluationContext session;
-  private final IdentityHashMap<Expression, Expr.StringLiteral> sources = new IdentityHashMap<>();
+
+  /** By the encoded value, which a constant keeps when a row constructor changes its type. */
+  private final IdentityHashMap<Bytes, Expr.StringLiteral> sources = new IdentityHashMap<>();
+
   private final TreeMap<Expr.StringLiteral, String> replacements =
       new TreeMap<>(Comparator.comparingInt(Expr.StringLiteral::startOffset));
 
@@ -30,13 +34,13 @@ public final class TimeLiterals {
   }
 
   /** Records that {@code constant} was bound from {@code literal}. */
-  public void recordSource(Expression constant, Expr.StringLiteral literal) {
-    sources.put(constant, literal);
+  public void recordSource(Expression.Constant constant, Expr.StringLiteral literal) {
+    sources.put(constant.encodedValue(), literal);
   }
 
   /** Returns the value of {@code cast}, whose operand is a literal, in the defining session. */
   public Expression resolveLiteral(Expression.Cast cast) {
-    Expr.StringLiteral source = sources.get(cast.operand());
+    Expr.StringLiteral source = sources.get(((Expression.Constant) cast.operand()).encodedValue());
     if (source != null) {
       // BETWEEN can give one literal two types. The longest text parses as each of them.
       replacements.merge(

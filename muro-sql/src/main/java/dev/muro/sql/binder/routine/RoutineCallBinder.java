@@ -21,7 +21,6 @@ import dev.muro.sql.binder.BindContext;
 import dev.muro.sql.binder.NamedValue;
 import dev.muro.sql.binder.Scope;
 import dev.muro.sql.binder.ddl.ObjectBinder;
-import dev.muro.sql.binder.expression.AddedFields;
 import dev.muro.sql.binder.expression.DeferredValue;
 import dev.muro.sql.binder.expression.ExpressionBinder;
 import dev.muro.sql.binder.query.Relation;
@@ -160,11 +159,6 @@ public record RoutineCallBinder(BindContext context) {
                       values.subList(index, values.size()),
                       parameters.getLast().type().getElementType())
               : values.get(index);
-      if (index < call.arguments().size()) {
-        argument =
-            new AddedFields(context)
-                .addNulls(call.arguments().get(index), argument, parameters.get(index).type());
-      }
       if (argument.type().kind() != TypeKind.VOID) {
         Expression value =
             context
