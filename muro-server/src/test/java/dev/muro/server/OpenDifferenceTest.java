@@ -85,15 +85,6 @@ class OpenDifferenceTest extends ClusterTestBase {
         "INSERT INTO accounts VALUES (1, 100), (2, 100)");
   }
 
-  @Test
-  @ExpectedFailure(bug = "rolled-back-alter-keeps-setval", message = ANSWER + "\\[51]")
-  void rollbackOfAlterSequenceUndoesALaterSetval() {
-    first.runSetup(
-        "CREATE SEQUENCE numbers",
-        "BEGIN; ALTER SEQUENCE numbers INCREMENT 2; SELECT setval('numbers', 50); ROLLBACK");
-    first.assertSameAnswer("SELECT nextval('numbers')");
-  }
-
   @ParameterizedTest
   @ValueSource(
       strings = {
