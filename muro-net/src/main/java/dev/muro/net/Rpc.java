@@ -59,6 +59,10 @@ public final class Rpc<Q, R> {
       long sentNanos,
       long timeoutNanos,
       long deadlineNanos) {
+    boolean wasExtended() {
+      return deadlineNanos - sentNanos > timeoutNanos;
+    }
+
     PendingCall<R> extendTo(long nanos) {
       return new PendingCall<>(
           future,
@@ -212,7 +216,8 @@ public final class Rpc<Q, R> {
     for (PendingCall<R> call : expiredCalls) {
       call.future()
           .completeExceptionally(
-              new RpcTimeoutException(call.destination(), service, call.timeoutNanos()));
+              new RpcTimeoutException(
+                  call.destination(), service, call.timeoutNanos(), call.wasExtended()));
     }
   }
 

@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.muro.common.Bytes;
 import dev.muro.sim.bank.BankKeys;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.txn.api.ReadRequest;
@@ -16,6 +15,8 @@ import java.time.Duration;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Concurrent reads whose responses each take as long as 3.2 MB on a link of 100 Mbit/s. */
 class WideReadTest {
@@ -33,12 +34,10 @@ class WideReadTest {
     readConcurrently(12);
   }
 
-  @Test
-  @ExpectedFailure(
-      bug = "wide-reads-get-57p03",
-      message = "concurrent reads.*cannot reach a majority")
-  void responsesThatAFullQueueDroppedAreRequestedAgain() {
-    readConcurrently(24);
+  @ParameterizedTest
+  @ValueSource(ints = {17, 24, 100})
+  void responsesThatAFullQueueDroppedAreRequestedAgain(int clientCount) {
+    readConcurrently(clientCount);
   }
 
   private void readConcurrently(int clientCount) {

@@ -11,12 +11,20 @@ final class SendQueue {
   /** The heap that a queued frame occupies beyond its payload. */
   private static final int FRAME_OVERHEAD_BYTES = 64;
 
+  private static final int MAX_SMALL_FRAME_BYTES = 32 << 10;
+
+  /** Small frames may take this much beyond a full queue, so that large ones drop no commits. */
+  private static final long SMALL_FRAME_RESERVE_BYTES = 256 << 10;
+
   private final long capacityBytes;
   private final SendBudget budget;
   private final ArrayDeque<Frame> frames = new ArrayDeque<>();
 
   /** The wire bytes of all frames that are not yet written. */
   private long pendingBytes;
+
+  /** The heap of the small ones among them. */
+  private long smallFrameBytes;
 
   /** The wire bytes of the first frame that are already written. */
   private int writtenBytes;
@@ -30,11 +38,17 @@ final class SendQueue {
    * Returns false if the queue is full. The last frame can exceed the capacity, so any size passes.
    */
   boolean offerFrame(Frame frame) {
-    if (pendingBytes + (long) frames.size() * FRAME_OVERHEAD_BYTES >= capacityBytes
-        || !budget.allowsGrowth(pendingBytes)) {
+    boolean isFull =
+        pendingBytes + (long) frames.size() * FRAME_OVERHEAD_BYTES >= capacityBytes
+            || !budget.allowsGrowth(pendingBytes);
+    long smallBytes = countSmallBytes(frame);
+    if (isFull
+        && (smallBytes == 0
+            || smallFrameBytes >= Math.min(capacityBytes, SMALL_FRAME_RESERVE_BYTES))) {
       return false;
     }
     frames.add(frame);
+    smallFrameBytes += smallBytes;
     addPendingBytes(frame.getWireBytes());
     return true;
   }
@@ -61,7 +75,7 @@ final class SendQueue {
       if (writtenBytes < frame.getWireBytes()) {
         break;
       }
-      frames.remove();
+      smallFrameBytes -= countSmallBytes(frames.remove());
       writtenBytes = 0;
     }
     addPendingBytes(startIndex - (long) output.writerIndex());
@@ -69,8 +83,14 @@ final class SendQueue {
 
   void clear() {
     frames.clear();
+    smallFrameBytes = 0;
     addPendingBytes(-pendingBytes);
     writtenBytes = 0;
+  }
+
+  private static long countSmallBytes(Frame frame) {
+    int wireBytes = frame.getWireBytes();
+    return wireBytes <= MAX_SMALL_FRAME_BYTES ? wireBytes + FRAME_OVERHEAD_BYTES : 0;
   }
 
   private void addPendingBytes(long byteCount) {

@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class FramingTest {
@@ -41,6 +42,17 @@ class FramingTest {
     SendQueue queue = new SendQueue(1_000, SendBudget.createForHeap());
     assertThat(queue.offerFrame(new Frame((byte) 0, Bytes.wrap(new byte[5_000])))).isTrue();
     assertThat(queue.offerFrame(new Frame((byte) 0, Bytes.EMPTY))).isFalse();
+  }
+
+  @Test
+  void queueThatLargeFramesFillAcceptsSomeSmallOnes() {
+    SendQueue queue = new SendQueue(1 << 20, SendBudget.createForHeap());
+    Frame large = new Frame((byte) 0, Bytes.wrap(new byte[1 << 20]));
+    Frame small = new Frame((byte) 0, Bytes.wrap(new byte[1000]));
+    assertThat(List.of(queue.offerFrame(large), queue.offerFrame(large)))
+        .containsExactly(true, false);
+    assertThat(Stream.generate(() -> small).limit(1000).takeWhile(queue::offerFrame).count())
+        .isBetween(200L, 262L);
   }
 
   @Test
