@@ -176,9 +176,6 @@ class OpenSnapshotTest {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "merged-fences-fail-readers",
-      message = "read after the fences.*StaleSchemaException")
   void snapshotOutlastsAnyNumberOfFences() {
     KvSnapshot snapshot = beginFreshSnapshot(HOME_LEADER);
     KvClient client = cluster.getClient(HOME_LEADER);

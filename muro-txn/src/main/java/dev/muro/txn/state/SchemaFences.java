@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,9 +33,13 @@ public record SchemaFences(List<Fence> fences) {
   /** The same limit while a snapshot may still be below the bounds of the oldest fences. */
   private static final int MAX_PINNED_FENCE_COUNT = 1024;
 
+  /** The oldest snapshot can have a catalog that these fences before it have outdated elsewhere. */
+  private static final int RETAINED_EXPIRED_COUNT = 32;
+
+  private static final int MAX_MERGED_SPAN_COUNT = 256;
+
   private static final Comparator<Fence> ORDER =
-      Comparator.comparingLong(Fence::schemaVersion)
-          .thenComparing(fence -> fence.snapshotBound() > 0);
+      Comparator.comparingLong(Fence::schemaVersion).thenComparing(Fence::sparesSnapshots);
 
   /**
    * Requests for {@code spans} must have at least {@code schemaVersion}.
@@ -43,6 +48,10 @@ public record SchemaFences(List<Fence> fences) {
    *     commit of the group, and every commit that uses a later catalog is above it
    */
   public record Fence(long schemaVersion, List<Span> spans, @AddedField long snapshotBound) {
+    boolean sparesSnapshots() {
+      return snapshotBound > 0;
+    }
+
     /** Returns whether a request of {@code requestVersion} for {@code ranges} is rejected. */
     public boolean rejectsRequest(List<KeyRange> ranges, long requestVersion) {
       return requestVersion < schemaVersion
@@ -97,21 +106,70 @@ public record SchemaFences(List<Fence> fences) {
         }
       }
     }
-    while (sorted.size() > MAX_PINNED_FENCE_COUNT
-        || (sorted.size() > MAX_FENCE_COUNT
-            && sorted.stream()
-                .skip(1)
-                .anyMatch(
-                    fence ->
-                        fence.snapshotBound() > 0
-                            && fence.snapshotBound() <= collectionThreshold))) {
+    while (sorted.size() > MAX_FENCE_COUNT
+        && sorted.stream()
+            .skip(1 + RETAINED_EXPIRED_COUNT)
+            .anyMatch(
+                fence -> fence.sparesSnapshots() && fence.snapshotBound() <= collectionThreshold)) {
       long bound =
           Math.min(sorted.removeFirst().snapshotBound(), sorted.getFirst().snapshotBound());
       sorted.set(0, new Fence(sorted.getFirst().schemaVersion(), List.of(Span.ALL), bound));
     }
+    while (sorted.size() > MAX_PINNED_FENCE_COUNT) {
+      mergeCheapestPair(sorted, collectionThreshold);
+    }
     return new SchemaFences(List.copyOf(sorted));
   }
 
+  /**
+   * Merges two successive fences of the more frequent kind. Those that spare no snapshots guard
+   * dropped keys, and keep their spans. Those that spare some then reject the snapshots between
+   * their bounds, so the closest are chosen.
+   */
+  private static void mergeCheapestPair(List<Fence> sorted, long collectionThreshold) {
+    boolean sparesSnapshots =
+        2 * sorted.stream().filter(Fence::sparesSnapshots).count() > sorted.size();
+    List<Integer> indexes =
+        IntStream.range(0, sorted.size())
+            .filter(index -> sorted.get(index).sparesSnapshots() == sparesSnapshots)
+            .boxed()
+            .toList();
+    int bestPosition = 1;
+    long bestCost = Long.MAX_VALUE;
+    for (int position = 1; position < indexes.size(); position++) {
+      long cost =
+          computeMergeCost(
+              sorted.get(indexes.get(position - 1)),
+              sorted.get(indexes.get(position)),
+              collectionThreshold);
+      if (cost <= bestCost) {
+        bestPosition = position;
+        bestCost = cost;
+      }
+    }
+    int olderIndex = indexes.get(bestPosition - 1);
+    int newerIndex = indexes.get(bestPosition);
+    Fence merged = mergeFences(sorted.get(newerIndex), sorted.get(olderIndex));
+    if (merged.spans().size() > MAX_MERGED_SPAN_COUNT) {
+      merged = new Fence(merged.schemaVersion(), List.of(Span.ALL), merged.snapshotBound());
+    }
+    sorted.set(newerIndex, merged);
+    sorted.remove(olderIndex);
+  }
+
+  private static long computeMergeCost(Fence older, Fence newer, long collectionThreshold) {
+    if (!older.sparesSnapshots()) {
+      return older.spans().contains(Span.ALL)
+          ? Long.MAX_VALUE
+          : (long) older.spans().size() + newer.spans().size();
+    }
+    // The oldest snapshot is at the threshold, and may be a version behind the fence before it.
+    return older.snapshotBound() <= collectionThreshold
+        ? Long.MAX_VALUE
+        : Math.abs(newer.snapshotBound() - older.snapshotBound());
+  }
+
+  /** The result has the version of {@code first}, and rejects all that either rejects below it. */
   private static Fence mergeFences(Fence first, Fence second) {
     return new Fence(
         first.schemaVersion(),
