@@ -9,6 +9,9 @@
   sent row, or fails with 53200.
 - **Varying results:** With volatile functions, float sums, ties in `ORDER BY` or `LIMIT`, a second attempt can lack the sent rows. Such a query
   now ignores a failure once the gateway has all rows: in a sort, an aggregation, or up to 8 MiB that it reads ahead.
-- **Still open:** A larger result, or one that finds memory short. Spilling it whole fixed that, but a tester's export of 610 MB then filled the
-  gateway's disk, so that was undone. `losingANodeAfterTheFirstVolatileRowReturnsAllRows` is the expected failure.
+- **Larger varying results:** Spilling them whole worked, but a tester's export of 610 MB then filled the gateway's disk, so that was undone.
+  Such a query now discards what it has read ahead, and runs again with all tasks at the gateway, whose reads are repeated at another copy.
+  It costs the first attempt, and the other nodes' cores and local reads. If the gateway lacks memory or spill space before the first row, the query streams
+  from all nodes as before, since a certain error would be worse than a possible one.
+- **Still open:** The loss of a node in that last case. `aGatewayWithoutSpillSpaceOutlastsTheLossOfANode` is the expected failure.
 - **Test:** `OutputLogTest`, `DistributedJoinTest.joinSurvivesANodeThatDiesAfterTheFirstRow` and `ExecutionTest`.

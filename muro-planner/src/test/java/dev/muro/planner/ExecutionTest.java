@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.exec.ResultCursor;
+import dev.muro.exec.distributed.TaskRequest;
 import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.QuerySettings;
 import java.math.BigDecimal;
@@ -243,11 +244,52 @@ class ExecutionTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "query-loses-node-after-first-row", message = "could not resume")
   void losingANodeAfterTheFirstVolatileRowReturnsAllRows() {
     cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
     assertThat(countRowsDespiteNodeLoss(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")))
         .isEqualTo(800_000);
+  }
+
+  @Test
+  void losingANodeAfterTheFirstRowOfAnUnorderedLimitReturnsAllRows() {
+    cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
+    assertThat(countRowsDespiteNodeLoss(LARGE_RESULT + " LIMIT 300000")).isEqualTo(300_000);
+  }
+
+  @Test
+  void aVolatileResultThatTheGatewayCannotComputeAloneStreamsFromAllNodes() {
+    assertThat(1 + readToEnd(openWithShortageAtGateway())).isEqualTo(800_000);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "query-loses-node-after-first-row", message = "could not resume")
+  void aGatewayWithoutSpillSpaceOutlastsTheLossOfANode() {
+    ResultCursor cursor = openWithShortageAtGateway();
+    cluster.network.losesResponse = (_, _) -> true;
+    assertThat(1 + readToEnd(cursor)).isEqualTo(800_000);
+  }
+
+  /** Reads the first row of a volatile query whose second attempt fails with 53100. */
+  private ResultCursor openWithShortageAtGateway() {
+    cluster.setSettings(Map.of(QuerySettings.JOIN_SITE, "data"));
+    AtomicBoolean hasFinishedAttempt = new AtomicBoolean();
+    AtomicBoolean hasFailed = new AtomicBoolean();
+    cluster.network.losesResponse =
+        (_, request) -> {
+          hasFinishedAttempt.compareAndSet(false, request instanceof TaskRequest.Finish);
+          return false;
+        };
+    ResultCursor cursor =
+        cluster.open(
+            cluster.plan(LARGE_RESULT.replaceFirst("SELECT", "SELECT random(),")),
+            () -> {
+              if (hasFinishedAttempt.get() && hasFailed.compareAndSet(false, true)) {
+                throw new MuroException(SqlState.DISK_FULL, "could not write a spill file");
+              }
+            });
+    assertThat(cursor.nextRow()).isNotNull();
+    assertThat(hasFailed).isTrue();
+    return cursor;
   }
 
   private int countRowsDespiteNodeLoss(String sql) {

@@ -23,6 +23,7 @@ import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
@@ -34,7 +35,7 @@ import org.slf4j.LoggerFactory;
  * Runs one execution of a plan with exchanges, and its root stage. If an attempt cannot continue,
  * another starts at the same timestamp, and skips the rows that were output. An attempt whose rows
  * another need not repeat reads ahead, so that a small result no longer needs other nodes at its
- * first row.
+ * first row. A larger one is computed again at the gateway alone, whose reads outlast any node.
  */
 public final class DistributedExecution implements Operator, AutoCloseable {
   /** After this many lost nodes all tasks run at the gateway, which reads through the leaders. */
@@ -52,6 +53,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
    */
   private static final long START_BYTES = 4 << 20;
 
+  private static final String INSUFFICIENT_RESOURCES_CLASS = "53";
+
   private static final Logger LOG = LoggerFactory.getLogger(DistributedExecution.class);
 
   /** The session and the coordinator race to leave the first state. */
@@ -59,6 +62,15 @@ public final class DistributedExecution implements Operator, AutoCloseable {
     RESTARTABLE,
     RESTARTING,
     HAS_OUTPUT
+  }
+
+  /** Where the tasks of a query that reads ahead run. */
+  private enum Placement {
+    ALL_NODES,
+    /** The result was too large to read ahead. */
+    GATEWAY,
+    /** The gateway alone lacked memory or disk space. The loss of a node can fail the query. */
+    ALL_NODES_STREAMING
   }
 
   private final TaskService service;
@@ -87,6 +99,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
   /** The last loss of a node after a row was output. */
   private @Nullable NodeLostException lossAfterOutput;
 
+  private Placement placement = Placement.ALL_NODES;
   private int lostAttemptCount;
   private int moveRestartCount;
   private int slowRestartCount;
@@ -133,6 +146,11 @@ public final class DistributedExecution implements Operator, AutoCloseable {
           rootOperator = startAttempt();
         }
         RowBatch batch = rootOperator.nextBatch();
+        if (batch != null && needsGatewayAttempt()) {
+          placement = Placement.GATEWAY;
+          var _ = finishAttempt();
+          continue;
+        }
         if (batch != null
             && !batch.isEmpty()
             && phase.compareAndExchange(Phase.RESTARTABLE, Phase.HAS_OUTPUT) == Phase.RESTARTING) {
@@ -160,9 +178,26 @@ public final class DistributedExecution implements Operator, AutoCloseable {
         excludedNodes.add(e.getNode());
       } catch (DataMovedException _) {
         moveRestartCount++;
+      } catch (MuroException e) {
+        if (placement != Placement.GATEWAY
+            || phase.get() == Phase.HAS_OUTPUT
+            || lossAfterOutput != null
+            || !e.getSqlState().getCode().startsWith(INSUFFICIENT_RESOURCES_CLASS)) {
+          throw e;
+        }
+        placement = Placement.ALL_NODES_STREAMING;
       }
       var _ = finishAttempt();
     }
+  }
+
+  /** Returns whether the attempt would stream rows that another node's loss makes unrepeatable. */
+  private boolean needsGatewayAttempt() {
+    return placement == Placement.ALL_NODES
+        && readAhead != null
+        && !readAhead.isInputComplete()
+        && phase.get() != Phase.HAS_OUTPUT
+        && Objects.requireNonNull(attempt).query().getGraph().listAllNodes().size() > 1;
   }
 
   /** Completes after {@link #close}, once all nodes have answered or are lost. */
@@ -229,7 +264,8 @@ public final class DistributedExecution implements Operator, AutoCloseable {
 
   private Operator startAttempt() {
     // Only the gateway can read a stale snapshot: other nodes may lack a copy that is old enough.
-    boolean isLocal = snapshot.isStale() || lostAttemptCount == MAX_LOST_NODES;
+    boolean isLocal =
+        snapshot.isStale() || lostAttemptCount == MAX_LOST_NODES || placement == Placement.GATEWAY;
     boolean mayRestart = moveRestartCount < MAX_MOVE_RESTARTS;
     // If the slowness moves from node to node, further attempts would only add to it.
     boolean mayAvoidNode = mayRestart && slowRestartCount < MAX_SLOW_RESTARTS;
@@ -260,7 +296,7 @@ public final class DistributedExecution implements Operator, AutoCloseable {
 
   private Operator createRootOperator(TaskContext context) {
     Operator operator = root.createOperator(context);
-    if (readsAhead && lossAfterOutput == null) {
+    if (readsAhead && placement == Placement.ALL_NODES && lossAfterOutput == null) {
       readAhead = new ReadAheadOperator(context, operator);
       return readAhead;
     }
