@@ -25,6 +25,10 @@ final class KeepAlive {
   /** A healthy session survives two lost probes in a row. */
   private static final Timers SHORT_TIMERS = new Timers(1, 1, 3);
 
+  // The lowest value that Linux accepts, and its default.
+  private static final int SHORT_BACKOFF_MILLIS = 1000;
+  private static final int DEFAULT_BACKOFF_MILLIS = 120_000;
+
   private final SocketChannel channel;
   private final AtomicReference<Locks> locks = new AtomicReference<>(Locks.NONE);
   private boolean usesShortTimers;
@@ -49,6 +53,8 @@ final class KeepAlive {
     boolean hasOldLocks = locks.compareAndExchange(Locks.NEW, Locks.OLD) == Locks.OLD;
     if (hasOldLocks != usesShortTimers) {
       setTimers(hasOldLocks ? SHORT_TIMERS : LONG_TIMERS);
+      SilentPeers.setMaxRetransmissionTimeout(
+          channel, hasOldLocks ? SHORT_BACKOFF_MILLIS : DEFAULT_BACKOFF_MILLIS);
       usesShortTimers = hasOldLocks;
     }
     return usesShortTimers;

@@ -17,13 +17,17 @@ final class SilentPeers {
   /** The timeout doubles from at least 0.2 s, so this many take at least 12 s. */
   static final int MAX_UNANSWERED_COUNT = 6;
 
-  /** The same for a session with locks: 6 s, and the last one that was lost was sent after 3 s. */
+  /**
+   * The same for a session with locks. With {@link #setMaxRetransmissionTimeout} of 1 s that takes
+   * 3.4 s, and the last one that was lost was sent after 2.4 s.
+   */
   static final int MAX_UNANSWERED_COUNT_WITH_LOCKS = 5;
 
   private static final boolean IS_LINUX = System.getProperty("os.name").equals("Linux");
 
-  private static final int IPPROTO_TCP = 6;
+  static final int IPPROTO_TCP = 6;
   private static final int TCP_INFO = 11;
+  static final int TCP_RTO_MAX_MS = 44;
 
   // The start of Linux's struct tcp_info.
   private static final int RETRANSMISSION_COUNT_OFFSET = 2;
@@ -63,6 +67,25 @@ final class SilentPeers {
               info.get(ValueLayout.JAVA_BYTE, RETRANSMISSION_COUNT_OFFSET),
               info.get(ValueLayout.JAVA_BYTE, PROBE_COUNT_OFFSET))
           : 0;
+    }
+  }
+
+  /**
+   * Limits the backoff of retransmissions and window probes to {@code timeoutMillis}. It has no
+   * effect before Linux 6.15, or on another system.
+   */
+  static void setMaxRetransmissionTimeout(SocketChannel channel, int timeoutMillis) {
+    if (IS_LINUX && channel.isOpen()) {
+      try (Arena arena = Arena.ofConfined()) {
+        MemorySegment value = arena.allocateFrom(ValueLayout.JAVA_INT, timeoutMillis);
+        CLibrary.callFunction(
+            "setsockopt",
+            getDescriptor(channel),
+            IPPROTO_TCP,
+            TCP_RTO_MAX_MS,
+            value.address(),
+            value.byteSize());
+      }
     }
   }
 

@@ -1,6 +1,7 @@
 package dev.muro.pgwire.io;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import dev.muro.common.CLibrary;
 import dev.muro.testing.ExpectedFailure;
@@ -13,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.ServerSocketChannel;
 import java.nio.channels.SocketChannel;
 import jdk.net.ExtendedSocketOptions;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -25,12 +27,16 @@ class VanishedClientTest {
   private static final int SO_ATTACH_FILTER = 26;
   private static final short BPF_RETURN_CONSTANT = 6;
 
+  @BeforeAll
+  static void enableDescriptorAccess() {
+    SilentPeers.checkSupported();
+  }
+
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   @EnabledOnOs(OS.LINUX)
   @Timeout(30)
   void countsUnansweredRetransmissionsAndProbes(boolean hasFullWindow) throws Exception {
-    SilentPeers.checkSupported();
     try (ServerSocketChannel listener =
             ServerSocketChannel.open().bind(new InetSocketAddress("127.0.0.1", 0));
         SocketChannel slowClient = SocketChannel.open(listener.getLocalAddress());
@@ -62,6 +68,20 @@ class VanishedClientTest {
       keepAlive.setHoldsLocks(true);
       assertThat(keepAlive.updateTimers()).isFalse();
       assertThat(getTimeoutSeconds(channel)).isEqualTo(20);
+    }
+  }
+
+  @Test
+  @EnabledOnOs(OS.LINUX)
+  void backoffIsShortOnlyWhileLocksAreHeld() throws IOException {
+    try (SocketChannel channel = SocketChannel.open()) {
+      int defaultMillis = getMaxBackoffMillis(channel);
+      assumeTrue(defaultMillis > 0, "TCP_RTO_MAX_MS needs Linux 6.15");
+      KeepAlive keepAlive = holdLocks(channel);
+      assertThat(getMaxBackoffMillis(channel)).isEqualTo(1000);
+      keepAlive.setHoldsLocks(false);
+      keepAlive.updateTimers();
+      assertThat(getMaxBackoffMillis(channel)).isEqualTo(120_000);
     }
   }
 
@@ -103,6 +123,21 @@ class VanishedClientTest {
                       program.address(),
                       program.byteSize()))
           .isZero();
+    }
+  }
+
+  /** Returns 0 if the kernel lacks the option. */
+  private static int getMaxBackoffMillis(SocketChannel channel) {
+    try (Arena arena = Arena.ofConfined()) {
+      MemorySegment value = arena.allocate(ValueLayout.JAVA_INT);
+      CLibrary.callFunction(
+          "getsockopt",
+          SilentPeers.getDescriptor(channel),
+          SilentPeers.IPPROTO_TCP,
+          SilentPeers.TCP_RTO_MAX_MS,
+          value.address(),
+          arena.allocateFrom(ValueLayout.JAVA_INT, Integer.BYTES).address());
+      return value.get(ValueLayout.JAVA_INT, 0);
     }
   }
 
