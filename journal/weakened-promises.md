@@ -18,7 +18,7 @@ An audit of the history listed promises that the manual had weakened, and statem
 | Agreement with PostgreSQL | [NULL constants](bugs/null-constant-evaluation.md) are fixed. [Subqueries' errors](bugs/failure-for-discarded-rows.md) are open, and [key checks stay](bugs/documented-statement-differences.md). |
 | No false 23505, misplaced errors or old routines | The first is fixed while the rows fit into memory, and [the last](bugs/outdated-catalog-answers.md) wholly. [Misplaced errors](bugs/commit-error-at-earlier-write.md) are open. |
 | Freed within 1 s | [Fixed for computations](bugs/computations-ignore-cancellation.md); open for [a vanished host](bugs/vanished-client-keeps-locks.md) |
-| Idle clients and moves hold up nobody | [Moves](bugs/move-delays-large-commit.md) are fixed, [idle clients](bugs/idle-sessions-keep-memory.md) partly. |
+| Idle clients and moves hold up nobody | [Moves](bugs/move-delays-large-commit.md) and [idle clients](bugs/idle-sessions-keep-memory.md) are fixed. |
 | No missed operations after a power loss, the hot site's loss or during an interest run | The first was [not reproduced](bugs/slow-service-after-power-loss.md). The others need speed work: spare capacity, and a faster update of all rows, whose locks P2 needs. |
 | No placement hints, and no oscillation | Local indexes for a second reference are a missing feature. [One needless move](bugs/restart-merges-two-regions.md) is fixed. So are [one spike pattern](bugs/spike-between-two-sites.md) and [rotating spikes](bugs/rotating-spikes-add-copies.md), but the latter at the price of [a missed score](bugs/three-copies-miss-large-spikes.md). |
 | A join restarts only for a slow node | Not tried again. A [false restart](audit-speed.md#a-slow-node) repeats the query at the same timestamp, so it costs only time; a better detector is speed work. |

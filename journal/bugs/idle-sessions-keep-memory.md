@@ -1,4 +1,4 @@
-# Idle sessions make others' large statements fail (partly fixed)
+# Idle sessions make others' large statements fail
 
 - **Found by** the review of documented limits.
 - **Symptom:** a statement that fits the memory limit gets 53200 while idle sessions hold the rest. 22 of 24 clients that each sent 12 MB failed.
@@ -9,6 +9,9 @@
   filled a disk with them under ZGC, and a hung disk delayed a `COMMIT` by 10 s. That was undone. The same tester ended a node with sessions that
   parsed their stored statements again, which now reserves memory as a Parse message does.
 - **Second fix:** a session that retains over a sixteenth of the limit gets 53200 for another large portal or statement, once a third of the limit is in use. So one client cannot take what the largest message of another needs.
-- **Still open:** many sessions that each stay below that share, with unfinished portals or unread results, can together fill the limit. Ending them would fail transactions that succeed today.
-- **Cost:** one unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
-- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters` and `IdleSessionMemoryTest`.
+- **Third fix:** many sessions could each stay below that share, and a client that stopped within a message or a result kept its whole reservation. No
+  refusal can reach those. Each account now has a `MemoryOwner`, and a stalled waiter ends the largest idle owners until the rest hold a third of the use.
+  That covers portals, results, messages, cursors' operators, read sets and write buffers. Ending only as many as one waiter needs was rejected: each later
+  waiter would stall again.
+- **Cost:** an idle session can be ended, after another has waited 5 s. One unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
+- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters`, `readSetsAreLimitedTogether`, `MemoryLedgerTest` and `IdleSessionMemoryTest`.

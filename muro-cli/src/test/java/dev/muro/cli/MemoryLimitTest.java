@@ -242,7 +242,11 @@ class MemoryLimitTest {
   void readSetsAreLimitedTogether() throws Exception {
     createTable("locked", 0);
     List<String> results = new ArrayList<>();
-    while (results.size() < 200 && !results.contains(OUT_OF_MEMORY)) {
+    String idleQuery = "SELECT 1 FROM pg_stat_activity WHERE state = 'idle in transaction'";
+    // Either the leader's limit refuses the newest session, or a wait for memory ends idle ones.
+    while (results.size() < 200
+        && !results.contains(OUT_OF_MEMORY)
+        && execute(connections.getFirst(), idleQuery).equals(results.size() + " rows")) {
       Connection connection = connect();
       connection.setAutoCommit(false);
       String keys =
@@ -250,6 +254,9 @@ class MemoryLimitTest {
               .mapToObj(key -> Integer.toString(15_000 * results.size() + key))
               .collect(Collectors.joining(","));
       results.add(execute(connection, "DELETE FROM locked WHERE id = ANY ('{" + keys + "}')"));
+    }
+    for (Connection connection : connections.subList(1, connections.size())) {
+      results.add(execute(connection, "ROLLBACK"));
     }
     assertThat(results).containsOnly("0 rows", OUT_OF_MEMORY);
   }

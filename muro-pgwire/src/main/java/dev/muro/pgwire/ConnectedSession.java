@@ -33,9 +33,13 @@ record ConnectedSession(
 
   @Override
   public void terminateSession() {
-    session.terminate(
+    terminateWithError(
         new MuroException(
             SqlState.ADMIN_SHUTDOWN, "terminating connection due to administrator command"));
+  }
+
+  void terminateWithError(MuroException error) {
+    session.terminate(error);
     connection.shutdownInput();
     var _ = timer.schedule(connection::close, CLOSE_DELAY_MILLIS, TimeUnit.MILLISECONDS);
   }

@@ -2,6 +2,7 @@ package dev.muro.pgwire;
 
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.common.resource.MemoryOwner;
 import dev.muro.pgwire.auth.LoginHandler;
 import dev.muro.pgwire.auth.ScramAuthenticator;
 import dev.muro.pgwire.engine.SessionDirectory;
@@ -218,8 +219,17 @@ final class ConnectionHandler {
     connection.setDisconnectListener(session::handleDisconnect);
     connection.setBacklogListener(session::requestConnectionCheck);
     registry.addSession(key, session);
-    directory.addSession(
-        key.processId(), new ConnectedSession(session, connection, services.timer()));
+    ConnectedSession connected = new ConnectedSession(session, connection, services.timer());
+    directory.addSession(key.processId(), connected);
+    reader
+        .getMemory()
+        .attachClient(
+            new MemoryOwner.Client(
+                connection::getIdleNanos,
+                error -> {
+                  LOGGER.warn("Ending session {}: {}", key.processId(), error.getMessage());
+                  connected.terminateWithError(error);
+                }));
     try {
       writer.writeBackendKeyData(key.processId(), key.secretKey());
       session.run();

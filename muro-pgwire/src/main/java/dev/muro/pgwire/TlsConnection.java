@@ -219,6 +219,11 @@ final class TlsConnection implements ClientConnection {
   }
 
   @Override
+  public long getIdleNanos() {
+    return socket.getIdleNanos();
+  }
+
+  @Override
   public boolean pollDisconnect() {
     boolean isKnown = socket.pollDisconnect();
     try {

@@ -3,14 +3,16 @@ package dev.muro.pgwire;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.ResourceControls;
-import dev.muro.testing.ExpectedFailure;
 import dev.muro.testpg.WireClient;
 import java.io.IOException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class IdleSessionMemoryTest {
   private static final int LIMIT_BYTES = 8_000_000;
@@ -26,7 +28,6 @@ class IdleSessionMemoryTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "beside idle transactions.*53200")
   void manyIdleTransactionsFailNoOtherStatement() throws Exception {
     ResourceControls controls =
         ResourceControls.create(Metrics.NONE, new MemoryLedger(LIMIT_BYTES), System::nanoTime);
@@ -42,6 +43,35 @@ class IdleSessionMemoryTest {
       assertThat(bindLargeValue(active))
           .as("beside idle transactions")
           .isEqualTo("parsed bound ready(I)");
+      assertThat(List.of(first.runQuery("COMMIT"), second.runQuery("COMMIT")))
+          .containsExactlyInAnyOrder("tag(COMMIT) ready(I)", "error(53200) closed");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  @Timeout(60)
+  void stalledClientFailsNoOtherStatement(boolean stopsReading) throws Exception {
+    MemoryLedger ledger = new MemoryLedger(LIMIT_BYTES);
+    ResourceControls controls = ResourceControls.create(Metrics.NONE, ledger, System::nanoTime);
+    try (PgServer server = ServerFixture.startServer(new InMemoryEngine(), _ -> null, controls);
+        WireClient stalled = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD);
+        WireClient active = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
+      if (stopsReading) {
+        stalled
+            .addMessage('P', "", "SELECT $1::text", (short) 0)
+            .addBind("", "", List.of("x".repeat(30_000_000)))
+            .addMessage('E', "", 0)
+            .addMessage('S')
+            .flush();
+      } else {
+        stalled.addUnframedFields('Q', LIMIT_BYTES).flush();
+      }
+      while (ledger.getReservedBytes(MemoryUse.SESSIONS) < LIMIT_BYTES / 2) {
+        Thread.sleep(10);
+      }
+
+      assertThat(bindLargeValue(active)).isEqualTo("parsed bound ready(I)");
     }
   }
 

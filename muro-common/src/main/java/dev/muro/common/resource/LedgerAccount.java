@@ -24,9 +24,15 @@ public final class LedgerAccount implements AutoCloseable {
 
   private final MemoryLedger ledger;
   private final MemoryUse use;
+  private final MemoryOwner owner;
   private final AtomicLong reservedBytes = new AtomicLong();
 
   public LedgerAccount(MemoryLedger ledger, MemoryUse use) {
+    this(ledger, use, MemoryOwner.getCurrent());
+  }
+
+  public LedgerAccount(MemoryLedger ledger, MemoryUse use, MemoryOwner owner) {
+    this.owner = owner;
     this.ledger = ledger;
     this.use = use;
   }
@@ -89,7 +95,7 @@ public final class LedgerAccount implements AutoCloseable {
     if (heldBytes > targetBytes
         && heldBytes != CLOSED
         && reservedBytes.compareAndSet(heldBytes, targetBytes)) {
-      ledger.release(use, heldBytes - targetBytes);
+      release(heldBytes - targetBytes);
     }
   }
 
@@ -108,7 +114,7 @@ public final class LedgerAccount implements AutoCloseable {
   public void close() {
     long heldBytes = reservedBytes.getAndSet(CLOSED);
     if (heldBytes != 0 && heldBytes != CLOSED) {
-      ledger.release(use, heldBytes);
+      release(heldBytes);
     }
   }
 
@@ -120,9 +126,15 @@ public final class LedgerAccount implements AutoCloseable {
     if (!ledger.tryReserve(use, sizeBytes - heldBytes, limitBytes)) {
       return false;
     }
+    owner.addReservedBytes(use, sizeBytes - heldBytes);
     if (!reservedBytes.compareAndSet(heldBytes, sizeBytes)) {
-      ledger.release(use, sizeBytes - heldBytes);
+      release(sizeBytes - heldBytes);
     }
     return true;
+  }
+
+  private void release(long bytes) {
+    ledger.release(use, bytes);
+    owner.addReservedBytes(use, -bytes);
   }
 }

@@ -37,10 +37,14 @@ public final class MemoryLedger {
     final Queue<Thread> waiters = new ConcurrentLinkedQueue<>();
 
     volatile long lastGrantNanos = System.nanoTime();
+
+    /** When a waiter last ended idle sessions, whose memory is free soon afterwards. */
+    volatile long lastTerminationNanos = System.nanoTime();
   }
 
   private final long useLimitBytes;
   private final Duration stallTimeout;
+  private final IdleSessionLimit idleSessions;
   private final AtomicLong totalBytes = new AtomicLong();
   private final AtomicLong overdraftBytes = new AtomicLong();
   private final Map<MemoryUse, Balance> balances = new EnumMap<>(MemoryUse.class);
@@ -53,6 +57,8 @@ public final class MemoryLedger {
   MemoryLedger(long useLimitBytes, Duration stallTimeout) {
     this.useLimitBytes = useLimitBytes;
     this.stallTimeout = stallTimeout;
+    // The largest reservation of LedgerAccount.awaitGrowth fits beside this limit.
+    idleSessions = new IdleSessionLimit(useLimitBytes / 3, stallTimeout.toNanos() / 5 * 2);
     for (MemoryUse use : MemoryUse.values()) {
       balances.put(use, new Balance());
     }
@@ -61,6 +67,15 @@ public final class MemoryLedger {
   /** Returns a ledger that leaves half of the heap to fixed-size caches and to the collector. */
   public static MemoryLedger createForHeap() {
     return new MemoryLedger(Runtime.getRuntime().maxMemory() / 3);
+  }
+
+  /** Lets a stalled waiter end the session of {@code owner}, until {@link #removeOwner}. */
+  public void addOwner(MemoryOwner owner, MemoryOwner.Client client) {
+    idleSessions.addOwner(owner, client);
+  }
+
+  public void removeOwner(MemoryOwner owner) {
+    idleSessions.removeOwner(owner);
   }
 
   public long getUseLimitBytes() {
@@ -156,6 +171,7 @@ public final class MemoryLedger {
     }
     Thread self = Thread.currentThread();
     long startNanos = System.nanoTime();
+    long nextCheckNanos = startNanos;
     balance.waiters.add(self);
     try {
       while (true) {
@@ -165,8 +181,18 @@ public final class MemoryLedger {
           return;
         }
         cancellationCheck.run();
-        if (measureStallNanos(use, startNanos) > stallTimeout.toNanos() / (mayOvertake ? 2 : 1)
-            || System.nanoTime() - startNanos > 2 * stallTimeout.toNanos()) {
+        long nowNanos = System.nanoTime();
+        long stallNanos =
+            Math.min(measureStallNanos(use, startNanos), nowNanos - balance.lastTerminationNanos);
+        // Smaller reservations can go on being served while this one starves.
+        boolean isDue = nowNanos - startNanos > stallTimeout.toNanos();
+        if ((stallNanos > stallTimeout.toNanos() / 2 || isDue)
+            && (isFirst || mayOvertake)
+            && nowNanos >= nextCheckNanos) {
+          nextCheckNanos = nowNanos + stallTimeout.toNanos() / 10;
+          terminateIdleSessions(use);
+        } else if (stallNanos > stallTimeout.toNanos() / (mayOvertake ? 2 : 1)
+            || nowNanos - startNanos > 2 * stallTimeout.toNanos()) {
           throw createRefusal(use);
         }
         LockSupport.parkNanos(isFirst ? POLL_INTERVAL_NANOS : CANCELLATION_INTERVAL_NANOS);
@@ -174,6 +200,15 @@ public final class MemoryLedger {
     } finally {
       balance.waiters.remove(self);
       LockSupport.unpark(balance.waiters.peek());
+    }
+  }
+
+  private void terminateIdleSessions(MemoryUse awaitedUse) {
+    boolean isTotalShort = totalBytes.get() - getReservedBytes(awaitedUse) > useLimitBytes / 2;
+    for (MemoryUse use : MemoryUse.values()) {
+      if ((use == awaitedUse || isTotalShort) && idleSessions.terminateExcess(use)) {
+        getBalance(awaitedUse).lastTerminationNanos = System.nanoTime();
+      }
     }
   }
 

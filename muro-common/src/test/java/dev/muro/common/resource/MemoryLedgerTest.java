@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 class MemoryLedgerTest {
@@ -67,6 +69,56 @@ class MemoryLedgerTest {
     first.close();
     second.awaitGrowth(MIB, () -> {});
     assertThat(ledger.getReservedBytes(MemoryUse.QUERIES)).isEqualTo(MIB);
+  }
+
+  @Test
+  void stalledWaiterEndsTheLargestIdleOwnersBeyondAThird() {
+    List<String> terminated = new ArrayList<>();
+    addOwner("working", 3 * MIB, 0, terminated);
+    addOwner("large", 3 * MIB, Long.MAX_VALUE, terminated);
+    addOwner("small", 2 * MIB, Long.MAX_VALUE, terminated);
+
+    first.awaitGrowth(100_000, () -> {});
+    assertThat(terminated).containsExactly("large");
+
+    assertRefused(() -> first.awaitGrowth(4 * MIB, () -> {}));
+    assertThat(terminated).containsExactly("large");
+  }
+
+  @Test
+  void ownerThatSendsRequestsCountsOnlyWithWhatItRetains() {
+    List<String> terminated = new ArrayList<>();
+    MemoryOwner owner = new MemoryOwner();
+    LedgerAccount held = new LedgerAccount(ledger, MemoryUse.SESSIONS, owner);
+    held.growTo(8 * MIB);
+    ledger.addOwner(owner, createClient("polling", 1, held, terminated));
+    LedgerAccount waiter = new LedgerAccount(ledger, MemoryUse.SESSIONS);
+    assertRefused(() -> waiter.awaitGrowth(100_000, () -> {}));
+
+    owner.setRetainedBytes(8 * MIB);
+    waiter.awaitGrowth(100_000, () -> {});
+
+    assertThat(terminated).containsExactly("polling");
+  }
+
+  private void addOwner(String name, long sizeBytes, long idleNanos, List<String> terminated) {
+    MemoryOwner owner = new MemoryOwner();
+    owner.runAsOwner(
+        () -> {
+          LedgerAccount account = new LedgerAccount(ledger, MemoryUse.QUERIES);
+          account.growTo(sizeBytes);
+          ledger.addOwner(owner, createClient(name, idleNanos, account, terminated));
+        });
+  }
+
+  private static MemoryOwner.Client createClient(
+      String name, long idleNanos, LedgerAccount account, List<String> terminated) {
+    return new MemoryOwner.Client(
+        () -> idleNanos,
+        _ -> {
+          terminated.add(name);
+          account.close();
+        });
   }
 
   private static void assertRefused(Runnable action) {

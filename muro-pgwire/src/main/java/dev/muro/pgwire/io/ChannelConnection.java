@@ -32,6 +32,8 @@ final class ChannelConnection implements ClientConnection {
   private static final Executor BACKLOG_TIMER =
       CompletableFuture.delayedExecutor(200, TimeUnit.MILLISECONDS, Runnable::run);
 
+  private static final long NOT_IDLE = Long.MIN_VALUE;
+
   private final SocketChannel channel;
   private final ChannelInput input;
   private final KeepAlive keepAlive;
@@ -47,6 +49,7 @@ final class ChannelConnection implements ClientConnection {
   private volatile int requestedInterest;
 
   private volatile boolean closed;
+  private volatile long idleSinceNanos = NOT_IDLE;
 
   /** The thread that waits for the key's interest; the loop clears it when it unparks it. */
   private volatile @Nullable Thread waiter;
@@ -141,6 +144,7 @@ final class ChannelConnection implements ClientConnection {
     @Override
     public void run() {
       try {
+        idleSinceNanos = NOT_IDLE;
         mayHaveInput = true;
         handler.run();
       } catch (RuntimeException | Error e) {
@@ -153,6 +157,7 @@ final class ChannelConnection implements ClientConnection {
     /** Arranges the next run, which may begin before this returns. */
     void awaitInput() {
       boolean isReadable = mayHaveInput;
+      idleSinceNanos = System.nanoTime();
       requestInterest(SelectionKey.OP_READ);
       workerStarter.set(starter);
       // Tested after the starter is set, since the loop may be reading ahead or closing.
@@ -204,6 +209,12 @@ final class ChannelConnection implements ClientConnection {
   @Override
   public void setHoldsLocks(boolean holdsLocks) {
     keepAlive.setHoldsLocks(holdsLocks);
+  }
+
+  @Override
+  public long getIdleNanos() {
+    long sinceNanos = idleSinceNanos;
+    return sinceNanos == NOT_IDLE ? 0 : Math.max(1, System.nanoTime() - sinceNanos);
   }
 
   /** See {@link KeepAlive#updateTimers}. */
@@ -296,7 +307,17 @@ final class ChannelConnection implements ClientConnection {
       return true;
     }
     requestInterest(interest);
-    long deadlineNanos = System.nanoTime() + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
+    long startNanos = System.nanoTime();
+    idleSinceNanos = startNanos;
+    try {
+      return awaitWakeUp(startNanos, timeoutMillis);
+    } finally {
+      idleSinceNanos = NOT_IDLE;
+    }
+  }
+
+  private boolean awaitWakeUp(long startNanos, int timeoutMillis) {
+    long deadlineNanos = startNanos + TimeUnit.MILLISECONDS.toNanos(timeoutMillis);
     while (waiter != null) {
       if (closed || Thread.currentThread().isInterrupted()) {
         throw new ConnectionClosedException();

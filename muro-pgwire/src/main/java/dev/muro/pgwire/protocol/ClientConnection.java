@@ -3,8 +3,8 @@ package dev.muro.pgwire.protocol;
 import java.net.InetAddress;
 
 /**
- * A blocking byte stream to one client. Only {@link #shutdownInput} and {@link #close} are
- * thread-safe.
+ * A blocking byte stream to one client. Only {@link #getIdleNanos}, {@link #shutdownInput} and
+ * {@link #close} are thread-safe.
  */
 public interface ClientConnection extends ClientOutput {
   /** The timeout that never expires. */
@@ -49,6 +49,9 @@ public interface ClientConnection extends ClientOutput {
 
   /** Declares whether the session may hold locks, so that a silent host is disconnected sooner. */
   void setHoldsLocks(boolean holdsLocks);
+
+  /** Returns for how long the client has been awaited to send or read; 0 if it is not awaited. */
+  long getIdleNanos();
 
   /** Ends the input stream, which wakes a blocked read. Output can still be sent. */
   void shutdownInput();

@@ -94,12 +94,13 @@ public final class MessageReader {
 
   /** As {@link ClientConnection#serveInput}, for a handler that reads from this reader. */
   public void serveMessages(Runnable handler) {
-    drainBuffer(handler);
-    connection.serveInput(
+    memory.runAsOwner(() -> drainBuffer(handler));
+    Runnable inputHandler =
         () -> {
           handler.run();
           drainBuffer(handler);
-        });
+        };
+    connection.serveInput(() -> memory.runAsOwner(inputHandler));
   }
 
   private void drainBuffer(Runnable handler) {

@@ -6,6 +6,7 @@ import dev.muro.common.SqlState;
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.MemoryOwner;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.types.Values;
 import java.util.function.LongSupplier;
@@ -33,6 +34,7 @@ public final class SessionMemory implements AutoCloseable {
   private static final int GUARANTEED_SHARE_DIVISOR = 16;
 
   private final MemoryLedger ledger;
+  private final MemoryOwner owner = new MemoryOwner();
   private final LedgerAccount account;
   private long retainedBytes;
   private long batchBytes;
@@ -43,7 +45,17 @@ public final class SessionMemory implements AutoCloseable {
 
   public SessionMemory(MemoryLedger ledger) {
     this.ledger = ledger;
-    this.account = new LedgerAccount(ledger, MemoryUse.SESSIONS);
+    this.account = new LedgerAccount(ledger, MemoryUse.SESSIONS, owner);
+  }
+
+  /** Lets the ledger end this session if it holds memory that others wait for. */
+  public void attachClient(MemoryOwner.Client client) {
+    ledger.addOwner(owner, client);
+  }
+
+  /** Runs {@code body}, whose transactions and queries count towards this session. */
+  void runAsOwner(Runnable body) {
+    owner.runAsOwner(body);
   }
 
   /** Estimates the heap that the session's own tree and plan of {@code sql} retain. */
@@ -95,11 +107,13 @@ public final class SessionMemory implements AutoCloseable {
     if (!account.isEmpty()) {
       retainedBytes = retainedSize.getAsLong();
       account.shrinkTo(retainedBytes);
+      owner.setRetainedBytes(retainedBytes);
     }
   }
 
   @Override
   public void close() {
+    ledger.removeOwner(owner);
     account.close();
   }
 

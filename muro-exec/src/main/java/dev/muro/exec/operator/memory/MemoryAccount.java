@@ -2,6 +2,8 @@ package dev.muro.exec.operator.memory;
 
 import dev.muro.common.resource.HeapGuard;
 import dev.muro.common.resource.LedgerAccount;
+import dev.muro.common.resource.MemoryOwner;
+import dev.muro.common.resource.MemoryUse;
 import dev.muro.types.Values;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -26,6 +28,7 @@ public final class MemoryAccount implements AutoCloseable {
   private static final long REFERENCE_BYTES = 8;
 
   private final MemoryPool pool;
+  private final MemoryOwner owner;
 
   /** The account of the task, if this is the account of one run of a subplan. */
   private final @Nullable MemoryAccount parent;
@@ -57,6 +60,7 @@ public final class MemoryAccount implements AutoCloseable {
       @Nullable MemoryAccount query,
       Executor waitExecutor) {
     this.pool = pool;
+    this.owner = query == null ? MemoryOwner.getCurrent() : query.owner;
     this.parent = parent;
     this.query = query == null ? this : query;
     this.waitExecutor = waitExecutor;
@@ -103,7 +107,7 @@ public final class MemoryAccount implements AutoCloseable {
     } else if (!tryReserve(stepBytes)) {
       waitExecutor.execute(() -> pool.awaitOverdraft(stepBytes, () -> tryReserve(stepBytes)));
     }
-    reservedBytes += stepBytes;
+    addReservedBytes(stepBytes);
   }
 
   /** Records {@code bytes} more, or returns false without a wait. */
@@ -114,7 +118,7 @@ public final class MemoryAccount implements AutoCloseable {
       usedBytes -= bytes;
       return false;
     }
-    reservedBytes += stepBytes;
+    addReservedBytes(stepBytes);
     return true;
   }
 
@@ -137,8 +141,15 @@ public final class MemoryAccount implements AutoCloseable {
       }
       pool.reserve(stepBytes);
     }
-    reservedBytes += stepBytes;
+    addReservedBytes(stepBytes);
     deficitStartNanos = OptionalLong.empty();
+  }
+
+  private void addReservedBytes(long bytes) {
+    if (bytes != 0) {
+      reservedBytes += bytes;
+      owner.addReservedBytes(MemoryUse.QUERIES, bytes);
+    }
   }
 
   private long computeStepBytes() {
@@ -183,7 +194,7 @@ public final class MemoryAccount implements AutoCloseable {
     long surplusBytes = reservedBytes - usedBytes - CHUNK_BYTES;
     if (surplusBytes > CHUNK_BYTES) {
       pool.release(surplusBytes);
-      reservedBytes -= surplusBytes;
+      addReservedBytes(-surplusBytes);
     }
   }
 
@@ -216,11 +227,11 @@ public final class MemoryAccount implements AutoCloseable {
     }
     if (reservedBytes > 0) {
       pool.release(reservedBytes);
+      addReservedBytes(-reservedBytes);
     }
     if (hasHeadroom) {
       pool.releaseHeadroom(this);
     }
-    reservedBytes = 0;
     usedBytes = 0;
     maxInputBatchBytes = 0;
   }
