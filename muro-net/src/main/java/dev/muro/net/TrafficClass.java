@@ -10,6 +10,6 @@ public enum TrafficClass {
   FOREGROUND,
   /** Scans and exchanges of analytic queries. */
   QUERY,
-  /** Snapshots of replicas. The sender paces them. */
+  /** Snapshots of replicas, which the sender paces, and large commits. */
   BULK
 }

@@ -1,5 +1,7 @@
 package dev.muro.raft.core;
 
+import static java.util.Objects.requireNonNull;
+
 import dev.muro.common.DiskSpace;
 import dev.muro.common.NodeId;
 import dev.muro.raft.FollowerStatus;
@@ -16,6 +18,7 @@ import dev.muro.raft.log.LogReader;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
 
 /** The leader's side of replication to one follower: progress, flow control and retransmission. */
 final class Replicator {
@@ -42,7 +45,8 @@ final class Replicator {
     NEEDS_SNAPSHOT
   }
 
-  private record InFlightAppend(long lastIndex, long bytes, long sendNanos) {}
+  /** {@code queuedBytes} is what all groups had in flight to the follower, with this append. */
+  private record InFlightAppend(long lastIndex, long bytes, long sendNanos, long queuedBytes) {}
 
   private final RaftReplica replica;
   private final GroupLog log;
@@ -138,8 +142,11 @@ final class Replicator {
     retainIndex = Math.max(retainIndex, matchIndex);
     if (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= matchIndex) {
       recordLatency(responseNanos - inFlight.getFirst().sendNanos());
+      InFlightAppend newest = requireNonNull(releaseInFlight(matchIndex));
+      sharedWindow.recordAcknowledgement(
+          newest.queuedBytes(), responseNanos - newest.sendNanos(), roundTripNanos);
+      sharedWindow.resumeBlockedReplicators(pacer, this);
     }
-    releaseInFlight(matchIndex);
     if (advanced || matchIndex >= nextIndex - 1) {
       probeDueNanos = responseNanos + Timing.STALL_NANOS;
     }
@@ -296,8 +303,11 @@ final class Replicator {
     long windowBytes = congested ? CONGESTED_WINDOW_BYTES : WINDOW_BYTES;
     boolean oversized = congested && log.getSizeBytes(nextIndex) > windowBytes;
     // An idle group may send one large entry, or busier groups would keep the window from it.
-    if (inFlightBytes >= windowBytes
-        || (oversized && (inFlightBytes > 0 || sharedWindow.isFull()))) {
+    if (inFlightBytes >= windowBytes || (oversized && inFlightBytes > 0)) {
+      return false;
+    }
+    if (oversized && sharedWindow.isFull()) {
+      sharedWindow.addBlockedReplicator(this);
       return false;
     }
     boolean paced = log.getConfiguration().learners().contains(node);
@@ -319,9 +329,9 @@ final class Replicator {
     }
     sendAppend(entries);
     nextIndex += entries.size();
-    inFlight.add(new InFlightAppend(nextIndex - 1, bytes, replica.getNowNanos()));
     inFlightBytes += bytes;
     sharedWindow.acquire(bytes);
+    inFlight.add(new InFlightAppend(nextIndex - 1, bytes, replica.getNowNanos(), sharedWindow.getInFlightBytes()));
     if (paced) {
       catchUpBudget.recordSend(bytes);
     }
@@ -337,12 +347,15 @@ final class Replicator {
             log.getTerm(), replica.getNowNanos(), epoch, previous, entries, sentCommitIndex));
   }
 
-  private void releaseInFlight(long throughIndex) {
+  /** Returns the newest append that was released, or null. */
+  private @Nullable InFlightAppend releaseInFlight(long throughIndex) {
+    InFlightAppend released = null;
     while (!inFlight.isEmpty() && inFlight.getFirst().lastIndex() <= throughIndex) {
-      long bytes = inFlight.removeFirst().bytes();
-      inFlightBytes -= bytes;
-      sharedWindow.release(bytes);
+      released = inFlight.removeFirst();
+      inFlightBytes -= released.bytes();
+      sharedWindow.release(released.bytes());
     }
+    return released;
   }
 
   /** A removed follower learns of its removal, but its site may be forbidden for later entries. */
@@ -370,6 +383,7 @@ final class Replicator {
 
   void close() {
     pacer.cancelSend(this);
+    sharedWindow.removeBlockedReplicator(this);
     releaseInFlight(Long.MAX_VALUE);
   }
 

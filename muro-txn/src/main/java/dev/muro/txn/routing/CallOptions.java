@@ -2,7 +2,9 @@ package dev.muro.txn.routing;
 
 import dev.muro.common.NodeId;
 import dev.muro.net.TrafficClass;
+import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.state.SortedWrites;
 import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -47,6 +49,17 @@ public record CallOptions(
           Timeouts.UNAVAILABLE_NANOS,
           null,
           () -> false);
+
+  /** A larger commit takes over 20 ms on the slowest link. */
+  private static final long MAX_FOREGROUND_COMMIT_BYTES = 256 << 10;
+
+  /** Keeps large commits off the connection on which small requests would time out behind them. */
+  TrafficClass selectTrafficClass(Request request) {
+    return request instanceof Request.Commit commit
+            && SortedWrites.computeSizeBytes(commit.part().writes()) > MAX_FOREGROUND_COMMIT_BYTES
+        ? TrafficClass.BULK
+        : trafficClass;
+  }
 
   public CallOptions withPreferredCopy(@Nullable NodeId copy) {
     return new CallOptions(trafficClass, attemptNanos, unavailableNanos, copy, cancelled);

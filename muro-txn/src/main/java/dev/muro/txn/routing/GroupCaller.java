@@ -292,7 +292,7 @@ public final class GroupCaller {
       node.sendRequest(
           chosen,
           isConfirmed ? new Request.Confirmed(request) : request,
-          options.trafficClass(),
+          options.selectTrafficClass(request),
           idempotent
               ? RetryPolicy.limitAttemptNanos(
                   options.attemptNanos(),
