@@ -17,14 +17,25 @@ public final class FailureLog {
   private static final Logger LOG = LoggerFactory.getLogger(FailureLog.class);
   private static final Duration WARNING_INTERVAL = Duration.ofMinutes(1);
 
+  /** A node reaches no majority until its peers have started, connected and elected leaders. */
+  private static final Duration STARTUP_DURATION = Duration.ofSeconds(30);
+
   private final String taskName;
   private final LongSupplier monotonicNanos;
-  private final Map<SqlState, Long> lastWarningNanos = new EnumMap<>(SqlState.class);
+  private final Map<SqlState, Long> nextWarningNanos = new EnumMap<>(SqlState.class);
   private long failureCount;
 
   public FailureLog(String taskName, LongSupplier monotonicNanos) {
     this.taskName = taskName;
     this.monotonicNanos = monotonicNanos;
+  }
+
+  /** Creates the log of a task that starts with its node, and omits 57P03 for the first 30 s. */
+  public static FailureLog createAtStartup(String taskName, LongSupplier monotonicNanos) {
+    FailureLog log = new FailureLog(taskName, monotonicNanos);
+    log.nextWarningNanos.put(
+        SqlState.CANNOT_CONNECT_NOW, monotonicNanos.getAsLong() + STARTUP_DURATION.toNanos());
+    return log;
   }
 
   /** Counts {@code failure}. The warning of an internal error has a stack trace. */
@@ -33,9 +44,9 @@ public final class FailureLog {
     SqlState state =
         failure instanceof MuroException coded ? coded.getSqlState() : SqlState.INTERNAL_ERROR;
     long nowNanos = monotonicNanos.getAsLong();
-    Long previousNanos = lastWarningNanos.get(state);
-    if (previousNanos == null || nowNanos - previousNanos >= WARNING_INTERVAL.toNanos()) {
-      lastWarningNanos.put(state, nowNanos);
+    Long dueNanos = nextWarningNanos.get(state);
+    if (dueNanos == null || nowNanos - dueNanos >= 0) {
+      nextWarningNanos.put(state, nowNanos + WARNING_INTERVAL.toNanos());
       LOG.atWarn()
           .setCause(state == SqlState.INTERNAL_ERROR ? failure : null)
           .log(

@@ -2,6 +2,7 @@ package dev.muro.txn.gateway;
 
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.protocol.KeyRange;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
@@ -91,9 +92,9 @@ final class LateGroups {
             () -> {
               List<Span> missing = listRequiredSpans(spans);
               if (!missing.isEmpty()) {
-                throw caller.toException(
-                    caller.node().getLayout().locateKey(missing.getFirst().start()).getGroupId(),
-                    new Response.Unavailable());
+                caller.deadline().recordUnprovenSnapshot();
+                throw GroupUnavailableException.createForUnprovenSnapshot(
+                    caller.node().getLayout().locateKey(missing.getFirst().start()).getGroupId());
               }
             });
   }

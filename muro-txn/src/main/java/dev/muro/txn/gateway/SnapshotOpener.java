@@ -39,7 +39,7 @@ final class SnapshotOpener {
   /** Takes the highest of the leaders' fresh timestamps. */
   CompletableFuture<FixedSnapshot> openFresh(long schemaVersion, List<Span> spans) {
     List<Response.FreshTimestamp> timestamps = new ArrayList<>();
-    if (gateway.deadline().confirmsReads()) {
+    if (gateway.deadline().needsCompleteSnapshot()) {
       return askLeaders(schemaVersion, spans, timestamps);
     }
     if (spans.equals(List.of(Span.ALL))) {

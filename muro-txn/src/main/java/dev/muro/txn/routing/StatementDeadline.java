@@ -18,6 +18,7 @@ public final class StatementDeadline {
   private volatile BooleanSupplier cancelled = () -> false;
   private volatile long stallStartNanos;
   private volatile boolean confirmsReads;
+  private volatile boolean hasUnprovenSnapshot;
   private volatile long lastFailureNanos = NEVER;
   private long lastRefusalNanos = NEVER;
 
@@ -38,6 +39,17 @@ public final class StatementDeadline {
     statementStartNanos = nowNanos;
     cancelled = isCancelled;
     confirmsReads = false;
+    hasUnprovenSnapshot = false;
+  }
+
+  /** Records that a reachable group could not prove the statement's snapshot fresh. Thread-safe. */
+  public void recordUnprovenSnapshot() {
+    hasUnprovenSnapshot = true;
+  }
+
+  /** Returns whether a new snapshot must wait for the answers of all its groups. Thread-safe. */
+  public boolean needsCompleteSnapshot() {
+    return confirmsReads || hasUnprovenSnapshot;
   }
 
   /** See {@link dev.muro.txn.api.KvClient#setReadConfirmation}. Thread-safe. */

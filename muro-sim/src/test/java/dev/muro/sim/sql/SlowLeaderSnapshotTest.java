@@ -1,0 +1,57 @@
+package dev.muro.sim.sql;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.NodeId;
+import dev.muro.net.Service;
+import dev.muro.simenv.Simulation;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A transaction begins while a working leader gets the requests of its gateway late. */
+class SlowLeaderSnapshotTest {
+  private static final Duration REQUEST_DELAY = Duration.ofMillis(500);
+
+  private final SqlCluster cluster = new SqlCluster(1);
+  private final Simulation simulation = cluster.getSimulation();
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void firstQueryReadsRowsThatOthersKeepChanging(boolean readOnly) {
+    cluster.runStatement(0, "CREATE TABLE counters (id int PRIMARY KEY, total int)");
+    cluster.runStatement(0, "INSERT INTO counters VALUES (1, 0), (2, 0)");
+    cluster.runStatement(0, "CALL muro.place_rows('counters', NULL, NULL, 'r02', 'r01,r02,r03')");
+    simulation.runFor(Duration.ofSeconds(5));
+    cluster.runStatement(4, "SELECT * FROM counters");
+    cluster.startClient(
+        Duration.ofMillis(30),
+        () ->
+            cluster.submitTask(
+                2,
+                node ->
+                    SqlSession.runTransaction(
+                        node, false, "UPDATE counters SET total = total + 3 - 2 * id")));
+    List<NodeId> gateways = cluster.listSiteNodes(4);
+    List<NodeId> leaders = cluster.listSiteNodes(2);
+    simulation
+        .getNetwork()
+        .setMessageDelay(
+            (source, destination, service, _) ->
+                service == Service.TXN && gateways.contains(source) && leaders.contains(destination)
+                    ? REQUEST_DELAY
+                    : Duration.ZERO);
+
+    CompletableFuture<SqlSession.Result> result =
+        cluster.submitTask(
+            4,
+            node ->
+                SqlSession.runTransaction(
+                    node, readOnly, "SELECT sum(total), count(*) FROM counters", "SELECT 1"));
+
+    assertThat(cluster.await(result).rows().getFirst()).containsExactly(0L, 2L);
+    cluster.stopClients();
+  }
+}
