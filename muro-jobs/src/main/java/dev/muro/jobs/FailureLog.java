@@ -38,14 +38,18 @@ public final class FailureLog {
     return log;
   }
 
-  /** Counts {@code failure}. The warning of an internal error has a stack trace. */
-  public void logFailure(RuntimeException failure) {
+  /**
+   * Counts {@code failure}, and returns whether it was logged. An internal error gets a stack
+   * trace.
+   */
+  public boolean logFailure(RuntimeException failure) {
     failureCount++;
     SqlState state =
         failure instanceof MuroException coded ? coded.getSqlState() : SqlState.INTERNAL_ERROR;
     long nowNanos = monotonicNanos.getAsLong();
     Long dueNanos = nextWarningNanos.get(state);
-    if (dueNanos == null || nowNanos - dueNanos >= 0) {
+    boolean isDue = dueNanos == null || nowNanos - dueNanos >= 0;
+    if (isDue) {
       nextWarningNanos.put(state, nowNanos + WARNING_INTERVAL.toNanos());
       LOG.atWarn()
           .setCause(state == SqlState.INTERNAL_ERROR ? failure : null)
@@ -56,5 +60,6 @@ public final class FailureLog {
               failureCount,
               failure.getMessage());
     }
+    return isDue;
   }
 }

@@ -11,6 +11,7 @@ import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.net.RelayingTransport;
+import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.Layout;
@@ -30,6 +31,7 @@ import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.txn.api.WorkloadObserver;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -48,6 +50,7 @@ public final class KvCluster {
 
   final SimulatedDirectCalls directCalls = new SimulatedDirectCalls();
 
+  private final Map<NodeId, Transport> transports = new HashMap<>();
   private final Simulation simulation;
   private final WorkloadObserver observer;
   private final StagingLimits stagingLimits;
@@ -157,6 +160,12 @@ public final class KvCluster {
 
   public SimulatedNetwork getNetwork() {
     return simulation.getNetwork();
+  }
+
+  long countSentBytes(NodeId node, TrafficClass trafficClass) {
+    return transports.get(node).getLinkStatistics().stream()
+        .mapToLong(link -> link.bytesSent().getOrDefault(trafficClass, 0L))
+        .sum();
   }
 
   public List<NodeId> getNodeIds() {
@@ -279,6 +288,7 @@ public final class KvCluster {
                 environment.clock(),
                 () -> detectionDelayByNode.getOrDefault(environment.nodeId(), detectionDelay),
                 directCalls.attachNode(environment)));
+    transports.put(environment.nodeId(), network);
     ClusterTopology topology = simulation.getTopology();
     MemoryStore store = new MemoryStore(environment.disk());
     if (!cachePolicy.equals(CachePolicy.DEFAULT)) {

@@ -331,7 +331,9 @@ final class Replicator {
     nextIndex += entries.size();
     inFlightBytes += bytes;
     sharedWindow.acquire(bytes);
-    inFlight.add(new InFlightAppend(nextIndex - 1, bytes, replica.getNowNanos(), sharedWindow.getInFlightBytes()));
+    inFlight.add(
+        new InFlightAppend(
+            nextIndex - 1, bytes, replica.getNowNanos(), sharedWindow.getInFlightBytes()));
     if (paced) {
       catchUpBudget.recordSend(bytes);
     }

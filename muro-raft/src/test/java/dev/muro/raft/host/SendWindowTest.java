@@ -96,7 +96,9 @@ final class SendWindowTest {
         .filter(
             index ->
                 cluster.hasCaughtUp(
-                    FOLLOWER, groups.get(index).getGroupId(), initialIndexes.get(index) + entryCount))
+                    FOLLOWER,
+                    groups.get(index).getGroupId(),
+                    initialIndexes.get(index) + entryCount))
         .count();
   }
 }
