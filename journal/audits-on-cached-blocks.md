@@ -50,5 +50,7 @@ In one quiet run of `region` with all these changes, the five audits' medians we
 Building blocks was 28% of the queries' CPU time while the hot site handed its chunks over. A sixteenth of a node's share takes about 200 ms to build, and its whole share 70 ms to scan.
 Smaller steps would lower the slowest answers, but keep scans at the hot site for longer. They were not tried. Once the handover had ended, audits took 2.1 to 2.6 times their idle time.
 
-**Open.** In [three later runs](../docs/reference/performance.md#payday-with-regions-of-the-real-size), the slowest answers took 6.6, 42 and 2.6 s. The first two were `segment_totals`, which takes 0.25 s when idle.
-With the seed of the 42 s, the same audit took 51 s before the replica scan's fix, so that was not its cause. No plan or profile was recorded. Seed 62002 is the first thing to try.
+**Open: the first audit after a load.** In three later runs, the slowest answers took 6.6, 42 and 2.6 s. Six traced runs then explained them. The slowest audit was always the first one, `segment_totals`, which starts with the warm-up.
+It took 19, 20, 25, 27, 36 and 74 s, and counts as measured if it ends after the warm-up. Its plan was the usual one. Three of five sampled stacks were in `BlockLoader`: no node has a block yet, and queries used 27 to 59 core-seconds meanwhile.
+The tellers saturate the cores then, so the background budget holds queries near their minimum. The two slowest runs also lost 6 to 14% of their cores to steal. It is a lack of CPU time, and no hang.
+Building the blocks during or right after a load was not tried.

@@ -34,4 +34,4 @@ This assumes that a snapshot is a scalar timestamp. The other options were compa
 | The group's first answer must be below the timestamp | Writers that queued during the failover get ahead of that request. A leader now keeps 4 s of its timestamps by monotonic time, and answers as of the round's start. |
 | A fixed timeout, and a shorter one for groups that were late before | A loaded or relayed leader would stay late for good, with too small a margin for its proofs. Only silence ends the wait early. |
 
-**Price.** A block that begins while its gateway is cut off from a working leader used to wait up to 3.4 s. It now starts at once, and gets 57P03 for that group's rows if they were written meanwhile.
+**Price.** A block that begins while its gateway is cut off from a working leader used to wait up to 3.4 s. It now starts at once, and [can get 57P03](bugs/unproven-snapshot-gets-57p03.md) for that group's rows if they were written meanwhile.

@@ -303,7 +303,7 @@ unknown outcome. After the faults, each group's leader moves to every site in tu
 20. **Open: [a copied data directory can block the cluster](bugs/copied-directory-blocks-restart.md).**
 
 Three runs of short reads at ef7718fa made under 6,000 reads, against 350,000 at 3b5b58b2. In a fourth, just after the load and its `ANALYZE`, a join by key had a
-distributed plan for an estimated 1.4 million rows, and took 14 ms. A run that began 15 s after the third made 162,000 reads in 15 s. Why the estimate was outdated, and whether that is new, is not known.
+distributed plan for an estimated 1.4 million rows, and took 14 ms. A run that began 15 s after the third made 162,000 reads in 15 s. The probable cause is that [`ANALYZE` reached other nodes late](bugs/analyze-reaches-nodes-late.md).
 
 Wrong guess: four statements timed out after 45 s in the first run, which looked like a lost lock. The checker had left a transaction
 open after an error under a savepoint, which keeps its locks. They did not recur once it rolled back.

@@ -12,7 +12,7 @@
 |---|---|
 | A batch audit exceeds 20 s | Sampled stacks show a queue and no hang. After several nodes restart, compilers take 40% of the CPU, and the query tasks of all nodes together get a quarter of a core or less. |
 | `LATE_REFUSAL` of a stale read, after 7.1 s | It waits 3.4 s for a group, rejects its stale snapshot and opens a fresh one. Rounds that meet stuck prepares take 0.4 s each, so it passes 5 s and gets a new timeout. Not tried: reusing the incomplete fresh snapshot that `SnapshotOpener.openStale` discards. |
-| 57P03 and 40003 without a fault | Seen once, while a build used the same cores. |
+| 57P03 and 40003 without a fault | One source was [a snapshot that missed a slow leader](unproven-snapshot-gets-57p03.md). With ten nodes on four cores, starved leaders also answer nothing for over 3.4 s. |
 | `SLOW_RECOVERY` after `outage-restart` | At load averages of 90 to 150 on 32 cores, the process needed 9.2, 14.6 and 16.8 s to open its port. Service followed 1.6, 4.1 and 0.2 s later. |
 | `LATE_REFUSAL` of a fresh statement, after up to 10.7 s | Mostly at or beside a node that had just started, under the same load. Not diagnosed. |
 | A stale read exceeds 20 s | Seen twice at 01402755 and before, and in none of the runs below. The cause is unknown. |

@@ -7,4 +7,7 @@ On a machine with slower cores, one run also had 817 failures with 57P03, all at
 
 The 57P03 is not diagnosed. That group held `products`, which was split at about that time. A split waits for a flush, which may be slow on a saturated node.
 
+In six traced runs on a quiet machine, no teller got 57P03. In the four with a profile, the nodes used 78 to 88% of their cores during the warm-up, and the compilers 11 to 13 points of that; see [where the time goes](../where-the-time-goes.md).
+Ten nodes on four cores did give 57P03: a leader's loop got no CPU time, it handed its groups to an equally starved voter, and neither answered for over 3.4 s. That is a lack of CPU time.
+
 **Workaround.** Raise the traffic gradually after a load.

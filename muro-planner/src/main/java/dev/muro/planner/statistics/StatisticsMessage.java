@@ -39,4 +39,7 @@ sealed interface StatisticsMessage {
 
   /** Asks for an empty {@code Probe}; the round trip grows with {@code padding}. */
   record Probe(Bytes padding) implements StatisticsMessage {}
+
+  /** Asks a node to poll the sender now, since that has the result of an {@code ANALYZE}. */
+  record Announcement() implements StatisticsMessage {}
 }

@@ -48,6 +48,8 @@ public final class StatisticsService implements StatisticsSource {
   /** A collection asks every group for sizes, so with more groups some rounds have none. */
   private static final int GROUPS_PER_ROUND = 500;
 
+  private static final int ANNOUNCEMENT_PROTOCOL_VERSION = 9;
+
   private record PricedLoad(CostModel base, LoadTable load, CostModel measured) {}
 
   private final Environment environment;
@@ -96,10 +98,10 @@ public final class StatisticsService implements StatisticsSource {
     this.prober = new LinkProber(topology, this::timeRoundTrip);
     BlockSketcher sketcher = new BlockSketcher(client.withoutSampling(), environment);
     rpc.serve(
-        (_, request) ->
+        (source, request) ->
             request instanceof StatisticsMessage.Probe
                 ? CompletableFuture.completedFuture(new StatisticsMessage.Probe(Bytes.EMPTY))
-                : CompletableFuture.supplyAsync(() -> handleRequest(request, sketcher), executor));
+                : CompletableFuture.supplyAsync(() -> handleRequest(source, request, sketcher), executor));
   }
 
   @Override
@@ -159,11 +161,33 @@ public final class StatisticsService implements StatisticsSource {
     }
   }
 
-  /** Has the named tables read now, and blocks until this node has their statistics. */
+  /**
+   * Has the named tables read now, and blocks until this node has their statistics. The other nodes
+   * then fetch them at once, through one node of each site.
+   */
   public void analyzeTables(List<String> tableNames) {
     StatisticsMessage request =
         new StatisticsMessage.Analyze(catalogs.get(), tableNames, createPoll(Map.of()));
     applyChanges(Futures.await(callWhileReachable(getCoordinator(), request)));
+    if (topology.isVersionActive(ANNOUNCEMENT_PROTOCOL_VERSION)) {
+      listSitePeers().forEach(this::announceStatistics);
+      topology.getSites().stream()
+          .filter(site -> !site.equals(topology.getSiteOf(environment.nodeId())))
+          .flatMap(site -> topology.getNodesOf(site).stream().filter(transport::isReachable).limit(1))
+          .forEach(this::announceStatistics);
+    }
+  }
+
+  private List<NodeId> listSitePeers() {
+    NodeId self = environment.nodeId();
+    return topology.getNodesOf(topology.getSiteOf(self)).stream()
+        .filter(node -> !node.equals(self))
+        .toList();
+  }
+
+  /** A node that misses the announcement gets the statistics with its next poll. */
+  private void announceStatistics(NodeId node) {
+    rpc.send(node, new StatisticsMessage.Announcement(), TrafficClass.QUERY);
   }
 
   private CompletableFuture<StatisticsMessage> callWhileReachable(
@@ -194,7 +218,7 @@ public final class StatisticsService implements StatisticsSource {
     return layouts.get().locateKey(Span.SYSTEM.start()).leader();
   }
 
-  private StatisticsMessage handleRequest(StatisticsMessage request, BlockSketcher sketcher) {
+  private StatisticsMessage handleRequest(NodeId source, StatisticsMessage request, BlockSketcher sketcher) {
     return switch (request) {
       case StatisticsMessage.Poll poll -> {
         reports.putAll(poll.loads());
@@ -206,9 +230,16 @@ public final class StatisticsService implements StatisticsSource {
         Catalog cached = catalogs.get();
         collector.collectStatistics(
             cached.version() > catalog.version() ? cached : catalog, tableNames, false);
-        yield handleRequest(poll, sketcher);
+        yield handleRequest(source, poll, sketcher);
       }
       case StatisticsMessage.Sketch sketch -> sketcher.sketchBlocks(sketch);
+      case StatisticsMessage.Announcement announcement -> {
+        if (pollNode(source, Map.of())
+            && !topology.getSiteOf(source).equals(topology.getSiteOf(environment.nodeId()))) {
+          listSitePeers().forEach(this::announceStatistics);
+        }
+        yield announcement;
+      }
       default -> throw new IllegalArgumentException("not a request: " + request);
     };
   }

@@ -1,19 +1,22 @@
 package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.muro.common.NodeId;
 import dev.muro.net.Service;
 import dev.muro.simenv.Simulation;
+import dev.muro.testing.ExpectedFailure;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A transaction begins while a working leader gets the requests of its gateway late. */
 class SlowLeaderSnapshotTest {
   private static final Duration REQUEST_DELAY = Duration.ofMillis(500);
+  private static final String TOTALS_QUERY = "SELECT sum(total), count(*) FROM counters";
 
   private final SqlCluster cluster = new SqlCluster(1);
   private final Simulation simulation = cluster.getSimulation();
@@ -21,6 +24,19 @@ class SlowLeaderSnapshotTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void firstQueryReadsRowsThatOthersKeepChanging(boolean readOnly) {
+    assertThat(runAtDelayedGateway(readOnly, TOTALS_QUERY, "SELECT 1").getFirst()).containsExactly(0L, 2L);
+  }
+
+  @Test
+  @ExpectedFailure(bug = "unproven-snapshot-gets-57p03", message = "later query.*the snapshot began without an answer")
+  void laterQueryReadsRowsThatOthersKeepChanging() {
+    assertThatCode(() -> runAtDelayedGateway(true, "SELECT * FROM notes WHERE id = 1", TOTALS_QUERY))
+        .as("later query")
+        .doesNotThrowAnyException();
+  }
+
+  private List<Object[]> runAtDelayedGateway(boolean readOnly, String... queries) {
+    cluster.runStatement(0, "CREATE TABLE notes (id int PRIMARY KEY)");
     cluster.runStatement(0, "CREATE TABLE counters (id int PRIMARY KEY, total int)");
     cluster.runStatement(0, "INSERT INTO counters VALUES (1, 0), (2, 0)");
     cluster.runStatement(0, "CALL muro.place_rows('counters', NULL, NULL, 'r02', 'r01,r02,r03')");
@@ -44,14 +60,6 @@ class SlowLeaderSnapshotTest {
                     ? REQUEST_DELAY
                     : Duration.ZERO);
 
-    CompletableFuture<SqlSession.Result> result =
-        cluster.submitTask(
-            4,
-            node ->
-                SqlSession.runTransaction(
-                    node, readOnly, "SELECT sum(total), count(*) FROM counters", "SELECT 1"));
-
-    assertThat(cluster.await(result).rows().getFirst()).containsExactly(0L, 2L);
-    cluster.stopClients();
+    return cluster.await(cluster.submitTask(4, node -> SqlSession.runTransaction(node, readOnly, queries))).rows();
   }
 }
