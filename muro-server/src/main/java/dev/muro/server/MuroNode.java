@@ -487,7 +487,8 @@ public final class MuroNode implements AutoCloseable {
     var _ =
         background.submit(
             () -> {
-              FailureLog failures = new FailureLog("refreshing the " + subject, System::nanoTime);
+              FailureLog failures =
+                  FailureLog.createAtStartup("refreshing the " + subject, System::nanoTime);
               while (!background.isShutdown()) {
                 try {
                   refresh.run();

@@ -101,7 +101,8 @@ public final class StatisticsService implements StatisticsSource {
         (source, request) ->
             request instanceof StatisticsMessage.Probe
                 ? CompletableFuture.completedFuture(new StatisticsMessage.Probe(Bytes.EMPTY))
-                : CompletableFuture.supplyAsync(() -> handleRequest(source, request, sketcher), executor));
+                : CompletableFuture.supplyAsync(
+                    () -> handleRequest(source, request, sketcher), executor));
   }
 
   @Override
@@ -173,7 +174,8 @@ public final class StatisticsService implements StatisticsSource {
       listSitePeers().forEach(this::announceStatistics);
       topology.getSites().stream()
           .filter(site -> !site.equals(topology.getSiteOf(environment.nodeId())))
-          .flatMap(site -> topology.getNodesOf(site).stream().filter(transport::isReachable).limit(1))
+          .flatMap(
+              site -> topology.getNodesOf(site).stream().filter(transport::isReachable).limit(1))
           .forEach(this::announceStatistics);
     }
   }
@@ -218,7 +220,8 @@ public final class StatisticsService implements StatisticsSource {
     return layouts.get().locateKey(Span.SYSTEM.start()).leader();
   }
 
-  private StatisticsMessage handleRequest(NodeId source, StatisticsMessage request, BlockSketcher sketcher) {
+  private StatisticsMessage handleRequest(
+      NodeId source, StatisticsMessage request, BlockSketcher sketcher) {
     return switch (request) {
       case StatisticsMessage.Poll poll -> {
         reports.putAll(poll.loads());

@@ -17,10 +17,13 @@ class AnalyzeTest {
     String query = "EXPLAIN SELECT * FROM items WHERE kind = 1";
     var plans =
         cluster.listRunningNodes().stream()
-            .map(gateway -> gateway.submitTask(node -> SqlSession.runTransaction(node, true, query)))
+            .map(
+                gateway -> gateway.submitTask(node -> SqlSession.runTransaction(node, true, query)))
             .toList();
 
     assertThat(plans)
-        .allSatisfy(plan -> assertThat((String) cluster.await(plan).rows().getFirst()[0]).contains("rows=50"));
+        .allSatisfy(
+            plan ->
+                assertThat((String) cluster.await(plan).rows().getFirst()[0]).contains("rows=50"));
   }
 }

@@ -24,13 +24,17 @@ class SlowLeaderSnapshotTest {
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
   void firstQueryReadsRowsThatOthersKeepChanging(boolean readOnly) {
-    assertThat(runAtDelayedGateway(readOnly, TOTALS_QUERY, "SELECT 1").getFirst()).containsExactly(0L, 2L);
+    assertThat(runAtDelayedGateway(readOnly, TOTALS_QUERY, "SELECT 1").getFirst())
+        .containsExactly(0L, 2L);
   }
 
   @Test
-  @ExpectedFailure(bug = "unproven-snapshot-gets-57p03", message = "later query.*the snapshot began without an answer")
+  @ExpectedFailure(
+      bug = "unproven-snapshot-gets-57p03",
+      message = "later query.*the snapshot began without an answer")
   void laterQueryReadsRowsThatOthersKeepChanging() {
-    assertThatCode(() -> runAtDelayedGateway(true, "SELECT * FROM notes WHERE id = 1", TOTALS_QUERY))
+    assertThatCode(
+            () -> runAtDelayedGateway(true, "SELECT * FROM notes WHERE id = 1", TOTALS_QUERY))
         .as("later query")
         .doesNotThrowAnyException();
   }
@@ -60,6 +64,8 @@ class SlowLeaderSnapshotTest {
                     ? REQUEST_DELAY
                     : Duration.ZERO);
 
-    return cluster.await(cluster.submitTask(4, node -> SqlSession.runTransaction(node, readOnly, queries))).rows();
+    return cluster
+        .await(cluster.submitTask(4, node -> SqlSession.runTransaction(node, readOnly, queries)))
+        .rows();
   }
 }
