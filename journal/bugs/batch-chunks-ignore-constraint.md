@@ -1,7 +1,16 @@
-# A batch stores rows outside their placement constraint (open)
+# Rows were stored outside their placement constraint
 
 - **Found by:** a review of the documented limits.
-- **Symptom:** A batch over a constrained table wrote a customer's name to the disk of a forbidden site. Nor does a constraint cover the counters of sequences, or dropped rows that a snapshot retains. A restore and a dump omit the constraints.
-- **Cause:** A constraint names a table's key spaces. `ChunkStore` has one of its own, in the group with the highest keys.
-- **Fix:** Not attempted.
-- **Test:** `OpenSecurityBugsTest.batchStoresNoRowAtAForbiddenSite`, for the chunks only.
+- **Symptom:** A batch over a constrained table wrote a customer's name to the disk of a forbidden site. Nor did a constraint cover the counters of sequences, or dropped rows that a snapshot retains. A restore omitted the constraints.
+- **Cause:** A constraint named only a table's key spaces. `ChunkStore` has one of its own, in the group with the highest keys. A constraint names sites by identifiers, which a backup could not translate.
+- **Fix:** The catalog stores a `KeySpacePlacement` for constrained keys outside tables, and the allocator, forced moves and recovery obey it.
+
+  | Keys | Constraint |
+  |---|---|
+  | A batch's chunks | They get their own key space, which moves before the first chunk. After the batch it is cleared like a dropped table, since deleted chunks keep their versions. |
+  | Dropped rows | From the drop until they are cleared. |
+  | An owned sequence | That of its table. |
+  | A restore's rows | Manifests store the names of the sites. The restore reads all catalogs up to its time first, and moves their constrained key spaces. It warns of a constraint that it cannot keep. |
+- **Cost:** Two catalog versions for the start and end of such a batch, and one more for each clearing of constrained rows. A batch over tables with fewer than three common sites gets 22023. A restore reads each manifest twice.
+  Before an upgrade is finalized, chunks start at allowed sites, but the allocator does not know their constraint, nor that of dropped rows.
+- **Test:** `PlacementConstraintTest`.

@@ -1,5 +1,9 @@
 package dev.muro.backup;
 
+import java.util.TreeMap;
+import java.util.Map;
+import dev.muro.common.SiteId;
+import dev.muro.common.ClusterTopology;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.common.Environment;
@@ -43,6 +47,16 @@ public record BackupContext(
 
   long getClusterId() {
     return catalogs.getTopology().getMembership().clusterId();
+  }
+
+  /** Returns the sites for a manifest, once all nodes can read them. */
+  Map<SiteId, String> mapSiteNames() {
+    ClusterTopology topology = catalogs.getTopology();
+    Map<SiteId, String> names = new TreeMap<>();
+    if (topology.isVersionActive(9)) {
+      topology.getAllSites().forEach(site -> names.put(site, topology.getSiteName(site)));
+    }
+    return names;
   }
 
   long getNowNanos() {

@@ -284,7 +284,8 @@ final class BackupRun {
             current.timestamp(),
             roundFiles,
             List.of(),
-            List.of());
+            List.of(),
+            node.mapSiteNames());
     try {
       repository.writeManifest(manifest, snapshots.usesMarkers());
     } catch (MuroException e) {

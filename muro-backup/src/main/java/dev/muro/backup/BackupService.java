@@ -1,5 +1,6 @@
 package dev.muro.backup;
 
+import dev.muro.schema.store.SystemKeys;
 import dev.muro.backup.repository.BackupIndex;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
@@ -188,6 +189,15 @@ public final class BackupService {
     // A node may still hold a lease on the empty catalog.
     Timers.sleepFor(node.environment(), CatalogLease.EXPIRY_DELAY);
     return Instant.EPOCH.plusNanos(request.timestamp());
+  }
+
+  /** Describes the placement constraints that the last restore has omitted or reduced. */
+  public List<String> listRestoreWarnings() {
+    return node.catalogs()
+        .readFresh(SystemKeys.RESTORE_WARNINGS)
+        .value()
+        .map(value -> RestoredConstraints.Warnings.CODEC.decode(value).messages())
+        .orElse(List.of());
   }
 
   private static boolean isSameSource(BackupLocation running, BackupLocation requested) {

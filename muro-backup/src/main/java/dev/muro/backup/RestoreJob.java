@@ -1,5 +1,6 @@
 package dev.muro.backup;
 
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
@@ -122,6 +123,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
           "the restore ended in the loss window of a recovery; its tables may lack rows");
     }
     Request request = Request.CODEC.decode(job.getJob().payload());
+    RestoredConstraints constraints;
     try (BackupRepository repository = node.openRepository(request.location())) {
       Optional<Checkpoint> saved = job.findCheckpoint(Checkpoint.CODEC);
       RestoreChain chain =
@@ -135,6 +137,9 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
               request.timestamp());
       Manifest snapshot = repository.readManifest(chain.snapshot());
       repository.checkPresent(snapshot);
+      constraints =
+          new RestoredConstraints(
+              node.catalogs().getTopology(), repository, chain, request.timestamp());
       Checkpoint start = saved.orElseGet(() -> claimCluster(job, chain.snapshot()));
       if (start.clusterId() != node.getClusterId()) {
         start = Checkpoint.createInitial(start.snapshot(), node.getClusterId());
@@ -145,6 +150,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         job.saveCheckpoint(Checkpoint.CODEC.encode(start), 0, RestoreJob::deleteDatabaseKeys);
         new GroupPlacer(node).createGroups(job, snapshot.groups());
       }
+      enforceConstraints(job, constraints.listKeySpaceConstraints());
       List<DataFile> files = repository.listFiles(snapshot);
       importFiles(job, request.location(), files, start);
 
@@ -171,7 +177,21 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         }
       }
     }
-    installCatalog(job);
+    installCatalog(job, constraints);
+  }
+
+  /** The allocator keeps the rows at the sites of {@code placements} until the restore ends. */
+  private void enforceConstraints(JobContext job, List<KeySpacePlacement> placements) {
+    if (!placements.isEmpty()) {
+      node.catalogs()
+          .changeCatalogAndKeys(
+              (stored, transaction) -> {
+                job.getJob().getFence().guardTransaction(transaction);
+                return stored.withCatalog(
+                    KeySpacePlacement.addAll(stored.catalog(), placements).incrementVersion());
+              });
+      new GroupPlacer(node).moveToAllowedSites(job, placements);
+    }
   }
 
   private Checkpoint claimCluster(JobContext job, ManifestName snapshot) {
@@ -331,7 +351,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         (leader, leaderCalls) -> leaderCalls.forEach(call -> tasks.awaitResult(leader, call)));
   }
 
-  private void installCatalog(JobContext job) {
+  private void installCatalog(JobContext job, RestoredConstraints constraints) {
     StoredCatalog written =
         adaptCatalog(
             node.catalogs()
@@ -356,7 +376,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
                         .toList())));
     StoredCatalog restored =
         written.withCatalog(
-            RestoredCounters.replaceCounters(node.getClient(), written.catalog(), stageVersion));
+            constraints.translateCatalog(RestoredCounters.replaceCounters(node.getClient(), written.catalog(), stageVersion)));
     var _ = beginStage(job);
     long timestamp = node.findFreshTimestamp();
     node.getClient().observeTimestamp(timestamp);
@@ -364,6 +384,10 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         .changeCatalogAndKeys(
             (stored, transaction) -> {
               transaction.delete(SystemKeys.RESTORED_CATALOG);
+              transaction.put(
+                  SystemKeys.RESTORE_WARNINGS,
+                  RestoredConstraints.Warnings.CODEC.encode(
+                      constraints.describeChanges(written.catalog())));
               job.finishJob(transaction, null);
               long version = 1 + Math.max(stored.catalog().version(), restored.catalog().version());
               return new StoredCatalog(
@@ -374,10 +398,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
             });
   }
 
-  /**
-   * Undoes the rewrites that have not switched, and removes the constraints, which name the old
-   * cluster's sites.
-   */
+  /** Undoes the rewrites that have not switched. */
   private static StoredCatalog adaptCatalog(StoredCatalog original) {
     StoredCatalog result = original;
     for (RewriteJob rewrite : original.rewrites()) {
@@ -388,9 +409,7 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
               new RewriteJob.Failure(
                   SqlState.QUERY_CANCELED, "the rewrite was cancelled by a restore", null));
     }
-    return result.withCatalog(
-        SchemaObjects.replaceObjects(
-            result.catalog(), TablePlacement.class::isInstance, List.of()));
+    return result;
   }
 
   /** Removes what was written, so that another restore can follow. */

@@ -40,7 +40,7 @@ record SnapshotWriter(BackupContext node, BackupRepository repository, long jobI
             checkpoint.timestamp(),
             List.of(),
             checkpoint.fileLists(),
-            new GroupPlacer(node).describeGroups()),
+            new GroupPlacer(node).describeGroups(), node.mapSiteNames()),
         usesMarkers());
     repository.releaseLock(createLock(checkpoint.timestamp()));
   }

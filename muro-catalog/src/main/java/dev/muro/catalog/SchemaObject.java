@@ -19,7 +19,8 @@ public sealed interface SchemaObject
         SchemaObject.DroppedAtCommit,
         CompositeDescriptor,
         DomainDescriptor,
-        DataRemoval {
+        DataRemoval,
+        KeySpacePlacement {
   /** A user's schema other than {@code public}. A temporary one needs no such object. */
   record Schema(String name) implements SchemaObject {}
 

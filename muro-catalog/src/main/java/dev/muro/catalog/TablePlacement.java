@@ -17,6 +17,8 @@ import java.util.stream.Stream;
  */
 public record TablePlacement(String tableName, int minCopyCount, List<SiteId> allowedSites)
     implements SchemaObject {
+  /** The lowest {@code minCopyCount}. Three copies in three sites survive the loss of a site. */
+  public static final int MIN_COPY_COUNT = 3;
 
   /** Combines the constraints of {@code table} and its ancestors. In a conflict the nearer wins. */
   public static Optional<TablePlacement> findEffective(Catalog catalog, TableDescriptor table) {
@@ -106,7 +108,7 @@ public record TablePlacement(String tableName, int minCopyCount, List<SiteId> al
   }
 
   /** Returns what satisfies both constraints, or empty if nothing does. */
-  private Optional<TablePlacement> intersect(TablePlacement other) {
+  public Optional<TablePlacement> intersect(TablePlacement other) {
     int copyCount = Math.max(minCopyCount, other.minCopyCount);
     List<SiteId> sites =
         other.allowedSites.isEmpty()

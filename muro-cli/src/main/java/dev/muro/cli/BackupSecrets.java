@@ -1,5 +1,6 @@
 package dev.muro.cli;
 
+import java.sql.SQLWarning;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.S3Settings;
 import dev.muro.cli.cluster.ClusterDescription;
@@ -90,7 +91,13 @@ final class BackupSecrets {
         for (int index = 0; index < values.size(); index++) {
           call.setObject(index + 1, values.get(index));
         }
-        return call.execute() && call.getResultSet().next() ? call.getResultSet().getString(1) : "";
+        boolean hasResult = call.execute();
+        for (SQLWarning warning = call.getWarnings();
+            warning != null;
+            warning = warning.getNextWarning()) {
+          System.err.println("Warning: " + warning.getMessage());
+        }
+        return hasResult && call.getResultSet().next() ? call.getResultSet().getString(1) : "";
       } catch (SQLException e) {
         if (!String.valueOf(e.getSQLState()).matches("08...|57P0.")) {
           throw e;

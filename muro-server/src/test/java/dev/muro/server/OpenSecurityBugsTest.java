@@ -29,36 +29,6 @@ import org.junit.jupiter.api.Timeout;
 @Timeout(180)
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class OpenSecurityBugsTest extends ClusterTestBase {
-  private static final String CUSTOMER_NAME = "Q7wZ-confidential-K3pX";
-  private static final Duration REPLICATION_TIMEOUT = Duration.ofSeconds(60);
-
-  @BeforeAll
-  static void createTableOutsideTheFirstSite() throws SQLException {
-    cluster.executeWhenAvailable(
-        3,
-        "CALL muro.pause_allocator()",
-        "CREATE TABLE customers (id serial PRIMARY KEY, name text)",
-        "CALL muro.set_constraint('customers', 3, 's1,s2,s3')",
-        "CALL muro.place_rows('customers', NULL, NULL, 's1', 's1,s2,s3')",
-        "INSERT INTO customers (name) VALUES ('%s')".formatted(CUSTOMER_NAME));
-  }
-
-  @Test
-  @ExpectedFailure(bug = "batch-chunks-ignore-constraint", message = "s0 stores the batch's row")
-  void batchStoresNoRowAtAForbiddenSite() throws Exception {
-    File directory = new File(cluster.createConfig(0).dataDirectory());
-    assertThat(containsCustomerName(directory)).as("s0 stores the table's row").isFalse();
-
-    executeSql(
-        "CALL muro.run_batch('names', 'SELECT id, name FROM customers', 'UPDATE customers SET name = due.name FROM unnest($1, $2) due (id, name) WHERE customers.id = due.id')");
-
-    Instant deadline = Instant.now().plus(REPLICATION_TIMEOUT);
-    while (Instant.now().isBefore(deadline)) {
-      assertThat(containsCustomerName(directory)).as("s0 stores the batch's row").isFalse();
-      Thread.sleep(100);
-    }
-  }
-
   @Test
   @ExpectedFailure(bug = "node-keys-cannot-be-revoked", message = "end of validity.*9999-12-31")
   void nodeCertificateExpires() throws Exception {
@@ -81,10 +51,6 @@ class OpenSecurityBugsTest extends ClusterTestBase {
       message = "error of the login.*not to be null")
   void removedNodeHasNoValidPassword() throws Exception {
     NodeConfig removed = cluster.createConfig(3);
-    cluster.executeWhenAvailable(
-        0,
-        "CALL muro.drop_constraint('customers')",
-        "CALL muro.place_rows('customers', NULL, NULL, 's1', 's0,s1,s2')");
     cluster.stopNode(3);
     removeStoppedSite("s3");
 
@@ -108,21 +74,4 @@ class OpenSecurityBugsTest extends ClusterTestBase {
     }
   }
 
-  /** A file that the running node deletes meanwhile counts as empty. */
-  private static boolean containsCustomerName(File file) throws IOException {
-    File[] children = file.listFiles();
-    if (children == null) {
-      try {
-        return Files.readString(file.toPath(), ISO_8859_1).contains(CUSTOMER_NAME);
-      } catch (NoSuchFileException _) {
-        return false;
-      }
-    }
-    for (File child : children) {
-      if (containsCustomerName(child)) {
-        return true;
-      }
-    }
-    return false;
-  }
 }

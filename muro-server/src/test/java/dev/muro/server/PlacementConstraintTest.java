@@ -1,5 +1,16 @@
 package dev.muro.server;
 
+import org.junit.jupiter.api.io.TempDir;
+import java.util.UUID;
+import java.sql.Statement;
+import java.sql.Connection;
+import java.nio.file.Path;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Files;
+import java.io.IOException;
+import java.io.File;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.replica.GroupDescriptor;
@@ -17,6 +28,8 @@ import org.postgresql.PGConnection;
  * No schema change stores a constrained table at s0. The allocator is paused, and corrects none.
  */
 class PlacementConstraintTest extends ClusterTestBase {
+  private static final String CUSTOMER_NAME = "Q7wZ-confidential-K3pX";
+
   @BeforeEach
   void createConstrainedTables() throws SQLException {
     executeSql(
@@ -31,7 +44,7 @@ class PlacementConstraintTest extends ClusterTestBase {
 
   @AfterEach
   void dropTablesAndConstraints() throws SQLException {
-    executeSql("DROP TABLE IF EXISTS customers, clients, accounts, cards");
+    executeSql("DROP TABLE IF EXISTS customers, clients, accounts, cards, markers");
     for (String tableName : executeSql("SELECT table_name FROM muro.placement_constraints")) {
       executeSql("CALL muro.drop_constraint('" + tableName + "')");
     }
@@ -45,6 +58,8 @@ class PlacementConstraintTest extends ClusterTestBase {
         "ALTER TABLE customers SET (clustering_path = 'region')",
         "TRUNCATE customers CASCADE",
         "CREATE TABLE cards (id int PRIMARY KEY, customer_id int NOT NULL REFERENCES customers)",
+        "CREATE TABLE cards (id serial PRIMARY KEY, customer_id int NOT NULL REFERENCES customers)",
+        "ALTER TABLE customers ADD number bigint GENERATED ALWAYS AS IDENTITY",
         "ALTER TABLE accounts SET (clustering_path = 'id')|TRUNCATE accounts",
         "ALTER TABLE customers RENAME TO clients|TRUNCATE clients CASCADE",
         "BEGIN; ALTER TABLE customers RENAME TO clients; TRUNCATE clients CASCADE; COMMIT",
@@ -116,6 +131,104 @@ class PlacementConstraintTest extends ClusterTestBase {
     executeSql("CALL muro.drop_constraint('accounts')", move);
 
     assertThat(listReplicaSites()).containsExactly("s0,s1,s2");
+  }
+
+  @Test
+  void forcedMoveOfAnOwnedSequenceIsRefused() throws SQLException {
+    executeSql("CREATE SEQUENCE numbers OWNED BY customers.id");
+
+    assertSqlState("22023", "CALL muro.place_rows('numbers', NULL, NULL, 's0', 's0,s1,s2')");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"DROP TABLE customers, accounts", "TRUNCATE customers CASCADE"})
+  void retainedRowsKeepTheirConstraintUntilTheyAreCleared(String removal) throws Exception {
+    String move =
+        "CALL muro.move_group(%s, 's1', 's0,s1,s2')"
+            .formatted(executeSql("SELECT group_id FROM muro.fragments").getFirst());
+    try (Connection reader = cluster.connect(1)) {
+      TestCluster.executeSql(reader, "BEGIN READ ONLY", "SELECT name FROM customers");
+      executeSql(removal, "CALL muro.drop_constraint('customers')");
+
+      assertSqlState("22023", move);
+    }
+
+    while (catchThrowable(() -> executeSql(move)) instanceof SQLException refusal) {
+      assertThat(refusal.getSQLState()).isEqualTo("22023");
+      Thread.sleep(50);
+    }
+  }
+
+  @Test
+  void batchStoresNoRowAtAForbiddenSite() throws Exception {
+    executeSql(
+        "CREATE TABLE markers (text text)",
+        "UPDATE customers SET name = '%s'".formatted(CUSTOMER_NAME),
+        "CALL muro.run_batch('names', 'SELECT id, name FROM customers', 'UPDATE customers SET region = 2 FROM unnest($1, $2) due (id, name) WHERE customers.id = due.id')");
+
+    assertThat(executeSql("SELECT region FROM customers")).containsExactly("2");
+    assertFirstSiteLacksCustomerName(cluster);
+  }
+
+  @Test
+  void restoreKeepsTheConstraintOrReportsItsLoss(@TempDir Path directory) throws Exception {
+    String location = "('" + directory.resolve("backup") + "')";
+    executeSql(
+        "CREATE TABLE markers (text text)",
+        "UPDATE customers SET name = '%s'".formatted(CUSTOMER_NAME),
+        // The backup's layout violates the constraint, which the paused allocator does not enforce.
+        "CALL muro.set_constraint('markers', 3, 's0,s2,s3')",
+        "CALL muro.backup" + location);
+
+    try (TestCluster target = new TestCluster(directory.resolve("same"), 4);
+        Connection restored = target.connect(0)) {
+      TestCluster.executeSql(restored, "CALL muro.pause_allocator()", "CALL muro.restore" + location);
+
+      assertThat(TestCluster.executeSql(restored, "SELECT * FROM muro.placement_constraints"))
+          .containsExactly("customers|3|s1,s2,s3", "markers|3|s0,s2,s3");
+      assertThat(
+              TestCluster.executeSql(
+                  restored, "SELECT table_name, replica_sites FROM muro.fragments"))
+          .containsOnly("customers|s1,s2,s3", "accounts|s1,s2,s3", "markers|s0,s2,s3");
+      assertFirstSiteLacksCustomerName(target);
+    }
+    try (TestCluster target = new TestCluster(directory.resolve("smaller"), 1);
+        Connection restored = target.connect(0);
+        Statement restore = restored.createStatement()) {
+      restore.execute("CALL muro.restore" + location);
+
+      assertThat((Throwable) restore.getWarnings())
+          .hasMessageContaining("\"customers\" (min_copies=3, allowed_sites=[s1, s2, s3]) is not");
+    }
+  }
+
+  /** Waits until s0 has stored a later entry of the group of the table {@code markers}. */
+  private static void assertFirstSiteLacksCustomerName(TestCluster target) throws Exception {
+    String marker = UUID.randomUUID().toString();
+    target.executeWhenAvailable(1, "INSERT INTO markers VALUES ('" + marker + "')");
+    File directory = new File(target.createConfig(0).dataDirectory());
+    while (!containsText(directory, marker)) {
+      Thread.sleep(20);
+    }
+    assertThat(containsText(directory, CUSTOMER_NAME)).as("s0 stores a customer's name").isFalse();
+  }
+
+  /** A file that the running node deletes meanwhile counts as empty. */
+  private static boolean containsText(File file, String text) throws IOException {
+    File[] children = file.listFiles();
+    if (children == null) {
+      try {
+        return Files.readString(file.toPath(), ISO_8859_1).contains(text);
+      } catch (NoSuchFileException _) {
+        return false;
+      }
+    }
+    for (File child : children) {
+      if (containsText(child, text)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private List<String> listReplicaSites() throws SQLException {

@@ -13,8 +13,7 @@ import java.util.Map;
  * @param allowedSites the sites that may hold a copy; empty for all
  */
 public record PlacementConstraint(int minCopyCount, List<SiteId> allowedSites) {
-  /** Three copies in three sites survive the loss of a site. */
-  public static final PlacementConstraint NONE = new PlacementConstraint(3, List.of());
+  public static final PlacementConstraint NONE = new PlacementConstraint(TablePlacement.MIN_COPY_COUNT, List.of());
 
   /** Returns {@code catalog} with {@code constraintsByTable}. */
   public static Catalog addAll(

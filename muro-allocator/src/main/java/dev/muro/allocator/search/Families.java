@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
@@ -27,6 +28,10 @@ import org.jspecify.annotations.Nullable;
 public final class Families {
   private final Map<Integer, Family> familiesByKeySpace = new HashMap<>();
   private final NavigableMap<Bytes, Integer> keySpacesByStart = new TreeMap<>();
+
+  /** Also has the constrained key spaces that belong to no family. */
+  private final NavigableMap<Bytes, Integer> allKeySpacesByStart = new TreeMap<>();
+
   private final Map<Integer, PlacementConstraint> constraints;
   private final boolean rewriting;
 
@@ -46,6 +51,10 @@ public final class Families {
         keySpacesByStart.put(StorageKeys.createKey(id, Bytes.EMPTY), id);
       }
     }
+    allKeySpacesByStart.putAll(keySpacesByStart);
+    constraints
+        .keySet()
+        .forEach(id -> allKeySpacesByStart.put(StorageKeys.createKey(id, Bytes.EMPTY), id));
   }
 
   /**
@@ -62,23 +71,12 @@ public final class Families {
       Map<String, PlacementConstraint> constraintsByTable,
       boolean expectsRewrite) {
     Map<Integer, PlacementConstraint> constraints = new HashMap<>();
-    Function<TableDescriptor, Optional<TablePlacement>> placementFinder =
-        TablePlacement.createFinder(PlacementConstraint.addAll(catalog, constraintsByTable));
-    for (TableDescriptor table : catalog.tables().values()) {
-      placementFinder
-          .apply(table)
-          .map(
-              placement ->
-                  new PlacementConstraint(placement.minCopyCount(), placement.allowedSites()))
-          .ifPresent(
-              constraint ->
-                  table
-                      .listSpans()
-                      .forEach(
-                          span ->
-                              constraints.put(
-                                  StorageKeys.getKeySpaceId(span.start()), constraint)));
-    }
+    KeySpacePlacement.mapConstraints(PlacementConstraint.addAll(catalog, constraintsByTable))
+        .forEach(
+            (id, placement) ->
+                constraints.put(
+                    id,
+                    new PlacementConstraint(placement.minCopyCount(), placement.allowedSites())));
     boolean rewriting =
         expectsRewrite
             || catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
@@ -101,12 +99,20 @@ public final class Families {
     return constraints.getOrDefault(keySpaceId, PlacementConstraint.NONE);
   }
 
-  /** Returns the constraints of all tables with keys in the normalized {@code spans}. */
+  /** Cuts the normalized {@code spans} by constraint. Omits unconstrained keys of no table. */
+  Map<PlacementConstraint, List<Span>> cutByConstraint(List<Span> spans) {
+    Map<PlacementConstraint, List<Span>> result = new LinkedHashMap<>();
+    cutByKeySpace(spans, allKeySpacesByStart)
+        .forEach(
+            (id, parts) ->
+                result.computeIfAbsent(getConstraint(id), _ -> new ArrayList<>()).addAll(parts));
+    return result;
+  }
+
+  /** Returns the constraints of all keys in the normalized {@code spans}. */
   public List<PlacementConstraint> listConstraints(List<Span> spans) {
-    return cutByKeySpace(spans).keySet().stream()
-        .map(this::getConstraint)
+    return cutByConstraint(spans).keySet().stream()
         .filter(constraint -> !constraint.equals(PlacementConstraint.NONE))
-        .distinct()
         .toList();
   }
 
@@ -117,6 +123,11 @@ public final class Families {
 
   /** Cuts the normalized {@code spans} by key space, and omits keys that belong to no table. */
   public Map<Integer, List<Span>> cutByKeySpace(List<Span> spans) {
+    return cutByKeySpace(spans, keySpacesByStart);
+  }
+
+  private static Map<Integer, List<Span>> cutByKeySpace(
+      List<Span> spans, NavigableMap<Bytes, Integer> keySpacesByStart) {
     Map<Integer, List<Span>> result = new TreeMap<>();
     for (Span span : spans) {
       Bytes first =

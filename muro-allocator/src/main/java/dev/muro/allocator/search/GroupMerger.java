@@ -1,5 +1,6 @@
 package dev.muro.allocator.search;
 
+import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.common.NodeId;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
@@ -194,7 +195,9 @@ final class GroupMerger {
   }
 
   private void removeEmptyGroup(GroupState group) {
-    if (isQuiet(group, MERGE_QUIET_SECONDS)) {
+    // Constrained keys outside a table still hold rows.
+    if (isQuiet(group, MERGE_QUIET_SECONDS)
+        && round.getConstraint(group).equals(PlacementConstraint.NONE)) {
       // The owner of the last keys receives all new tables, so it stays in any case.
       round.cluster.groups().stream()
           .filter(other -> other.spans().getLast().end().equals(Span.USER.end()))

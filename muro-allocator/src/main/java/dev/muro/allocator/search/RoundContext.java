@@ -73,16 +73,7 @@ final class RoundContext {
 
   /** Returns the keys of {@code group} under each constraint. */
   Map<PlacementConstraint, List<Span>> cutByConstraint(GroupState group) {
-    Map<PlacementConstraint, List<Span>> spans = new LinkedHashMap<>();
-    cluster
-        .families()
-        .cutByKeySpace(group.spans())
-        .forEach(
-            (id, parts) ->
-                spans
-                    .computeIfAbsent(cluster.families().getConstraint(id), _ -> new ArrayList<>())
-                    .addAll(parts));
-    return spans;
+    return cluster.families().cutByConstraint(group.spans());
   }
 
   /** Returns the constraint of {@code group}; if it has several, one of them. */

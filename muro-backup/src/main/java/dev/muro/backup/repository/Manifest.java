@@ -1,5 +1,8 @@
 package dev.muro.backup.repository;
 
+import java.util.Map;
+import dev.muro.common.SiteId;
+import dev.muro.common.AddedField;
 import dev.muro.common.Codec;
 import dev.muro.common.Span;
 import java.util.List;
@@ -11,6 +14,8 @@ import java.util.List;
  * @param clusterId identifies the history. A recovered or restored cluster has another
  * @param fileLists the objects that list further files
  * @param groups of a snapshot, the layout that a restore starts with
+ * @param siteNames the cluster's sites, which the catalog's constraints name by identifier; empty
+ *     before protocol version 9
  */
 public record Manifest(
     long clusterId,
@@ -18,7 +23,8 @@ public record Manifest(
     long timestamp,
     List<DataFile> files,
     List<String> fileLists,
-    List<Group> groups) {
+    List<Group> groups,
+ @AddedField Map<SiteId, String> siteNames) {
   static final Codec<Manifest> CODEC = Codec.ofStored(Manifest.class);
 
   /** The keys of a replica group, and the sites of its voters with the leader's first. */

@@ -137,7 +137,7 @@ class BackupExpiryTest {
 
     assertThat(repository.expireBackups(99, Set.of())).isOne();
     repository.writeManifest(
-        new Manifest(1, 25, 35, List.of(unfinishedRound), List.of(), List.of()), true);
+        new Manifest(1, 25, 35, List.of(unfinishedRound), List.of(), List.of(), Map.of()), true);
     assertThat(repository.verifyFiles()).isEqualTo(5);
     assertThat(repository.expireBackups(40, Set.of(2L))).isZero();
     assertFailure("22023", () -> repository.expireBackups(99, Set.of(1L, 2L)));

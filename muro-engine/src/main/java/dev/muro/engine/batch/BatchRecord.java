@@ -1,5 +1,7 @@
 package dev.muro.engine.batch;
 
+import dev.muro.common.AddedField;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
@@ -21,6 +23,7 @@ import org.jspecify.annotations.Nullable;
  * @param generation counts the attempts to store the chunks. Those of earlier attempts are never
  *     applied
  * @param chunks null until all chunks of {@code generation} are stored
+ * @param hasOwnKeySpace whether the chunks have a placement constraint, and so cannot share one
  */
 record BatchRecord(
     long batchId,
@@ -28,7 +31,9 @@ record BatchRecord(
     String query,
     String statement,
     @Nullable Chunks chunks,
-    boolean isComplete) {
+    boolean isComplete,
+ @AddedField boolean hasOwnKeySpace) {
+  private static final int OWN_KEY_SPACE_COUNT = 1 << 26;
   private static final Codec<BatchRecord> CODEC = Codec.ofStored(BatchRecord.class);
 
   /**
@@ -58,16 +63,22 @@ record BatchRecord(
   }
 
   BatchRecord withChunks(Chunks storedChunks) {
-    return new BatchRecord(batchId, generation, query, statement, storedChunks, false);
+    return new BatchRecord(batchId, generation, query, statement, storedChunks, false, hasOwnKeySpace);
   }
 
   BatchRecord toComplete(String lastStatement) {
-    return new BatchRecord(batchId, generation, query, lastStatement, chunks, true);
+    return new BatchRecord(batchId, generation, query, lastStatement, chunks, true, hasOwnKeySpace);
+  }
+
+  int getKeySpaceId() {
+    return hasOwnKeySpace
+        ? KeySpacePlacement.FIRST_CHUNK_KEY_SPACE + Math.floorMod(batchId, OWN_KEY_SPACE_COUNT)
+        : ChunkStore.KEY_SPACE_ID;
   }
 
   /** Returns the prefix of the keys of all generations' chunks. */
   Bytes getBatchPrefix() {
-    return new BytesWriter().writeInt(ChunkStore.KEY_SPACE_ID).writeLong(batchId).toBytes();
+    return new BytesWriter().writeInt(getKeySpaceId()).writeLong(batchId).toBytes();
   }
 
   /** Returns what precedes the anchor in the key of a chunk. */

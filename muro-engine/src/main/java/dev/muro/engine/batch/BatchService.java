@@ -1,5 +1,6 @@
 package dev.muro.engine.batch;
 
+import dev.muro.catalog.TablePlacement;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -175,16 +176,23 @@ public final class BatchService implements JobType {
             progress);
     // A former owner of an earlier release may have added to the abandoned generations.
     clearChunks(context, batch, batch.getChunkPrefix());
+    new ChunkPlacer(services).dropAppliedChunks(context.getJob().getFence(), batch);
     saveRecord(context, batch.toComplete(request.statement()));
   }
 
   private BatchRecord storeChunks(
       JobContext context, BatchRequest request, @Nullable BatchRecord abandoned) {
     Settings settings = Settings.createDefaults(request.settings());
+    // The catalog that the query is bound to must have the newest constraints.
+    services.catalogStore().refreshCache();
     CompiledStatement query = BatchStatements.prepareQuery(services, request.query(), settings);
     var _ =
         BatchStatements.prepareStatement(
             services, request.statement(), ChunkWriter.listParameterTypes(query), settings);
+    Optional<TablePlacement> constraint = ChunkPlacer.findConstraint(query);
+    if (abandoned != null && (abandoned.hasOwnKeySpace() || constraint.isPresent())) {
+      discardChunks(context, abandoned);
+    }
     BatchRecord batch =
         new BatchRecord(
             BatchRecord.computeBatchId(request.name()),
@@ -192,10 +200,15 @@ public final class BatchService implements JobType {
             request.query(),
             request.statement(),
             null,
-            false);
+            false,
+            constraint.isPresent() && services.catalogStore().getTopology().isVersionActive(9));
     saveRecord(context, batch);
     JobFence fence = context.getJob().getFence();
     clearChunks(context, batch, batch.getChunkPrefix());
+    if (constraint.isPresent()) {
+      new ChunkPlacer(services)
+          .placeChunks(fence, batch, constraint.get(), query.getSchema().catalog());
+    }
     Cancellation cancellation = BackgroundSession.createCancellation(services.clock());
     context.addStopListener(cancellation::cancelPermanently);
     batch =
@@ -222,8 +235,18 @@ public final class BatchService implements JobType {
     BatchRecord batch =
         BatchRecord.findRecord(store.client(), context.getJob().name()).orElse(null);
     if (batch != null && batch.chunks() == null) {
-      clearChunks(context, batch, batch.getChunkPrefix().prefixEnd());
+      discardChunks(context, batch);
     }
+  }
+
+  /** Removes the chunks of {@code batch}, none of which was applied, and their constraint. */
+  private void discardChunks(JobContext context, BatchRecord batch) {
+    clearChunks(context, batch, batch.getChunkPrefix().prefixEnd());
+    services
+        .catalogStore()
+        .removeConstraints(
+            List.of(Span.ofPrefix(batch.getBatchPrefix())),
+            context.getJob().getFence()::guardTransaction);
   }
 
   /** Chunks that the disks cannot hold would be stored again and again. */

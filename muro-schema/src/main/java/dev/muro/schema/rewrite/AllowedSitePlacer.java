@@ -1,5 +1,9 @@
 package dev.muro.schema.rewrite;
 
+import dev.muro.replica.GroupAdminException;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.common.ClusterTopology;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
@@ -38,33 +42,89 @@ public final class AllowedSitePlacer {
    * reachable majority there, and with 55006 if the moves keep failing.
    */
   public void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew) {
-    List<Span> newSpans = SpanSets.normalize(table.listSpans().stream().filter(isNew).toList());
     List<SiteId> allowedSites =
-        newSpans.isEmpty()
-            ? List.of()
-            : TablePlacement.findEffective(catalog, table)
-                .map(TablePlacement::allowedSites)
-                .orElse(List.of());
-    for (int attempt = 1;
-        !allowedSites.isEmpty() && !tryPlaceSpans(table, newSpans, allowedSites);
-        attempt++) {
+        TablePlacement.findEffective(catalog, table)
+            .map(TablePlacement::allowedSites)
+            .orElse(List.of());
+    if (allowedSites.isEmpty()) {
+      return;
+    }
+    Layout layout = context.directory().getLayout();
+    List<Span> spans =
+        Stream.concat(
+                table.listSpans().stream().filter(isNew),
+                KeySpacePlacement.listCounterSpans(catalog, table).stream()
+                    .filter(span -> !isAllowed(layout.locateKey(span.start()), allowedSites)))
+            .toList();
+    // Without a group there, the allocator has yet to enforce the constraint, for these keys too.
+    if (!spans.isEmpty() && !placeSpans(table, SpanSets.normalize(spans), allowedSites, false)) {
+      throw new MuroException(
+          SqlState.OBJECT_IN_USE,
+          "cannot move the new key spaces of table \"%s\" to its allowed sites"
+              .formatted(table.name()));
+    }
+  }
+
+  /**
+   * Moves the empty {@code span}, which will hold rows of {@code table}, to {@code allowedSites}.
+   * Blocks. Fails with 57P03 if that is not possible now.
+   */
+  public void placeCopiedRows(TableDescriptor table, Span span, List<SiteId> allowedSites) {
+    if (!placeSpans(table, List.of(span), allowedSites, true)) {
+      throw createUnavailableError(table);
+    }
+  }
+
+  private boolean placeSpans(
+      TableDescriptor table, List<Span> spans, List<SiteId> allowedSites, boolean createsGroup) {
+    for (int attempt = 1; !tryPlaceSpans(table, spans, allowedSites, createsGroup); attempt++) {
       if (attempt == KeySpacePlacer.MAX_ATTEMPTS) {
-        throw new MuroException(
-            SqlState.OBJECT_IN_USE,
-            "cannot move the new key spaces of table \"%s\" to its allowed sites"
-                .formatted(table.name()));
+        return false;
       }
       context.sleepFor(KeySpacePlacer.RETRY_INTERVAL);
+    }
+    return true;
+  }
+
+  private boolean tryCreateGroups(Layout layout, List<Span> spans, List<SiteId> allowedSites) {
+    ClusterTopology topology = context.store().getTopology();
+    List<NodeId> reachableNodes = context.listReachableNodes();
+    List<NodeId> voters =
+        allowedSites.stream()
+            .flatMap(
+                site ->
+                    topology.getNodesOf(site).stream()
+                        .filter(node -> topology.isActive(node) && reachableNodes.contains(node))
+                        .limit(1))
+            .limit(TablePlacement.MIN_COPY_COUNT)
+            .toList();
+    if (voters.size() < TablePlacement.MIN_COPY_COUNT) {
+      return false;
+    }
+    GroupAdmin admin = context.admin();
+    try {
+      for (GroupRoute owner : layout.getRoutes()) {
+        List<Span> owned = SpanSets.intersect(owner.descriptor().spans(), spans);
+        if (!owned.isEmpty()) {
+          GroupDescriptor created =
+              Futures.await(admin.split(owner.getGroupId(), GroupAdmin.ANY_GENERATION, owned))
+                  .newGroup();
+          Futures.await(admin.changeReplicas(created.groupId(), created.generation(), voters));
+        }
+      }
+      return true;
+    } catch (GroupAdminException _) {
+      // The next attempt reads the layout again.
+      return false;
     }
   }
 
   private boolean tryPlaceSpans(
-      TableDescriptor table, List<Span> spans, List<SiteId> allowedSites) {
+      TableDescriptor table, List<Span> spans, List<SiteId> allowedSites, boolean createsGroup) {
     Layout layout = context.directory().getLayout();
     Optional<GroupRoute> target = findTarget(layout, table, spans, allowedSites);
-    // Without such a group, the allocator has yet to enforce the constraint, for these keys too.
     if (target.isEmpty()) {
-      return true;
+      return !createsGroup || tryCreateGroups(layout, spans, allowedSites);
     }
     for (GroupRoute owner : layout.getRoutes()) {
       List<Span> owned = SpanSets.intersect(owner.descriptor().spans(), spans);
@@ -99,12 +159,16 @@ public final class AllowedSitePlacer {
     List<NodeId> absentVoters =
         voters.stream().filter(voter -> !reachableNodes.contains(voter)).toList();
     if (2 * absentVoters.size() >= voters.size()) {
-      throw new MuroException(
-          SqlState.CANNOT_CONNECT_NOW,
-          "cannot reach a majority for new copies of table \"%s\" at its allowed sites"
-              .formatted(table.name()));
+      throw createUnavailableError(table);
     }
     return absentVoters;
+  }
+
+  private static MuroException createUnavailableError(TableDescriptor table) {
+    return new MuroException(
+        SqlState.CANNOT_CONNECT_NOW,
+        "cannot reach a majority for new copies of table \"%s\" at its allowed sites"
+            .formatted(table.name()));
   }
 
   /** Prefers a group whose voters are all reachable, then one of the table, then of an ancestor. */

@@ -1,5 +1,7 @@
 package dev.muro.schema.rewrite;
 
+import dev.muro.common.Span;
+import dev.muro.schema.store.CatalogStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -69,6 +71,7 @@ public final class PostponedRewrites {
   }
 
   static StoredCatalog postponeJob(
+      CatalogStore store,
       StoredCatalog stored,
       KvTransaction transaction,
       long rewriteId,
@@ -84,12 +87,11 @@ public final class PostponedRewrites {
     }
     // These shadows share no key space with their tables, so they can be dropped in one step.
     Catalog result = Rewrites.finish(catalog, rewriteId).withVersion(catalog.version() + 1);
+    List<Span> spans = Rewrites.listShadowSpans(catalog, rewriteId);
     DroppedSpanCollector.recordSpans(
-        transaction,
-        new DroppedSpanCollector.DroppedSpans(
-            result.version(), Rewrites.listShadowSpans(catalog, rewriteId)));
+        transaction, new DroppedSpanCollector.DroppedSpans(result.version(), spans));
     return stored
-        .withCatalog(result)
+        .withCatalog(store.retainConstraints(catalog, result, spans))
         .withRewrite(
             job.withFailure(RewriteJob.POSTPONEMENT).withPhase(Phase.POSTPONED, result.version()));
   }

@@ -155,10 +155,14 @@ final class RewriteDriver {
               } else {
                 execution.getJob().getFence().guardTransaction(transaction);
               }
-              if (uncleared != null) {
-                DroppedSpanCollector.recordSpans(transaction, uncleared);
+              if (uncleared == null) {
+                return next;
               }
-              return next;
+              DroppedSpanCollector.recordSpans(transaction, uncleared);
+              return hasEnded(nextJob)
+                  ? next.withCatalog(
+                      store.retainConstraints(stored.catalog(), next.catalog(), uncleared.spans()))
+                  : next;
             });
     hasFinishedJob = hasEnded(committed.findRewrite(rewriteId));
     LOG.info(

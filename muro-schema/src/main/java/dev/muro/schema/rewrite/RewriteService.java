@@ -456,7 +456,7 @@ public final class RewriteService implements LayoutRewriter {
     try {
       store.changeCatalogAndKeys(
           (stored, transaction) ->
-              PostponedRewrites.postponeJob(stored, transaction, rewriteId, statement));
+              PostponedRewrites.postponeJob(store, stored, transaction, rewriteId, statement));
     } catch (MuroException e) {
       throw CatalogStore.toNotApplied(e, "the catalog to postpone rewrite " + rewriteId);
     }

@@ -1,5 +1,6 @@
 package dev.muro.schema.store;
 
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.InvalidIndexes;
 import dev.muro.catalog.RewriteJob;
@@ -104,14 +105,10 @@ public final class CatalogRecovery {
   private static Function<List<Span>, Predicate<NodeId>> createPlacementRule(
       Catalog catalog, Membership membership) {
     Map<List<Span>, List<SiteId>> allowedSites = new LinkedHashMap<>();
-    Function<TableDescriptor, Optional<TablePlacement>> placements =
-        TablePlacement.createFinder(catalog);
-    for (TableDescriptor table : catalog.tables().values()) {
-      placements
-          .apply(table)
-          .filter(placement -> !placement.allowedSites().isEmpty())
-          .ifPresent(placement -> allowedSites.put(table.listSpans(), placement.allowedSites()));
-    }
+    KeySpacePlacement.mapConstraints(catalog).values().stream()
+        .filter(placement -> !placement.allowedSites().isEmpty())
+        .forEach(
+            placement -> allowedSites.put(List.of(placement.getSpan()), placement.allowedSites()));
     return spans -> {
       List<List<SiteId>> constraints =
           allowedSites.entrySet().stream()

@@ -1,5 +1,6 @@
 package dev.muro.schema.store;
 
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.CatalogValidator;
 import dev.muro.catalog.DataRemoval;
@@ -126,6 +127,28 @@ public final class CatalogStore {
     return topology.isVersionActive(9)
         ? DataRemoval.recordRemovals(catalog, descriptions, this::estimateCommitTimestamp)
         : catalog;
+  }
+
+  /**
+   * Returns {@code after} with the allowed sites that {@code droppedSpans} have in {@code before},
+   * once all nodes can read them. They apply until the spans are cleared.
+   */
+  public Catalog retainConstraints(Catalog before, Catalog after, List<Span> droppedSpans) {
+    return topology.isVersionActive(9) && !droppedSpans.isEmpty()
+        ? KeySpacePlacement.retainConstraints(before, after, droppedSpans)
+        : after;
+  }
+
+  /** Removes the {@link KeySpacePlacement}s of {@code clearedSpans} that the cache has. */
+  public void removeConstraints(List<Span> clearedSpans, Consumer<KvTransaction> guard) {
+    if (KeySpacePlacement.isStoredFor(cache.getCatalog(), clearedSpans)) {
+      changeCatalogAndKeys(
+          (stored, transaction) -> {
+            guard.accept(transaction);
+            return stored.withCatalog(
+                KeySpacePlacement.removeFrom(stored.catalog(), clearedSpans).incrementVersion());
+          });
+    }
   }
 
   /** Brings the cache up to {@code fencedVersion}, which a group's fence demands. */

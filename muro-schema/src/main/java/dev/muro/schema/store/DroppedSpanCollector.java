@@ -108,6 +108,7 @@ public final class DroppedSpanCollector {
     boolean isCleared =
         tryClearSpans(dropped, () -> context.store().readFresh(key).value().isPresent());
     if (isCleared) {
+      context.store().removeConstraints(dropped.spans(), removal -> removal.requirePresent(key));
       context.store().writeSystemKeys(transaction -> transaction.delete(key));
     }
     return isCleared;

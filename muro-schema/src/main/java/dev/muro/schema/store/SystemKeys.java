@@ -49,6 +49,10 @@ public final class SystemKeys {
   public static final Bytes RESTORED_CATALOG =
       StorageKeys.createKey(1, Bytes.ofUtf8("restored catalog"));
 
+  /** The warnings of the last restore that has succeeded. */
+  public static final Bytes RESTORE_WARNINGS =
+      StorageKeys.createKey(1, Bytes.ofUtf8("restore warnings"));
+
   /** The keys that belong to the database, and not to the cluster that stores it. */
   public static final List<Span> DATABASE_SPANS =
       List.of(

@@ -1,5 +1,6 @@
 package dev.muro.server.admin;
 
+import dev.muro.common.SqlState;
 import dev.muro.backup.BackupService;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.types.SqlType;
@@ -38,15 +39,7 @@ final class BackupProcedures {
         new ProcedureDefinition(
                 "restore",
                 arguments ->
-                    List.<@Nullable Object[]>of(
-                        new Object[] {
-                          backups
-                              .restoreBackup(
-                                  parseSource(arguments),
-                                  arguments.findValue("at", Instant.class).orElse(null),
-                                  arguments.context().listFenceKeys())
-                              .truncatedTo(ChronoUnit.MICROS)
-                        }))
+List.<@Nullable Object[]>of(new Object[] {restoreBackup(backups, arguments)}))
             .addParameter("location", SqlType.TEXT)
             .addOptionalParameter("at", SqlType.TIMESTAMPTZ)
             .addColumn("restored_time", SqlType.TIMESTAMPTZ);
@@ -56,6 +49,19 @@ final class BackupProcedures {
     }
     restore.addOptionalParameter(BackupLocation.SOURCE_CLUSTER_OPTION, SqlType.TEXT);
     return List.of(backup, restore);
+  }
+
+  private static Instant restoreBackup(
+      BackupService backups, ProcedureDefinition.Arguments arguments) {
+    Instant time =
+        backups.restoreBackup(
+            parseSource(arguments),
+            arguments.findValue("at", Instant.class).orElse(null),
+            arguments.context().listFenceKeys());
+    for (String warning : backups.listRestoreWarnings()) {
+      arguments.context().reportNotice(SqlState.WARNING.getCode(), warning);
+    }
+    return time.truncatedTo(ChronoUnit.MICROS);
   }
 
   private static BackupLocation parseSource(ProcedureDefinition.Arguments arguments) {
