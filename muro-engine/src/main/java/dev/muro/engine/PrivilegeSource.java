@@ -19,21 +19,22 @@ public record PrivilegeSource(EngineServices services) {
    *
    * @param acceptsOldGrants whether one within {@code muro.max_privilege_age} will do while the
    *     system group is unavailable
+   * @param needsEveryGrant false if it suffices that the catalog has every revocation
    */
-  public Catalog awaitCatalog(boolean acceptsOldGrants) {
-    var _ = awaitUsableCache(acceptsOldGrants);
+  public Catalog awaitCatalog(boolean acceptsOldGrants, boolean needsEveryGrant) {
+    var _ = awaitUsableCache(acceptsOldGrants, needsEveryGrant);
     return services.catalogStore().getCache().getCatalog();
   }
 
   /** As {@link #awaitCatalog} with {@code acceptsOldGrants}. */
   CachedRoles awaitRoles() {
-    boolean isCurrent = awaitUsableCache(true);
+    boolean isCurrent = awaitUsableCache(true, false);
     return new CachedRoles(
         AccessControl.of(services.catalogStore().getCache().getCatalog()), isCurrent);
   }
 
   /** Returns whether the cache has every change that has returned. */
-  private boolean awaitUsableCache(boolean acceptsOldGrants) {
+  private boolean awaitUsableCache(boolean acceptsOldGrants, boolean needsEveryGrant) {
     CatalogLease lease = services.leases().catalog();
     CatalogCache cache = services.catalogStore().getCache();
     CompletableFuture<Long> version = lease.findRequiredVersion();
@@ -49,7 +50,13 @@ public record PrivilegeSource(EngineServices services) {
         return false;
       }
       try {
-        Futures.await(services.client().applyDeadline(version));
+        return Futures.await(
+            services
+                .client()
+                .applyDeadline(
+                    needsEveryGrant || isUsable
+                        ? version.thenApply(_ -> true)
+                        : services.leases().revocations().confirmCache(version)));
       } catch (GroupUnavailableException e) {
         if (!isUsable) {
           throw e;

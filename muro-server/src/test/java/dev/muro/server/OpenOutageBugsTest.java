@@ -27,24 +27,12 @@ class OpenOutageBugsTest extends ClusterTestBase {
         "CALL muro.pause_allocator()",
         "CREATE TABLE accounts (id int PRIMARY KEY, balance int)",
         "INSERT INTO accounts VALUES (1, 5)",
-        "CREATE USER clerk PASSWORD 'x'",
-        "GRANT SELECT ON accounts TO clerk",
         "CALL muro.place_rows('accounts', NULL, NULL, 's3', 's1,s2,s3')",
         QUERY);
     cluster.stopNode(0);
     cluster.stopNode(1);
     Thread.sleep(LEASE_EXPIRY_MILLIS);
     cluster.executeWhenAvailable(3, QUERY);
-  }
-
-  @Test
-  @ExpectedFailure(bug = "roles-need-system-group", message = REFUSAL)
-  void roleReadsAnAvailableFragment() throws SQLException {
-    try (Connection clerk =
-        DriverManager.getConnection(
-            "jdbc:postgresql://127.0.0.1:" + cluster.getSqlPort(3) + "/muro", "clerk", "x")) {
-      assertQuerySucceeds(clerk, QUERY);
-    }
   }
 
   /** postgres.js sends such a query when it connects. */

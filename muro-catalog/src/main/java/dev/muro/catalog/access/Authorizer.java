@@ -1,5 +1,6 @@
 package dev.muro.catalog.access;
 
+import java.util.function.Consumer;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.MuroException;
@@ -17,9 +18,31 @@ public interface Authorizer extends PrivilegeAccess {
    */
   Catalog awaitPrivilegeCatalog();
 
+  /**
+   * Like {@link #awaitPrivilegeCatalog}, but the catalog may lack changes other than {@link
+   * Revocations}. That needs no system group.
+   */
+  default Catalog awaitUnrevokedCatalog() {
+    return awaitPrivilegeCatalog();
+  }
+
+  /** Runs {@code check}, whose failure stands only under a catalog with every GRANT. May block. */
+  default void checkGrants(Consumer<Catalog> check) {
+    Catalog catalog = awaitUnrevokedCatalog();
+    try {
+      check.accept(catalog);
+    } catch (MuroException _) {
+      check.accept(awaitPrivilegeCatalog());
+    }
+  }
+
   @Override
   default void checkSequenceCall(int roleId, String functionName, long sequenceId) {
-    Catalog catalog = awaitPrivilegeCatalog();
+    checkGrants(catalog -> checkSequenceCall(catalog, roleId, functionName, sequenceId));
+  }
+
+  private static void checkSequenceCall(
+      Catalog catalog, int roleId, String functionName, long sequenceId) {
     AccessControl access = AccessControl.of(catalog);
     SequenceDescriptor sequence =
         catalog.listObjects(SequenceDescriptor.class).stream()

@@ -41,7 +41,7 @@ public final class ObjectHistory {
     Catalog newest =
         ownerId == CurrentRole.BOOTSTRAP_ID
             ? bound
-            : context.getAttachment(Authorizer.class).awaitPrivilegeCatalog();
+            : context.getAttachment(Authorizer.class).awaitUnrevokedCatalog();
     int newestId = findNewestAcl(bound, newest, table).ownerId();
     return new CurrentRole(
         newestId, AccessControl.of(newest).getRoleName(newestId, context.getSettings()));

@@ -1,5 +1,6 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.ViewDescriptor;
@@ -169,8 +170,8 @@ final class TransactionCatalog {
   }
 
   /**
-   * Continues {@code transaction} with the cached catalog if a routine or type has changed, which
-   * fences all tables, but nothing that it has used. It then runs {@code beginLocking} first.
+   * Continues {@code transaction} with the cached catalog if a routine, type or grant has changed, which
+   * fences all tables or groups, but nothing that it has used. It then runs {@code beginLocking} first.
    */
   void skipUnrelatedFences(KvTransaction transaction, Runnable beginLocking) {
     StoredCatalog cached = store.getCache().getCurrent();
@@ -180,7 +181,8 @@ final class TransactionCatalog {
         && newer.version() > Math.max(comparedVersion, pinned.schema().catalog().version())) {
       comparedVersion = newer.version();
       Catalog used = pinned.schema().catalog();
-      if (SchemaObjects.affectsAllTables(used, newer) && reads.canSkipFences(used, newer)) {
+      if ((SchemaObjects.affectsAllTables(used, newer) || Revocations.existBetween(used, newer))
+          && reads.canSkipFences(used, newer)) {
         beginLocking.run();
         registration.setSchema(cached);
         registration.recordLocks();

@@ -8,7 +8,7 @@ import java.util.concurrent.Executor;
 
 /** What tells a node's transactions whether their catalog is current, and tells changes of them. */
 public record CatalogLeases(
-    CatalogLease catalog, TableLeases tables, OpenTransactions openTransactions) {
+    CatalogLease catalog, TableLeases tables, RevocationLease revocations, OpenTransactions openTransactions) {
   /**
    * Creates the leases of the cache of {@code store}. Renewals block threads of {@code executor}.
    */
@@ -18,9 +18,12 @@ public record CatalogLeases(
       GroupDirectory directory,
       CatalogStore store,
       Executor executor) {
+    CatalogLease catalog = new CatalogLease(environment, transport, store, executor);
+    GroupProbes probes = new GroupProbes(environment, transport, directory);
     return new CatalogLeases(
-        new CatalogLease(environment, transport, store, executor),
-        new TableLeases(environment, transport, directory, store, executor),
+        catalog,
+        new TableLeases(probes, store, executor),
+        new RevocationLease(probes, catalog, store, executor),
         new OpenTransactions(store.getCache(), environment.clock()));
   }
 }

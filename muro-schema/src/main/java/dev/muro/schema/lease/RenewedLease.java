@@ -48,6 +48,12 @@ final class RenewedLease<T> {
     return pending.result();
   }
 
+  /** Returns whether a result holds now, and starts no renewal. */
+  boolean isValid() {
+    Renewal<T> succeeded = lastSucceeded;
+    return succeeded != null && getAgeNanos(succeeded) < DURATION_NANOS;
+  }
+
   /** Returns the renewal that follows {@code previous}, which another thread may have started. */
   private Renewal<T> startRenewal(@Nullable Renewal<T> previous) {
     Renewal<T> renewal = new Renewal<>(clock.getMonotonicNanos(), new CompletableFuture<>());

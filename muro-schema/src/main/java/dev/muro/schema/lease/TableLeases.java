@@ -31,25 +31,15 @@ import java.util.concurrent.Executor;
  * cached version, the cache lacks no such change for the duration of a lease. Thread-safe.
  */
 public final class TableLeases {
-  /** The time that the nearest group has to answer before all groups are asked. */
-  private static final Duration HEDGE_DELAY = Duration.ofMillis(100);
-
   private final Environment environment;
-  private final Transport transport;
-  private final GroupDirectory directory;
+  private final GroupProbes probes;
   private final CatalogStore store;
   private final Executor executor;
   private final Map<String, RenewedLease<Boolean>> leases = new ConcurrentHashMap<>();
 
-  TableLeases(
-      Environment environment,
-      Transport transport,
-      GroupDirectory directory,
-      CatalogStore store,
-      Executor executor) {
-    this.environment = environment;
-    this.transport = transport;
-    this.directory = directory;
+  TableLeases(GroupProbes probes, CatalogStore store, Executor executor) {
+    this.environment = probes.environment();
+    this.probes = probes;
     this.store = store;
     this.executor = executor;
   }
@@ -74,35 +64,12 @@ public final class TableLeases {
 
   private CompletableFuture<Boolean> probeTable(String tableName) {
     Catalog catalog = store.getCache().getCatalog();
-    List<Bytes> keys = listProbeKeys(catalog.getTable(tableName));
-    CompletableFuture<Boolean> result = new CompletableFuture<>();
-    CompletableFuture<Boolean> nearest = probeKey(keys.getFirst(), catalog.version(), result);
-    environment
-        .loop()
-        .schedule(
-            HEDGE_DELAY.toNanos(),
-            () -> {
-              if (!result.isDone()) {
-                List<CompletableFuture<Boolean>> probes = new ArrayList<>(List.of(nearest));
-                keys.stream()
-                    .skip(1)
-                    .forEach(key -> probes.add(probeKey(key, catalog.version(), result)));
-                var _ =
-                    CompletableFuture.allOf(probes.toArray(CompletableFuture<?>[]::new))
-                        .whenComplete(
-                            (_, failure) -> {
-                              if (failure != null) {
-                                result.completeExceptionally(failure);
-                              }
-                            });
-              }
-            });
-    return result;
+    return probes.probeAnyGroup(
+        catalog.getTable(tableName).listSpans(), key -> probeKey(key, catalog.version()));
   }
 
-  /** Completes {@code result} if the group of {@code key} accepts {@code version}. */
-  private CompletableFuture<Boolean> probeKey(
-      Bytes key, long version, CompletableFuture<Boolean> result) {
+  /** Succeeds if the group of {@code key} accepts {@code version}. */
+  private CompletableFuture<?> probeKey(Bytes key, long version) {
     return CompletableFuture.completedFuture(version)
         .thenComposeAsync(
             _ -> {
@@ -111,26 +78,6 @@ public final class TableLeases {
                   .read(List.of(new ReadRequest.Get(key)))
                   .whenComplete((_, _) -> snapshot.close());
             },
-            executor)
-        .thenApply(_ -> result.complete(true));
-  }
-
-  /** Returns an unused key in each group of {@code table}, nearest leader first. */
-  private List<Bytes> listProbeKeys(TableDescriptor table) {
-    Map<NodeId, Long> roundTripNanos = new HashMap<>();
-    transport.getLinkStatistics().stream()
-        .filter(LinkStatistics::reachable)
-        .forEach(link -> roundTripNanos.put(link.peer(), link.rttNanos()));
-    roundTripNanos.put(environment.nodeId(), 0L);
-    Layout layout = directory.getLayout();
-    Set<GroupId> groupIds = new HashSet<>();
-    return table.listSpans().stream()
-        .flatMap(span -> layout.partitionSpan(span).stream())
-        .filter(segment -> groupIds.add(segment.route().getGroupId()))
-        .sorted(
-            Comparator.comparingLong(
-                segment -> roundTripNanos.getOrDefault(segment.route().leader(), Long.MAX_VALUE)))
-        .map(segment -> segment.span().start().successor())
-        .toList();
+            executor);
   }
 }

@@ -1,5 +1,8 @@
 package dev.muro.schema.rewrite;
 
+import dev.muro.schema.lease.RevocationLease;
+import dev.muro.common.SpanSets;
+import java.util.ArrayList;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
@@ -226,6 +229,34 @@ public final class RewriteService implements LayoutRewriter {
     Futures.await(context.client().checkWritable(spans, transaction));
     context.countTransactions(new RewriteProtocol.AnnounceFence(version, spans));
     Futures.await(context.client().fenceLaterTimestamps(spans, version));
+  }
+
+  /**
+   * Leaves a fence of {@code version} in every group, for {@link RevocationLease}. It covers one
+   * key of each, so it rejects hardly any request. Blocks. Fails with 57P03 unless every
+   * group can commit.
+   */
+  public void fenceAllGroups(long version, KvTransaction transaction) {
+    List<Span> fencedKeys = new ArrayList<>();
+    while (true) {
+      // This also brings the layout up to date.
+      Futures.await(context.client().checkWritable(List.of(Span.USER), transaction));
+      List<Span> missingKeys =
+          context.directory().getLayout().getRoutes().stream()
+              .map(route -> SpanSets.intersect(route.descriptor().spans(), List.of(Span.USER)))
+              .filter(spans -> !spans.isEmpty() && SpanSets.intersect(spans, fencedKeys).isEmpty())
+              .map(spans -> Span.ofKey(spans.getFirst().start()))
+              .toList();
+      if (missingKeys.isEmpty()) {
+        return;
+      }
+      List<Span> keys = SpanSets.normalize(missingKeys);
+      context.countTransactions(new RewriteProtocol.AnnounceFence(version, keys));
+      Futures.await(context.client().fenceLaterTimestamps(keys, version));
+      List<Span> allKeys = SpanSets.union(fencedKeys, keys);
+      fencedKeys.clear();
+      fencedKeys.addAll(allKeys);
+    }
   }
 
   public DroppedColumnEraser createColumnEraser() {

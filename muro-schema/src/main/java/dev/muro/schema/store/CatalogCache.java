@@ -1,5 +1,7 @@
 package dev.muro.schema.store;
 
+import dev.muro.common.BytesWriter;
+import dev.muro.common.BytesReader;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
 import dev.muro.common.Disk;
@@ -32,6 +34,7 @@ public final class CatalogCache {
   private static final String FILE_NAME = "catalog";
   private static final String TEMPORARY_FILE_NAME = "catalog.new";
   private static final String CONFIRMATION_FILE_NAME = "confirmation";
+  private static final String FENCING_FILE_NAME = "fencing";
   private static final Duration CONFIRMATION_WRITE_INTERVAL = Duration.ofSeconds(4);
 
   private final Disk disk;
@@ -45,6 +48,7 @@ public final class CatalogCache {
   private volatile @Nullable CatalogConfirmation confirmation;
   private @Nullable CatalogConfirmation storedConfirmation;
 
+  private volatile boolean includesUnfencedRevocations;
   private volatile StoredCatalog current = StoredCatalog.EMPTY;
   private volatile TableTimestamps tableTimestamps = TableTimestamps.NONE;
 
@@ -73,11 +77,16 @@ public final class CatalogCache {
     if (stored != null && stored.version() <= current.catalog().version()) {
       confirmation = stored;
     }
+    Bytes fencingStart = readFile(FENCING_FILE_NAME);
+    includesUnfencedRevocations =
+        fencingStart != null
+            && new BytesReader(fencingStart).readLong() <= current.catalog().version();
   }
 
   /** Durably replaces the cache on {@code disk}, which no instance may have open. */
   static void replaceCatalog(Disk disk, Bytes encodedCatalog) throws IOException {
     disk.delete(CONFIRMATION_FILE_NAME);
+    disk.delete(FENCING_FILE_NAME);
     writeFile(disk, FILE_NAME, encodedCatalog.unwrap());
   }
 
@@ -122,7 +131,26 @@ public final class CatalogCache {
     CatalogConfirmation latest = confirmation;
     if (latest != null && !latest.equals(storedConfirmation)) {
       storedConfirmation = latest;
+      // It must follow the catalog that it confirms, or a restart would discard it.
+      pendingFiles.remove(CONFIRMATION_FILE_NAME);
       scheduleWrite(CONFIRMATION_FILE_NAME, () -> CatalogConfirmation.CODEC.encode(latest));
+    }
+  }
+
+  /**
+   * Returns whether the cache has all revocations of releases before protocol version 9, which left
+   * no fence in the groups.
+   */
+  public boolean includesUnfencedRevocations() {
+    return includesUnfencedRevocations;
+  }
+
+  /** Records that the cache was current at a time when protocol version 9 was active. */
+  public synchronized void recordFencingStart() {
+    if (!includesUnfencedRevocations) {
+      includesUnfencedRevocations = true;
+      Bytes version = new BytesWriter().writeLong(current.catalog().version()).toBytes();
+      scheduleWrite(FENCING_FILE_NAME, () -> version);
     }
   }
 
