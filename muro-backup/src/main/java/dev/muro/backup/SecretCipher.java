@@ -1,5 +1,6 @@
 package dev.muro.backup;
 
+import dev.muro.net.operator.OperatorKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.muro.backup.repository.BackupLocation;
@@ -21,8 +22,8 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts the secrets of a location for a job's record. The key derives from the cluster's
- * password, which all nodes have and no data directory does. Thread-safe.
+ * Encrypts the secrets of a location for a job's record. The key derives from the verifier
+ * of the cluster's password, which all nodes have and no data directory does. Thread-safe.
  */
 public final class SecretCipher {
   private static final List<String> SECRET_OPTIONS =
@@ -42,6 +43,7 @@ public final class SecretCipher {
   private final String password;
   private volatile @Nullable Keys keys;
 
+  /** {@code password} may be its verifier. */
   public SecretCipher(String password) {
     this.password = password;
   }
@@ -85,7 +87,7 @@ public final class SecretCipher {
       mac.init(getKeys().nonceKey());
       byte[] nonce = Arrays.copyOf(mac.doFinal(content), NONCE_BYTES);
       return HexFormat.of().formatHex(nonce)
-          + HexFormat.of().formatHex(createCipher(Cipher.ENCRYPT_MODE, nonce).doFinal(content));
+          + HexFormat.of().formatHex(createCipher(Cipher.ENCRYPT_MODE, getKeys(), nonce).doFinal(content));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK provides no AES-GCM", e);
     }
@@ -94,10 +96,12 @@ public final class SecretCipher {
   private String decryptValue(String text) {
     byte[] encoded = HexFormat.of().parseHex(text);
     try {
-      return new String(
-          createCipher(Cipher.DECRYPT_MODE, encoded)
-              .doFinal(encoded, NONCE_BYTES, encoded.length - NONCE_BYTES),
-          UTF_8);
+      try {
+        return decryptValue(encoded, getKeys());
+      } catch (AEADBadTagException _) {
+        // A job that started before nodes had verifiers has the key of the password itself.
+        return decryptValue(encoded, deriveKeys(password));
+      }
     } catch (AEADBadTagException e) {
       throw new MuroException(
           SqlState.INVALID_PASSWORD,
@@ -108,31 +112,42 @@ public final class SecretCipher {
     }
   }
 
+  private static String decryptValue(byte[] encoded, Keys keys) throws GeneralSecurityException {
+    return new String(
+        createCipher(Cipher.DECRYPT_MODE, keys, encoded)
+            .doFinal(encoded, NONCE_BYTES, encoded.length - NONCE_BYTES),
+        UTF_8);
+  }
+
   /** Uses the first bytes of {@code nonce}. */
-  private Cipher createCipher(int mode, byte[] nonce) throws GeneralSecurityException {
+  private static Cipher createCipher(int mode, Keys keys, byte[] nonce) throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
-    cipher.init(mode, getKeys().cipherKey(), new GCMParameterSpec(TAG_BITS, nonce, 0, NONCE_BYTES));
+    cipher.init(mode, keys.cipherKey(), new GCMParameterSpec(TAG_BITS, nonce, 0, NONCE_BYTES));
     return cipher;
   }
 
   private Keys getKeys() throws GeneralSecurityException {
     Keys result = keys;
     if (result == null) {
+      result = deriveKeys(new OperatorKey(password).formatPublicKey());
+      keys = result;
+    }
+    return result;
+  }
+
+  private static Keys deriveKeys(String secret) throws GeneralSecurityException {
       byte[] derived =
           SecretKeyFactory.getInstance("PBKDF2WithHmacSHA512")
               .generateSecret(
                   new PBEKeySpec(
-                      password.toCharArray(),
+                      secret.toCharArray(),
                       "muro backup secrets".getBytes(UTF_8),
                       ITERATION_COUNT,
                       2 * KEY_BYTES * Byte.SIZE))
               .getEncoded();
-      result =
+      return
           new Keys(
               new SecretKeySpec(derived, 0, KEY_BYTES, "AES"),
               new SecretKeySpec(derived, KEY_BYTES, KEY_BYTES, "HmacSHA256"));
-      keys = result;
-    }
-    return result;
   }
 }

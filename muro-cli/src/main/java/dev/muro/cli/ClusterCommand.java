@@ -17,6 +17,7 @@ import picocli.CommandLine.Mixin;
       ClusterFaultCommand.class,
       ClusterAddNodeCommand.class,
       ClusterTokenCommand.class,
+ ClusterVerifierCommand.class,
       ClusterDecommissionCommand.class,
       ClusterRemoveCommand.class
     })

@@ -1,5 +1,6 @@
 package dev.muro.cli;
 
+import dev.muro.net.operator.OperatorKey;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.ClusterInitializer;
@@ -92,9 +93,10 @@ final class ClusterStartCommand implements Callable<Integer> {
       return ExitCode.OK;
     }
     System.out.printf(
-        "%d nodes are running here, in a cluster of %d sites. Ports and password: %s%n%s%n%s%n",
+        "%d nodes are running here, in a cluster of %d sites. Ports%s: %s%n%s%n%s%n",
         description.listLocalNodes().size(),
         description.sites().size(),
+        OperatorKey.isVerifier(description.password()) ? "" : " and password",
         directory.getDescriptionFile(),
         description.formatConsoleLine(description.listLocalNodes().getFirst()),
         description.formatPsqlCommand(description.listLocalNodes().getFirst()));

@@ -56,7 +56,7 @@ final class NodeCommand implements Callable<Integer> {
     if (token != null) {
       NodeConfig joined = ClusterJoin.joinCluster(config, token);
       if (!joined.equals(config)) {
-        JsonFiles.write(configFile, joined);
+        storeJoinedConfig(config, joined);
         config = joined;
       }
     }
@@ -99,5 +99,18 @@ final class NodeCommand implements Callable<Integer> {
     }
     Thread.currentThread().join();
     return ExitCode.OK;
+  }
+
+  private void storeJoinedConfig(NodeConfig original, NodeConfig joined) throws IOException {
+    try {
+      JsonFiles.write(configFile, joined);
+    } catch (IOException e) {
+      // The node needs the seeds, but can run with the password.
+      if (!joined.nodes().equals(original.nodes())) {
+        throw e;
+      }
+      LoggerFactory.getLogger(NodeCommand.class)
+          .warn("cannot replace the password in {}; see 'muro cluster verifier': {}", configFile, e.toString());
+    }
   }
 }

@@ -78,7 +78,8 @@ class SeparateHostsTest {
 
   @Test
   void newConfigurationServesNothingWithoutThePreviousData() throws Exception {
-    assertThat(configureHosts(HOSTS)).isZero();
+    assertThat(configureTopology(formatTopology(HOSTS), "")).isZero();
+    String password = ClusterDirectory.of(directory.resolve("hosts")).readDescription().password();
     try {
       assertThat(runAtAllSites(_ -> "cluster start")).containsOnly(0);
 
@@ -87,10 +88,19 @@ class SeparateHostsTest {
           "jdbc:postgresql://127.0.0.1:" + description.listNodes().getFirst().sqlPort() + "/muro";
       assertThatThrownBy(
               () ->
-                  DriverManager.getConnection(url, description.user(), description.password())
+                  DriverManager.getConnection(url, description.user(), password)
                       .close())
           .hasFieldOrPropertyWithValue("SQLState", "57P03")
           .hasMessageContaining("muro cluster init");
+
+      // A host's commands work without the password, and none of its files has it.
+      assertThat(initializeCluster()).isZero();
+      LocalCluster host = LocalCluster.open(ClusterDirectory.of(getHostDirectory(0)));
+      assertThat(host.probeNode(description.listLocalNodes().getFirst()).sqlFailure()).isEmpty();
+      assertThat(runCommand("cluster token --site=hq", "--dir=" + getHostDirectory(0))).isOne();
+      for (String file : List.of("cluster.json", "nodes/hq-1/config.json")) {
+        assertThat(getHostDirectory(0).resolve(file)).content().doesNotContain(password);
+      }
     } finally {
       runAtAllSites(_ -> "cluster stop");
     }
@@ -145,19 +155,26 @@ class SeparateHostsTest {
   }
 
   private int configureHosts(List<String> hosts) throws IOException {
-    return configureTopology(
-        IntStream.range(0, SITES.size())
+    return configureTopology(formatTopology(hosts));
+  }
+
+  private static String formatTopology(List<String> hosts) {
+    return IntStream.range(0, SITES.size())
             .mapToObj(
                 index ->
                     "{\"name\": \"%s\", \"hosts\": [\"%s\"]}"
                         .formatted(SITES.get(index), hosts.get(index)))
-            .collect(Collectors.joining(",", "{\"sites\": [", "]}")));
+            .collect(Collectors.joining(",", "{\"sites\": [", "]}"));
   }
 
   private int configureTopology(String topology) throws IOException {
+    return configureTopology(topology, " --emulate-links");
+  }
+
+  private int configureTopology(String topology, String options) throws IOException {
     Path topologyFile = Files.writeString(directory.resolve("topology.json"), topology);
     return runCommand(
-        "cluster configure --emulate-links --base-port=" + ClusterCommandTest.findBasePort(),
+        "cluster configure --base-port=" + ClusterCommandTest.findBasePort() + options,
         "--topology=" + topologyFile,
         "--dir=" + directory.resolve("hosts"));
   }

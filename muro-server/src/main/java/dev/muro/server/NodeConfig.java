@@ -1,5 +1,7 @@
 package dev.muro.server;
 
+import dev.muro.net.operator.OperatorKey;
+import dev.muro.common.Membership;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -37,6 +39,7 @@ import java.util.stream.Stream;
  * @param nodes the addresses at which this node dials its peers. Its own entry is the address that
  *     it has in the member record. The founders list the same nodes in the same order, and the
  *     positions become their identifiers
+ * @param password the cluster's password, or a {@link PasswordVerifier}
  */
 @JsonIgnoreProperties("bootstrap") // The files of releases up to 0.4.0 have this key.
 public record NodeConfig(
@@ -97,6 +100,9 @@ public record NodeConfig(
 
   public NodeConfig {
     nodes = List.copyOf(nodes);
+    if (OperatorKey.isVerifier(password)) {
+      var _ = PasswordVerifier.parseLoginVerifier(password);
+    }
     List<String> names = nodes.stream().map(Member::name).toList();
     if (!names.contains(name)) {
       throw new IllegalArgumentException("name \"" + name + "\" is not in nodes " + names);
@@ -141,6 +147,25 @@ public record NodeConfig(
         password);
   }
 
+  /**
+   * Returns this configuration with a verifier instead of the password, if all nodes of {@code
+   * membership} accept that.
+   */
+  public NodeConfig withVerifier(Membership membership) {
+    return new NodeConfig(
+        name,
+        dataDirectory,
+        host,
+        sqlPort,
+        httpPort,
+        peerPort,
+        nodes,
+        tls,
+        database,
+        user,
+        membership.activeVersion() >= 9 ? PasswordVerifier.createVerifier(password) : password);
+  }
+
   /** Returns the address in this node's own entry of {@code nodes}. */
   public NodeAddress resolveOwnAddress() {
     return requireNonNull(mapAddresses().get(name));
@@ -177,7 +202,7 @@ public record NodeConfig(
         new InetSocketAddress(host, sqlPort),
         database,
         user,
-        password,
+        PasswordVerifier.formatLoginSecret(this),
         ClientTls.requireOffLoopback(
             credentials::createSqlPortEngine, CertifiedKey::releaseEngine));
   }

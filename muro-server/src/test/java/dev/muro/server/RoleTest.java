@@ -1,5 +1,7 @@
 package dev.muro.server;
 
+import dev.muro.server.membership.ClusterJoin;
+import dev.muro.net.operator.OperatorSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,6 +41,20 @@ class RoleTest extends ClusterTestBase {
 
   private static void assertDenied(Connection session, String sql) {
     assertFailure("42501", () -> TestCluster.executeSql(session, sql));
+  }
+
+  @Test
+  void filesOfANodeOpenNoOtherNode() throws Exception {
+    NodeConfig removed = cluster.createConfig(0);
+    OperatorSession session = new OperatorSession(removed.mapAddresses(), removed.password());
+
+    for (String secret :
+        List.of(removed.password(), PasswordVerifier.deriveLocalPassword(removed))) {
+      assertFailure("28P01", () -> logIn(removed.user(), secret));
+    }
+    assertThatThrownBy(() -> ClusterJoin.createToken(session, "s0"))
+        .hasMessageContaining("needs the cluster's password");
+    logIn(removed.user(), PasswordVerifier.deriveLocalPassword(cluster.createConfig(2))).close();
   }
 
   @Test

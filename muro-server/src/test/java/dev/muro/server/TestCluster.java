@@ -32,6 +32,7 @@ final class TestCluster implements AutoCloseable {
   private final int[] ports;
   private final MuroNode[] nodes;
   private String password = "secret";
+  private String verifier = PasswordVerifier.createVerifier(password);
 
   TestCluster(Path directory, int nodeCount) throws Exception {
     this(directory, generateSiteNames(nodeCount));
@@ -120,6 +121,7 @@ final class TestCluster implements AutoCloseable {
 
   void restartWithPassword(String newPassword) throws Exception {
     password = newPassword;
+    verifier = PasswordVerifier.createVerifier(password);
     restart();
   }
 
@@ -231,7 +233,7 @@ final class TestCluster implements AutoCloseable {
             tls.privateKey().toString()),
         "muro",
         "muro",
-        password);
+        verifier);
   }
 
   static int[] findFreePorts(int count) {

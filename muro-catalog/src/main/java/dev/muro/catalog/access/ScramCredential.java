@@ -93,6 +93,11 @@ public final class ScramCredential {
     return new ScramCredential(password, deriveSalt(user, saltSeed));
   }
 
+  /** Returns the credential of {@code password} that a client can prove in place of this one. */
+  public ScramCredential createWithSameSalt(String password) {
+    return new ScramCredential(password, salt);
+  }
+
   private static byte[] deriveSalt(String user, long saltSeed) {
     byte[] key = ByteBuffer.allocate(Long.BYTES).putLong(saltSeed).array();
     return Arrays.copyOf(computeHmac(key, user), SALT_BYTES);

@@ -1,5 +1,6 @@
 package dev.muro.cli.cluster;
 
+import dev.muro.net.operator.OperatorKey;
 import dev.muro.cli.topology.Link;
 import dev.muro.cli.topology.Topology;
 import dev.muro.common.Member;
@@ -88,7 +89,14 @@ public record ClusterDescription(
     Map<String, NodeAddress> addresses = new LinkedHashMap<>();
     listNodes()
         .forEach(node -> addresses.put(node.name(), new NodeAddress(node.host(), node.peerPort())));
-    return new OperatorSession(addresses, password);
+    return new OperatorSession(addresses, resolvePassword());
+  }
+
+  /** Returns the password, or on a node's host {@code MURO_PASSWORD} or else the verifier. */
+  String resolvePassword() {
+    return OperatorKey.isVerifier(password)
+        ? System.getenv().getOrDefault("MURO_PASSWORD", password)
+        : password;
   }
 
   /** Returns the topology that this cluster was created with. */
@@ -104,8 +112,8 @@ public record ClusterDescription(
 
   /** Returns a shell command that opens psql at {@code node}. */
   public String formatPsqlCommand(Node node) {
-    return "PGPASSWORD=%s psql -h %s -p %s -U %s %s"
-        .formatted(password, node.host(), node.sqlPort(), user, database);
+    return "%spsql -h %s -p %s -U %s %s"
+        .formatted(OperatorKey.isVerifier(password) ? "" : "PGPASSWORD=" + password + " ", node.host(), node.sqlPort(), user, database);
   }
 
   /**

@@ -1,5 +1,6 @@
 package dev.muro.cli.cluster;
 
+import dev.muro.server.PasswordVerifier;
 import dev.muro.cli.cluster.ClusterDescription.Node;
 import dev.muro.cli.cluster.HostLayout.Member;
 import dev.muro.cli.topology.Topology;
@@ -35,6 +36,7 @@ public final class ClusterInitializer {
   private final EmulatorLayout emulators;
   private final List<Member> members;
   private final String password;
+  private final String verifier;
 
   /** The host that {@link #directory} is for; null for a directory that only describes others. */
   private final @Nullable String host;
@@ -45,7 +47,8 @@ public final class ClusterInitializer {
       PortLayout ports,
       HostLayout hosts,
       @Nullable String host,
-      String password) {
+      String password,
+      String verifier) {
     this.directory = directory;
     this.topology = topology;
     this.ports = ports;
@@ -54,6 +57,7 @@ public final class ClusterInitializer {
     this.members = hosts.members();
     this.host = host;
     this.password = password;
+    this.verifier = verifier;
   }
 
   /** Creates a cluster in {@code directory}. cluster.json is written last and marks completion. */
@@ -65,20 +69,22 @@ public final class ClusterInitializer {
       HostLayout hosts = HostLayout.createLocal(topology);
       generateCertificates(directory, hosts);
       Files.createFile(directory.getUninitializedFile());
+      String password = generateSecret();
       new ClusterInitializer(
-              directory, topology, ports, hosts, Ports.LOOPBACK_HOST, generateSecret())
+              directory, topology, ports, hosts, Ports.LOOPBACK_HOST, password, PasswordVerifier.createVerifier(password))
           .writeFiles();
     }
   }
 
   /**
    * Creates one cluster directory per host in {@code root}, each with only its own nodes' private
-   * keys, and a cluster.json for clients on other machines.
+   * keys, and a cluster.json for clients on other machines. Only that has the password.
    */
   public static void initializeHosts(
       ClusterDirectory root, Topology topology, HostLayout hosts, PortLayout ports)
       throws IOException {
     String password = generateSecret();
+    String verifier = PasswordVerifier.createVerifier(password);
     try (FileChannel _ = createLockedDirectory(root)) {
       generateCertificates(root, hosts);
       for (String host : hosts.listHosts()) {
@@ -86,13 +92,15 @@ public final class ClusterInitializer {
         ClusterDirectory directory =
             new ClusterDirectory(root.root().resolve(host.replace(':', '_')));
         try (FileChannel _ = createLockedDirectory(directory)) {
+          // With emulated links, the hosts also run the benchmark's clients.
+          String hostSecret = hosts.emulatesLinks() ? password : verifier;
           ClusterInitializer initializer =
-              new ClusterInitializer(directory, topology, ports, hosts, host, password);
+              new ClusterInitializer(directory, topology, ports, hosts, host, hostSecret, verifier);
           initializer.takeCertificates(root);
           initializer.writeFiles();
         }
       }
-      new ClusterInitializer(root, topology, ports, hosts, null, password).writeFiles();
+      new ClusterInitializer(root, topology, ports, hosts, null, password, verifier).writeFiles();
     }
   }
 
@@ -188,7 +196,7 @@ public final class ClusterInitializer {
             tls.privateKey().toString()),
         DATABASE,
         USER,
-        password);
+        verifier);
   }
 
   /** Nodes of one site connect directly; other traffic passes through the emulator, if any. */

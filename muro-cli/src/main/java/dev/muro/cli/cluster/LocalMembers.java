@@ -112,7 +112,7 @@ public final class LocalMembers {
     List<WanConfig.Route> routes = new ArrayList<>();
     NodeConfig.Member ownEntry =
         new NodeConfig.Member(name, siteName, node.host(), node.peerPort());
-    NodeConfig config = createConfig(description, node, ownEntry);
+    NodeConfig config = createConfig(description, node, ownEntry).withVerifier(membership);
     if (token != null) {
       if (!Files.exists(config.tls().toFiles().certificate())) {
         // An interrupted command has written only the key, with which nothing has joined.

@@ -1,5 +1,9 @@
 package dev.muro.cli.cluster;
 
+import java.nio.file.Path;
+import dev.muro.server.NodeConfig;
+import dev.muro.server.PasswordVerifier;
+import dev.muro.net.operator.OperatorKey;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.DriverManager;
@@ -34,12 +38,30 @@ public final class SqlProbe {
       throws SQLException {
     Properties properties = new Properties();
     properties.setProperty("user", cluster.user());
-    properties.setProperty("password", cluster.password());
+    properties.setProperty("password", choosePassword(cluster, node));
     properties.setProperty("connectTimeout", String.valueOf(TIMEOUT.toSeconds()));
     properties.setProperty("socketTimeout", String.valueOf(readTimeout.toSeconds()));
     String host = node.host().contains(":") ? "[" + node.host() + "]" : node.host();
     String url = "jdbc:postgresql://" + host + ":" + node.sqlPort() + "/" + cluster.database();
     return DriverManager.getConnection(url, properties);
+  }
+
+  private static String choosePassword(ClusterDescription cluster, ClusterDescription.Node node)
+      throws SQLException {
+    String password = cluster.resolvePassword();
+    if (!OperatorKey.isVerifier(password)) {
+      return password;
+    }
+    if (node.dataDirectory() == null) {
+      throw new SQLException(
+          "a login at " + node.name() + " needs the cluster's password in MURO_PASSWORD", "08001");
+    }
+    try {
+      return PasswordVerifier.deriveLocalPassword(
+          NodeConfig.read(Path.of(node.dataDirectory()).resolveSibling("config.json")));
+    } catch (IOException e) {
+      throw new SQLException("cannot read the key of " + node.name() + ": " + e, "08001", e);
+    }
   }
 
   /** Connects to the first node of {@code cluster} that accepts, without a read timeout. */

@@ -1,5 +1,8 @@
 package dev.muro.net.operator;
 
+import javax.net.ssl.SSLException;
+import java.net.SocketException;
+import java.io.EOFException;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.NodeAddress;
@@ -20,11 +23,12 @@ import javax.net.ssl.SSLSocketFactory;
 
 /** The caller's side of the operator channel. Thread-safe. */
 public final class OperatorClient {
-  private final PasswordProof proof;
+  private final ChannelCredentials credentials;
   private final SSLSocketFactory sockets;
 
+  /** {@code password} may be a verifier, which permits only the operations of nodes. */
   public OperatorClient(String password) {
-    proof = new PasswordProof(password);
+    credentials = ChannelCredentials.of(password);
     try {
       // The server's proof authenticates its key, so the caller needs no certificate authority.
       SSLContext tls = SSLContext.getInstance("TLSv1.3");
@@ -75,11 +79,34 @@ public final class OperatorClient {
     }
     Bytes nonces = serverNonce.concat(clientNonce);
     PublicKey serverKey = socket.getSession().getPeerCertificates()[0].getPublicKey();
-    writeMessage(socket, clientNonce.concat(proof.computeProof(Sender.CLIENT, nonces, serverKey)));
-    if (!proof.isValid(
-        readMessage(socket, PasswordProof.PROOF_BYTES), Sender.SERVER, nonces, serverKey)) {
-      throw new OperationRefusedException("the node has another password");
+    PasswordProof passwordProof = credentials.passwordProof();
+    if (passwordProof != null && tryProof(socket, passwordProof, nonces, serverKey, Bytes.EMPTY)) {
+      return;
     }
+    try {
+      Bytes signature = credentials.key().signConnection(nonces, serverKey);
+      if (tryProof(socket, credentials.nodeProof(), nonces, serverKey, signature)) {
+        return;
+      }
+    } catch (EOFException | SocketException | SSLException e) {
+      // An earlier release closes the connection when it refuses the password.
+      if (passwordProof == null) {
+        throw e;
+      }
+    }
+    throw new OperationRefusedException("the node has another password");
+  }
+
+  /** Returns whether the node accepts {@code proof}, and gives it too. */
+  private static boolean tryProof(
+      Socket socket, PasswordProof proof, Bytes nonces, PublicKey serverKey, Bytes signature)
+      throws IOException {
+    Bytes clientNonce = nonces.slice(PasswordProof.NONCE_BYTES, nonces.length());
+    writeMessage(
+        socket,
+        clientNonce.concat(proof.computeProof(Sender.CLIENT, nonces, serverKey)).concat(signature));
+    return proof.isValid(
+        readMessage(socket, PasswordProof.PROOF_BYTES), Sender.SERVER, nonces, serverKey);
   }
 
   private static void writeMessage(Socket socket, Bytes message) throws IOException {

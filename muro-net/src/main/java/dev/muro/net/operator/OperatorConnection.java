@@ -20,7 +20,7 @@ final class OperatorConnection extends ByteToMessageDecoder {
 
   /** The states in their order, each with the size of the longest message that it accepts. */
   private enum State {
-    AWAITING_PROOF(PasswordProof.NONCE_BYTES + PasswordProof.PROOF_BYTES),
+    AWAITING_PROOF(PasswordProof.NONCE_BYTES + PasswordProof.PROOF_BYTES + OperatorKey.SIGNATURE_BYTES),
     AWAITING_CALL(Transport.MAX_MESSAGE_BYTES),
     ANSWERING(-1);
 
@@ -32,19 +32,21 @@ final class OperatorConnection extends ByteToMessageDecoder {
   }
 
   private final OperatorService service;
-  private final PasswordProof proof;
+  private final ChannelCredentials credentials;
   private final PublicKey serverKey;
   private final Runnable onAuthentication;
   private final Bytes serverNonce = PasswordProof.generateNonce();
   private State state = State.AWAITING_PROOF;
+  private boolean isOperator;
+  private boolean hasRefusedProof;
 
   OperatorConnection(
       OperatorService service,
-      PasswordProof proof,
+      ChannelCredentials credentials,
       PublicKey serverKey,
       Runnable onAuthentication) {
     this.service = service;
-    this.proof = proof;
+    this.credentials = credentials;
     this.serverKey = serverKey;
     this.onAuthentication = onAuthentication;
   }
@@ -71,7 +73,7 @@ final class OperatorConnection extends ByteToMessageDecoder {
         verifyClient(context, Bytes.wrap(message));
       } else {
         state = State.ANSWERING;
-        service.submitCall(Bytes.wrap(message), outcome -> writeLastMessage(context, outcome));
+        service.submitCall(Bytes.wrap(message), isOperator, outcome -> writeLastMessage(context, outcome));
       }
     }
   }
@@ -79,15 +81,31 @@ final class OperatorConnection extends ByteToMessageDecoder {
   private void verifyClient(ChannelHandlerContext context, Bytes message) {
     int nonceLength = Math.min(message.length(), PasswordProof.NONCE_BYTES);
     Bytes nonces = serverNonce.concat(message.slice(0, nonceLength));
-    if (proof.isValid(
-        message.slice(nonceLength, message.length()), Sender.CLIENT, nonces, serverKey)) {
-      state = State.AWAITING_CALL;
-      onAuthentication.run();
-      writeMessage(context, proof.computeProof(Sender.SERVER, nonces, serverKey));
+    int proofEnd = Math.min(message.length(), nonceLength + PasswordProof.PROOF_BYTES);
+    Bytes clientProof = message.slice(nonceLength, proofEnd);
+    Bytes signature = message.slice(proofEnd, message.length());
+    PasswordProof passwordProof = credentials.passwordProof();
+    PasswordProof proof = credentials.nodeProof();
+    if (passwordProof != null
+        && passwordProof.isValid(clientProof, Sender.CLIENT, nonces, serverKey)) {
+      proof = passwordProof;
+      isOperator = true;
+    } else if (proof.isValid(clientProof, Sender.CLIENT, nonces, serverKey)) {
+      isOperator =
+          !signature.isEmpty() && credentials.key().isValidSignature(signature, nonces, serverKey);
+    } else if (!hasRefusedProof) {
+      // An operator first offers the proof that earlier releases need.
+      hasRefusedProof = true;
+      writeMessage(context, Bytes.EMPTY);
+      return;
     } else {
       state = State.ANSWERING;
       writeLastMessage(context, Bytes.EMPTY);
+      return;
     }
+    state = State.AWAITING_CALL;
+    onAuthentication.run();
+    writeMessage(context, proof.computeProof(Sender.SERVER, nonces, serverKey));
   }
 
   private static void writeLastMessage(ChannelHandlerContext context, Bytes message) {

@@ -1,5 +1,6 @@
 package dev.muro.net.operator;
 
+import java.util.Set;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
@@ -24,14 +25,24 @@ public final class OperatorService {
     R handleRequest(Q request) throws IOException;
   }
 
-  private final PasswordProof proof;
+  private final ChannelCredentials credentials;
   private final Executor executor;
   private final Map<String, Handler<Bytes, Bytes>> handlers = new ConcurrentHashMap<>();
+  private final Set<String> nodeOperationNames = ConcurrentHashMap.newKeySet();
 
-  /** Creates a service for callers that know {@code password}. Handlers run on {@code executor}. */
+  /** {@code password} may be a verifier; see {@link OperatorKey}. Handlers run on {@code executor}. */
   public OperatorService(String password, Executor executor) {
-    this.proof = new PasswordProof(password);
+    this.credentials = ChannelCredentials.of(password);
     this.executor = executor;
+  }
+
+  /**
+   * Like {@link #register}, but also serves callers that have only the verifier, as a removed node
+   * does. So {@code operation} must show no data, and change nothing without a further secret.
+   */
+  public <Q, R> void registerForNodes(Operation<Q, R> operation, Handler<Q, R> handler) {
+    nodeOperationNames.add(operation.name());
+    register(operation, handler);
   }
 
   /** Sets the one handler of {@code operation}. Requests that arrive before that are refused. */
@@ -53,17 +64,22 @@ public final class OperatorService {
    * @param onAuthentication runs once the caller has proven the password
    */
   public void serveConnection(Channel channel, PublicKey serverKey, Runnable onAuthentication) {
-    channel.pipeline().addLast(new OperatorConnection(this, proof, serverKey, onAuthentication));
+    channel.pipeline().addLast(new OperatorConnection(this, credentials, serverKey, onAuthentication));
   }
 
-  void submitCall(Bytes call, Consumer<Bytes> reply) {
-    executor.execute(() -> reply.accept(Codec.of(Operation.Outcome.class).encode(runCall(call))));
+  void submitCall(Bytes call, boolean isOperator, Consumer<Bytes> reply) {
+    executor.execute(() -> reply.accept(Codec.of(Operation.Outcome.class).encode(runCall(call, isOperator))));
   }
 
-  private Operation.Outcome runCall(Bytes encoded) {
+  private Operation.Outcome runCall(Bytes encoded, boolean isOperator) {
     try {
       Operation.Call call = Codec.of(Operation.Call.class).decode(encoded);
       Handler<Bytes, Bytes> handler = handlers.get(call.operationName());
+      if (handler != null && !isOperator && !nodeOperationNames.contains(call.operationName())) {
+        throw new IOException(
+            "the operation %s needs the cluster's password, not its verifier; set MURO_PASSWORD, or use the cluster.json that has it"
+                .formatted(call.operationName()));
+      }
       return handler == null
           ? new Operation.Refusal(
               "the node does not serve the operation " + call.operationName() + " now")

@@ -13,13 +13,13 @@ import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Proves knowledge of the cluster's password without sending it. Each message on the channel has a
+ * Proves knowledge of the cluster's password, or of its verifier, without sending it. Each message on the channel has a
  * 4-byte length, and the first three are:
  *
  * <ol>
  *   <li>the server's nonce;
- *   <li>the client's nonce and proof;
- *   <li>the server's proof, or an empty message if the client's is wrong.
+ *   <li>the client's nonce and proof, and with an {@link OperatorKey} an operator's signature;
+ *   <li>the server's proof, or an empty message if the client's is wrong. The client can then send one other proof.
  * </ol>
  *
  * A proof covers the server's TLS key, so a process that relays the connection cannot use it.
@@ -29,7 +29,6 @@ final class PasswordProof {
   static final int PROOF_BYTES = 32;
 
   private static final String ALGORITHM = "HmacSHA256";
-  private static final byte[] SALT = "muro operator channel".getBytes(UTF_8);
 
   /** As for SCRAM on the SQL port, which has the same password. */
   private static final int ITERATION_COUNT = 4096;
@@ -44,15 +43,19 @@ final class PasswordProof {
   private final SecretKeySpec key;
 
   PasswordProof(String password) {
+    key = new SecretKeySpec(deriveKey(password, "muro operator channel"), ALGORITHM);
+  }
+
+  static byte[] deriveKey(String password, String salt) {
     try {
-      key =
-          new SecretKeySpec(
-              SecretKeyFactory.getInstance("PBKDF2With" + ALGORITHM)
-                  .generateSecret(
-                      new PBEKeySpec(
-                          password.toCharArray(), SALT, ITERATION_COUNT, PROOF_BYTES * Byte.SIZE))
-                  .getEncoded(),
-              ALGORITHM);
+      return SecretKeyFactory.getInstance("PBKDF2With" + ALGORITHM)
+          .generateSecret(
+              new PBEKeySpec(
+                  password.toCharArray(),
+                  salt.getBytes(UTF_8),
+                  ITERATION_COUNT,
+                  PROOF_BYTES * Byte.SIZE))
+          .getEncoded();
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK lacks PBKDF2With" + ALGORITHM, e);
     }

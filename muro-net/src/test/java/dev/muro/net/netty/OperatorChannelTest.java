@@ -1,5 +1,8 @@
 package dev.muro.net.netty;
 
+import dev.muro.net.operator.OperatorKey;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -43,6 +46,8 @@ class OperatorChannelTest {
   private static final NodeId PROXY = new NodeId(2);
   private static final Operation<Text, Text> ECHO =
       new Operation<>("echo", Codec.of(Text.class), Codec.of(Text.class));
+  private static final Operation<Text, Text> NODE_ECHO =
+      new Operation<>("node-echo", Codec.of(Text.class), Codec.of(Text.class));
 
   record Text(String value) {}
 
@@ -56,7 +61,12 @@ class OperatorChannelTest {
   @BeforeEach
   void startListener() throws IOException {
     ClusterCertificates.generate(directory, List.of(NODE, PROXY));
-    OperatorService operators = new OperatorService(PASSWORD, Thread::startVirtualThread);
+    startListener(PASSWORD);
+  }
+
+  private void startListener(String secret) throws IOException {
+    OperatorService operators = new OperatorService(secret, Thread::startVirtualThread);
+    operators.registerForNodes(NODE_ECHO, request -> request);
     operators.register(
         ECHO,
         request -> {
@@ -153,6 +163,24 @@ class OperatorChannelTest {
         socket.close();
       }
     }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void verifierPermitsOnlyTheOperationsOfNodes(boolean hasServerVerifier) throws IOException {
+    String verifier = new OperatorKey(PASSWORD).formatPublicKey();
+    listener.close();
+    startListener(hasServerVerifier ? verifier : PASSWORD);
+    OperatorClient node = new OperatorClient(verifier);
+    Text text = new Text("a");
+
+    assertRefused("wrong", address);
+    assertRefused(new OperatorKey("wrong").formatPublicKey(), address);
+    assertThatThrownBy(() -> node.call(address, ECHO, text, TIMEOUT))
+        .hasMessageContaining("needs the cluster's password");
+    assertThat(requestCount).hasValue(0);
+    assertThat(node.call(address, NODE_ECHO, text, TIMEOUT)).isEqualTo(text);
+    assertThat(new OperatorClient(PASSWORD).call(address, ECHO, text, TIMEOUT)).isEqualTo(text);
   }
 
   private void assertRefused(String password, NodeAddress dialedAddress) {

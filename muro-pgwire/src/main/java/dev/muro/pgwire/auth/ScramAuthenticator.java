@@ -1,5 +1,7 @@
 package dev.muro.pgwire.auth;
 
+import java.util.stream.Stream;
+import java.util.List;
 import dev.muro.catalog.access.ScramCredential;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -29,15 +31,26 @@ public final class ScramAuthenticator {
           "(?<signed>c=(?<binding>[^,]*),r=(?<nonce>[^,]*)(?:,.*)?),p=(?<proof>[A-Za-z0-9+/]{43}=)");
 
   private final String expectedUser;
-  private final ScramCredential configuredCredential;
+  private final List<ScramCredential> configuredCredentials;
   private final long saltSeed;
   private final SecureRandom random;
 
-  /** The salts of {@code user} and of unknown users follow from {@code saltSeed}. */
+  /**
+   * The salts of {@code user} and of unknown users follow from {@code saltSeed}.
+   *
+   * @param password that of {@code user}, or words among which are its verifiers, all with one salt
+   */
   public ScramAuthenticator(String user, String password, long saltSeed, SecureRandom random) {
     this.expectedUser = user;
     this.saltSeed = saltSeed;
-    this.configuredCredential = ScramCredential.createSeeded(user, password, saltSeed);
+    List<ScramCredential> verifiers =
+        Stream.of(password.split(" ", -1))
+            .flatMap(word -> ScramCredential.parseVerifier(word).stream())
+            .toList();
+    this.configuredCredentials =
+        verifiers.isEmpty()
+            ? List.of(ScramCredential.createSeeded(user, password, saltSeed))
+            : verifiers;
     this.random = random;
   }
 
@@ -47,7 +60,7 @@ public final class ScramAuthenticator {
       Supplier<Optional<ScramCredential>> roleCredential,
       MessageReader reader,
       MessageWriter writer) {
-    ScramCredential credential = chooseCredential(user, roleCredential);
+    List<ScramCredential> credentials = listCredentials(user, roleCredential);
     writer.writeAuthentication(AUTHENTICATION_SASL, MECHANISM + "\0\0");
     writer.flush();
     MessageBody initialResponse = reader.readAuthenticationMessage();
@@ -59,7 +72,7 @@ public final class ScramAuthenticator {
         parseMessage(CLIENT_FIRST, initialResponse.readBytes(initialResponse.readInt()));
 
     String nonce = first.group("nonce") + createNonce();
-    String serverFirst = "r=" + nonce + "," + credential.formatParameters();
+    String serverFirst = "r=" + nonce + "," + credentials.getFirst().formatParameters();
     writer.writeAuthentication(AUTHENTICATION_SASL_CONTINUE, serverFirst);
     writer.flush();
 
@@ -72,9 +85,11 @@ public final class ScramAuthenticator {
     }
     String transcript = first.group("bare") + "," + serverFirst + "," + last.group("signed");
     byte[] proof = Base64.getDecoder().decode(last.group("proof"));
-    if (!credential.isValidProof(proof, transcript)) {
-      throw createPasswordError(user);
-    }
+    ScramCredential credential =
+        credentials.stream()
+            .filter(candidate -> candidate.isValidProof(proof, transcript))
+            .findFirst()
+            .orElseThrow(() -> createPasswordError(user));
     writer.writeAuthentication(
         AUTHENTICATION_SASL_FINAL,
         "v=" + encodeBase64(credential.computeServerSignature(transcript)));
@@ -84,16 +99,16 @@ public final class ScramAuthenticator {
   /** As {@link #authenticate}, for a client that has sent its {@code password}. */
   public void checkPassword(
       String user, Supplier<Optional<ScramCredential>> roleCredential, String password) {
-    if (!chooseCredential(user, roleCredential).isValidPassword(password)) {
+    if (!listCredentials(user, roleCredential).getFirst().isValidPassword(password)) {
       throw createPasswordError(user);
     }
   }
 
-  private ScramCredential chooseCredential(
+  private List<ScramCredential> listCredentials(
       String user, Supplier<Optional<ScramCredential>> roleCredential) {
     return user.equals(expectedUser)
-        ? configuredCredential
-        : roleCredential.get().orElseGet(() -> ScramCredential.createUnusable(user, saltSeed));
+        ? configuredCredentials
+        : List.of(roleCredential.get().orElseGet(() -> ScramCredential.createUnusable(user, saltSeed)));
   }
 
   private static MuroException createPasswordError(String user) {

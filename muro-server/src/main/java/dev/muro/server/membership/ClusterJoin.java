@@ -79,7 +79,8 @@ public final class ClusterJoin {
    * Makes the node of {@code config} a member, unless its directory already belongs to a cluster.
    * It creates those of the node's TLS files that are missing.
    *
-   * @return {@code config}, with the token's seeds if it lists no other node
+   * @return {@code config}, with the token's seeds if it lists no other node, and with a verifier
+   *     instead of the password
    */
   public static NodeConfig joinCluster(NodeConfig config, String encodedToken) throws IOException {
     Token token = decodeToken(encodedToken);
@@ -114,12 +115,13 @@ public final class ClusterJoin {
             NettyTransport.VERSIONS);
     List<String> peerNames =
         session.listNodeNames().stream().filter(name -> !name.equals(config.name())).toList();
+    Membership membership = MembershipProtocol.fetchMembership(session);
     Admission admission =
         MembershipProtocol.callAnyMember(session, peerNames, JoinProtocol.JOIN, application);
     if (!FileChecks.exists(files.caCertificate())) {
       Files.writeString(files.caCertificate(), admission.authorityCertificate());
     }
-    return seeded;
+    return seeded.withVerifier(membership);
   }
 
   private static Token decodeToken(String encodedToken) {

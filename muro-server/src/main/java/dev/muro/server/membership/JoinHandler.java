@@ -53,7 +53,7 @@ final class JoinHandler {
 
   void registerOperations(OperatorService operators) {
     operators.register(JoinProtocol.INVITE, this::storeInvitation);
-    operators.register(JoinProtocol.JOIN, this::admitNode);
+    operators.registerForNodes(JoinProtocol.JOIN, this::admitNode);
   }
 
   private NoContent storeInvitation(JoinProtocol.Offer offer) {

@@ -73,7 +73,7 @@ public final class MembershipService implements AutoCloseable {
     this.termination = termination;
     this.executor = executor;
     this.redundancy = redundancy;
-    operators.register(MembershipProtocol.DESCRIBE, _ -> describeNode());
+    operators.registerForNodes(MembershipProtocol.DESCRIBE, _ -> describeNode());
     operators.register(
         MembershipProtocol.GET_ORIGIN,
         _ -> new Origin(config.listFounders(), identity.getStored()));

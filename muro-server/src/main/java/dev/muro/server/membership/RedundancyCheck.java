@@ -56,7 +56,7 @@ public final class RedundancyCheck {
 
   /** Starts to answer the checks of other nodes. */
   void registerOperation(OperatorService operators, RunningNode node) {
-    operators.register(REPORT_COPIES, query -> node.callOnLoop(() -> reportCopies(node, query)));
+    operators.registerForNodes(REPORT_COPIES, query -> node.callOnLoop(() -> reportCopies(node, query)));
   }
 
   private Report reportCopies(RunningNode node, Query query) {
