@@ -181,6 +181,7 @@ public final class SchemaObjects {
                   RelationOid _,
                   RowRewrite _,
                   DataRemoval _,
+                  KeySpacePlacement _,
                   SuspendedCounter _,
                   TriggerDescriptor _,
                   TablePlacement _ ->

@@ -88,9 +88,10 @@ public final class Requirements {
    */
   public void checkRole(EvaluationContext context) {
     if (!entries.isEmpty()) {
-      checkRole(
-          CurrentRole.getId(context),
-          () -> context.getAttachment(Authorizer.class).awaitPrivilegeCatalog());
+      int roleId = CurrentRole.getId(context);
+      if (needsGrants(roleId)) {
+        checkRole(roleId, context.getAttachment(Authorizer.class));
+      }
     }
   }
 
@@ -98,12 +99,18 @@ public final class Requirements {
    * Fails with 42501 unless {@code roleId} meets them all. The bootstrap user waits for {@code
    * authorizer} only for another role's view.
    */
-  @SuppressWarnings("ReferenceEquality") // Each catalog has one instance.
   public void checkRole(int roleId, Authorizer authorizer) {
-    if (entries.isEmpty() || (roleId == CurrentRole.BOOTSTRAP_ID && hasOnlyBootstrapViews)) {
-      return;
+    if (needsGrants(roleId)) {
+      authorizer.checkGrants(catalog -> checkInCatalog(roleId, catalog));
     }
-    Catalog catalog = authorizer.awaitPrivilegeCatalog();
+  }
+
+  private boolean needsGrants(int roleId) {
+    return !entries.isEmpty() && !(roleId == CurrentRole.BOOTSTRAP_ID && hasOnlyBootstrapViews);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Each catalog has one instance.
+  private void checkInCatalog(int roleId, Catalog catalog) {
     Approval last = approval;
     if (last == null || last.catalog() != catalog) {
       last = new Approval(catalog, ConcurrentHashMap.newKeySet());
