@@ -4,7 +4,6 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 
 | Area | Lead |
 |---|---|
-| Grants | The catalog's cache is written up to 1 s late. A kill in that time, and a restart during a cut, could use revoked grants or refuse stale reads. |
 | Memory | Decoded `PackedWrites` retain their whole message, and unresolved prepares are outside the ledger. Many sessions can each stay below the per-session exemptions. |
 | Storage | A disk that fills between `RunIngester`'s check and its undo record. A rewrite past its switch may still block `DROP TABLE` on full disks. |
 | Allocator | `CopyLimits` counts a copy below 64 MiB as a fraction, so a link can carry more than four copies of over 4 MiB. |

@@ -1,13 +1,11 @@
 package dev.muro.backup;
 
-import java.util.TreeMap;
-import java.util.Map;
-import dev.muro.common.SiteId;
-import dev.muro.common.ClusterTopology;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.resource.BackgroundClass;
@@ -22,6 +20,8 @@ import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** The parts of a node that backups and restores use. */
 public record BackupContext(

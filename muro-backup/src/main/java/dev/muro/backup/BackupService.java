@@ -1,6 +1,5 @@
 package dev.muro.backup;
 
-import dev.muro.schema.store.SystemKeys;
 import dev.muro.backup.repository.BackupIndex;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
@@ -13,6 +12,7 @@ import dev.muro.jobs.JobService;
 import dev.muro.jobs.JobState;
 import dev.muro.jobs.Timers;
 import dev.muro.schema.lease.CatalogLease;
+import dev.muro.schema.store.SystemKeys;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;

@@ -1,18 +1,16 @@
 package dev.muro.backup;
 
-import org.jspecify.annotations.Nullable;
-import java.util.function.Predicate;
-import dev.muro.common.SiteId;
-import dev.muro.common.SqlState;
-import dev.muro.common.MuroException;
-import dev.muro.catalog.TablePlacement;
-import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.backup.repository.Manifest;
+import dev.muro.catalog.KeySpacePlacement;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
+import dev.muro.common.SqlState;
 import dev.muro.jobs.JobContext;
 import dev.muro.replica.GroupAdmin;
 import dev.muro.replica.GroupAdminException;
@@ -24,7 +22,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,7 +94,9 @@ record GroupPlacer(BackupContext node) {
         "the restore cannot move constrained tables to their allowed sites: " + cause);
   }
 
-  /** Gives those keys of {@code group} that share the owner of its first key a group of their own. */
+  /**
+   * Gives those keys of {@code group} that share the owner of its first key a group of their own.
+   */
   private void placeGroup(
       JobContext job,
       Manifest.Group group,
@@ -127,7 +129,10 @@ record GroupPlacer(BackupContext node) {
    * Takes the least used node of each site with the original's name, and then of the other sites.
    */
   private List<NodeId> chooseVoters(
-      Manifest.Group group, int count, Predicate<NodeId> isAllowed, Map<NodeId, Integer> voterCounts) {
+      Manifest.Group group,
+      int count,
+      Predicate<NodeId> isAllowed,
+      Map<NodeId, Integer> voterCounts) {
     ClusterTopology topology = node.catalogs().getTopology();
     Map<String, NodeId> nodesBySite = new LinkedHashMap<>();
     topology.getNodes().stream()

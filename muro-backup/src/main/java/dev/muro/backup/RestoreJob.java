@@ -1,6 +1,5 @@
 package dev.muro.backup;
 
-import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.backup.repository.DataFile;
@@ -9,10 +8,11 @@ import dev.muro.backup.repository.ManifestName;
 import dev.muro.backup.repository.RestoreChain;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.RewriteJob;
-import dev.muro.catalog.SchemaObjects;
+import dev.muro.catalog.SchemaObject;
 import dev.muro.catalog.SequenceDescriptor;
-import dev.muro.catalog.TablePlacement;
+import dev.muro.catalog.access.AccessControl;
 import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
@@ -243,14 +243,19 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
         .isEmpty();
   }
 
-  /** An open session of a dropped role would become the restored role with its identifier. */
   private void checkEmpty(Catalog catalog) {
     if (!catalog.tables().isEmpty()
         || !catalog.views().isEmpty()
-        || !catalog.objects().stream().allMatch(DataRemoval.class::isInstance)) {
+        || !catalog.objects().stream()
+            .allMatch(
+                object ->
+                    object instanceof DataRemoval
+                        || object instanceof KeySpacePlacement
+                        || (object instanceof SchemaObject.Access(AccessControl access)
+                            && access.isEmpty()))) {
       throw new MuroException(
           SqlState.OBJECT_NOT_IN_PREREQUISITE_STATE,
-          "a restore needs a cluster without tables and other objects, which has never had roles");
+          "a restore needs a cluster without tables, roles, grants and other objects");
     }
   }
 
@@ -376,7 +381,9 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
                         .toList())));
     StoredCatalog restored =
         written.withCatalog(
-            constraints.translateCatalog(RestoredCounters.replaceCounters(node.getClient(), written.catalog(), stageVersion)));
+            constraints.translateCatalog(
+                RestoredCounters.replaceCounters(
+                    node.getClient(), written.catalog(), stageVersion)));
     var _ = beginStage(job);
     long timestamp = node.findFreshTimestamp();
     node.getClient().observeTimestamp(timestamp);
@@ -391,11 +398,18 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
               job.finishJob(transaction, null);
               long version = 1 + Math.max(stored.catalog().version(), restored.catalog().version());
               return new StoredCatalog(
-                  restored.catalog().withVersion(version),
+                  renumberRoles(restored.catalog(), stored.catalog()).withVersion(version),
                   timestamp,
                   restored.rewrites(),
                   restored.handledLosses());
             });
+  }
+
+  /** An open session of a dropped role must not become a role of {@code replacement}. */
+  private static Catalog renumberRoles(Catalog replacement, Catalog previous) {
+    return AccessControl.of(replacement)
+        .renumberAbove(AccessControl.of(previous))
+        .storeIn(replacement);
   }
 
   /** Undoes the rewrites that have not switched. */
@@ -424,7 +438,9 @@ record RestoreJob(BackupContext node, TaskService tasks) implements JobType {
             (stored, transaction) -> {
               deleteDatabaseKeys(transaction);
               job.finishJob(transaction, job.getJob().progress().error());
-              return stored.withCatalog(Catalog.EMPTY.withVersion(stored.catalog().version() + 1));
+              return stored.withCatalog(
+                  renumberRoles(Catalog.EMPTY, stored.catalog())
+                      .withVersion(stored.catalog().version() + 1));
             });
   }
 

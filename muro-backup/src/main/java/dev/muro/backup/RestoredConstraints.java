@@ -61,7 +61,8 @@ final class RestoredConstraints {
                   && version.value() != null
                   && version.timestamp() <= timestamp) {
                 Catalog catalog = StoredCatalog.decode(version.value()).catalog();
-                history.put(version.timestamp(), KeySpacePlacement.mapConstraints(catalog).values());
+                history.put(
+                    version.timestamp(), KeySpacePlacement.mapConstraints(catalog).values());
               }
             });
       }

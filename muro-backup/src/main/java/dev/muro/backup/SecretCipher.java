@@ -1,11 +1,11 @@
 package dev.muro.backup;
 
-import dev.muro.net.operator.OperatorKey;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
+import dev.muro.net.operator.OperatorKey;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
 import java.util.HexFormat;
@@ -22,8 +22,8 @@ import javax.crypto.spec.SecretKeySpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Encrypts the secrets of a location for a job's record. The key derives from the verifier
- * of the cluster's password, which all nodes have and no data directory does. Thread-safe.
+ * Encrypts the secrets of a location for a job's record. The key derives from the verifier of the
+ * cluster's password, which all nodes have and no data directory does. Thread-safe.
  */
 public final class SecretCipher {
   private static final List<String> SECRET_OPTIONS =
@@ -87,7 +87,8 @@ public final class SecretCipher {
       mac.init(getKeys().nonceKey());
       byte[] nonce = Arrays.copyOf(mac.doFinal(content), NONCE_BYTES);
       return HexFormat.of().formatHex(nonce)
-          + HexFormat.of().formatHex(createCipher(Cipher.ENCRYPT_MODE, getKeys(), nonce).doFinal(content));
+          + HexFormat.of()
+              .formatHex(createCipher(Cipher.ENCRYPT_MODE, getKeys(), nonce).doFinal(content));
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("the JDK provides no AES-GCM", e);
     }
@@ -120,7 +121,8 @@ public final class SecretCipher {
   }
 
   /** Uses the first bytes of {@code nonce}. */
-  private static Cipher createCipher(int mode, Keys keys, byte[] nonce) throws GeneralSecurityException {
+  private static Cipher createCipher(int mode, Keys keys, byte[] nonce)
+      throws GeneralSecurityException {
     Cipher cipher = Cipher.getInstance("AES/GCM/NoPadding");
     cipher.init(mode, keys.cipherKey(), new GCMParameterSpec(TAG_BITS, nonce, 0, NONCE_BYTES));
     return cipher;
@@ -136,18 +138,17 @@ public final class SecretCipher {
   }
 
   private static Keys deriveKeys(String secret) throws GeneralSecurityException {
-      byte[] derived =
-          SecretKeyFactory.getInstance("PBKDF2WithHmacSHA512")
-              .generateSecret(
-                  new PBEKeySpec(
-                      secret.toCharArray(),
-                      "muro backup secrets".getBytes(UTF_8),
-                      ITERATION_COUNT,
-                      2 * KEY_BYTES * Byte.SIZE))
-              .getEncoded();
-      return
-          new Keys(
-              new SecretKeySpec(derived, 0, KEY_BYTES, "AES"),
-              new SecretKeySpec(derived, KEY_BYTES, KEY_BYTES, "HmacSHA256"));
+    byte[] derived =
+        SecretKeyFactory.getInstance("PBKDF2WithHmacSHA512")
+            .generateSecret(
+                new PBEKeySpec(
+                    secret.toCharArray(),
+                    "muro backup secrets".getBytes(UTF_8),
+                    ITERATION_COUNT,
+                    2 * KEY_BYTES * Byte.SIZE))
+            .getEncoded();
+    return new Keys(
+        new SecretKeySpec(derived, 0, KEY_BYTES, "AES"),
+        new SecretKeySpec(derived, KEY_BYTES, KEY_BYTES, "HmacSHA256"));
   }
 }

@@ -40,7 +40,8 @@ record SnapshotWriter(BackupContext node, BackupRepository repository, long jobI
             checkpoint.timestamp(),
             List.of(),
             checkpoint.fileLists(),
-            new GroupPlacer(node).describeGroups(), node.mapSiteNames()),
+            new GroupPlacer(node).describeGroups(),
+            node.mapSiteNames()),
         usesMarkers());
     repository.releaseLock(createLock(checkpoint.timestamp()));
   }

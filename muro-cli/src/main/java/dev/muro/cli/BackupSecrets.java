@@ -1,6 +1,5 @@
 package dev.muro.cli;
 
-import java.sql.SQLWarning;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.S3Settings;
 import dev.muro.cli.cluster.ClusterDescription;
@@ -14,6 +13,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.sql.SQLWarning;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;

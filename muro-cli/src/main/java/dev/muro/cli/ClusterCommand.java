@@ -17,7 +17,7 @@ import picocli.CommandLine.Mixin;
       ClusterFaultCommand.class,
       ClusterAddNodeCommand.class,
       ClusterTokenCommand.class,
- ClusterVerifierCommand.class,
+      ClusterVerifierCommand.class,
       ClusterDecommissionCommand.class,
       ClusterRemoveCommand.class
     })

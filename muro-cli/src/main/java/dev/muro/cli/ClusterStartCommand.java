@@ -1,6 +1,5 @@
 package dev.muro.cli;
 
-import dev.muro.net.operator.OperatorKey;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.cli.cluster.ClusterDirectory;
 import dev.muro.cli.cluster.ClusterInitializer;
@@ -8,6 +7,7 @@ import dev.muro.cli.cluster.CorePinning;
 import dev.muro.cli.cluster.LocalCluster;
 import dev.muro.cli.cluster.PortLayout;
 import dev.muro.cli.topology.Topology;
+import dev.muro.net.operator.OperatorKey;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;

@@ -110,7 +110,10 @@ final class NodeCommand implements Callable<Integer> {
         throw e;
       }
       LoggerFactory.getLogger(NodeCommand.class)
-          .warn("cannot replace the password in {}; see 'muro cluster verifier': {}", configFile, e.toString());
+          .warn(
+              "cannot replace the password in {}; see 'muro cluster verifier': {}",
+              configFile,
+              e.toString());
     }
   }
 }

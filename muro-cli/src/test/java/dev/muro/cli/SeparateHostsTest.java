@@ -87,9 +87,7 @@ class SeparateHostsTest {
       String url =
           "jdbc:postgresql://127.0.0.1:" + description.listNodes().getFirst().sqlPort() + "/muro";
       assertThatThrownBy(
-              () ->
-                  DriverManager.getConnection(url, description.user(), password)
-                      .close())
+              () -> DriverManager.getConnection(url, description.user(), password).close())
           .hasFieldOrPropertyWithValue("SQLState", "57P03")
           .hasMessageContaining("muro cluster init");
 
@@ -160,11 +158,11 @@ class SeparateHostsTest {
 
   private static String formatTopology(List<String> hosts) {
     return IntStream.range(0, SITES.size())
-            .mapToObj(
-                index ->
-                    "{\"name\": \"%s\", \"hosts\": [\"%s\"]}"
-                        .formatted(SITES.get(index), hosts.get(index)))
-            .collect(Collectors.joining(",", "{\"sites\": [", "]}"));
+        .mapToObj(
+            index ->
+                "{\"name\": \"%s\", \"hosts\": [\"%s\"]}"
+                    .formatted(SITES.get(index), hosts.get(index)))
+        .collect(Collectors.joining(",", "{\"sites\": [", "]}"));
   }
 
   private int configureTopology(String topology) throws IOException {

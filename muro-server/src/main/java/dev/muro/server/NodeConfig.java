@@ -1,7 +1,5 @@
 package dev.muro.server;
 
-import dev.muro.net.operator.OperatorKey;
-import dev.muro.common.Membership;
 import static java.util.Objects.requireNonNull;
 
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
@@ -11,12 +9,14 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import dev.muro.common.Membership;
 import dev.muro.common.NodeAddress;
 import dev.muro.common.NodeId;
 import dev.muro.common.NodeInfo;
 import dev.muro.common.SiteId;
 import dev.muro.net.netty.CertifiedKey;
 import dev.muro.net.netty.TlsFiles;
+import dev.muro.net.operator.OperatorKey;
 import dev.muro.pgwire.ClientTls;
 import dev.muro.pgwire.PgServerConfig;
 import dev.muro.server.http.HttpPort;

@@ -1,25 +1,26 @@
 package dev.muro.server;
 
-import org.junit.jupiter.api.io.TempDir;
-import java.util.UUID;
-import java.sql.Statement;
-import java.sql.Connection;
-import java.nio.file.Path;
-import java.nio.file.NoSuchFileException;
-import java.nio.file.Files;
-import java.io.IOException;
-import java.io.File;
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.replica.GroupDescriptor;
+import dev.muro.testing.ExpectedFailure;
+import java.io.File;
+import java.io.IOException;
 import java.io.StringReader;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
+import java.util.UUID;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
@@ -182,7 +183,8 @@ class PlacementConstraintTest extends ClusterTestBase {
 
     try (TestCluster target = new TestCluster(directory.resolve("same"), 4);
         Connection restored = target.connect(0)) {
-      TestCluster.executeSql(restored, "CALL muro.pause_allocator()", "CALL muro.restore" + location);
+      TestCluster.executeSql(
+          restored, "CALL muro.pause_allocator()", "CALL muro.restore" + location);
 
       assertThat(TestCluster.executeSql(restored, "SELECT * FROM muro.placement_constraints"))
           .containsExactly("customers|3|s1,s2,s3", "markers|3|s0,s2,s3");
@@ -200,6 +202,25 @@ class PlacementConstraintTest extends ClusterTestBase {
       assertThat((Throwable) restore.getWarnings())
           .hasMessageContaining("\"customers\" (min_copies=3, allowed_sites=[s1, s2, s3]) is not");
     }
+  }
+
+  @Test
+  void verboseDumpReportsTheConstraintsThatItOmits(@TempDir Path directory) throws Exception {
+    assertThat(dumpSchema(directory, "--verbose"))
+        .contains("the dump omits the placement constraint of table \"customers\"");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "dump-omits-constraints", message = "mentions the constraint")
+  void dumpHasOrReportsTheConstraints(@TempDir Path directory) throws Exception {
+    assertThat(dumpSchema(directory, "--no-comments").matches("(?s).*(s1,s2,s3|placement).*"))
+        .as("the output mentions the constraint")
+        .isTrue();
+  }
+
+  private static String dumpSchema(Path directory, String option) throws Exception {
+    return new PostgresPrograms(directory)
+        .runProgram("pg_dump", cluster.getSqlPort(3), "", "--schema-only", option);
   }
 
   /** Waits until s0 has stored a later entry of the group of the table {@code markers}. */

@@ -1,11 +1,11 @@
 package dev.muro.server;
 
-import dev.muro.server.membership.ClusterJoin;
-import dev.muro.net.operator.OperatorSession;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import dev.muro.net.operator.OperatorSession;
+import dev.muro.server.membership.ClusterJoin;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;

@@ -13,7 +13,8 @@ import java.util.Map;
  * @param allowedSites the sites that may hold a copy; empty for all
  */
 public record PlacementConstraint(int minCopyCount, List<SiteId> allowedSites) {
-  public static final PlacementConstraint NONE = new PlacementConstraint(TablePlacement.MIN_COPY_COUNT, List.of());
+  public static final PlacementConstraint NONE =
+      new PlacementConstraint(TablePlacement.MIN_COPY_COUNT, List.of());
 
   /** Returns {@code catalog} with {@code constraintsByTable}. */
   public static Catalog addAll(

@@ -1,12 +1,11 @@
 package dev.muro.allocator.search;
 
-import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.allocator.policy.PlacementConstraint;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Family;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
 import dev.muro.common.SiteId;
 import dev.muro.common.Span;
@@ -17,7 +16,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;

@@ -1,11 +1,11 @@
 package dev.muro.backup.repository;
 
-import java.util.Map;
-import dev.muro.common.SiteId;
 import dev.muro.common.AddedField;
 import dev.muro.common.Codec;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A complete snapshot at {@code timestamp}, if {@code afterTimestamp} is 0, or else all versions
@@ -24,7 +24,7 @@ public record Manifest(
     List<DataFile> files,
     List<String> fileLists,
     List<Group> groups,
- @AddedField Map<SiteId, String> siteNames) {
+    @AddedField Map<SiteId, String> siteNames) {
   static final Codec<Manifest> CODEC = Codec.ofStored(Manifest.class);
 
   /** The keys of a replica group, and the sites of its voters with the leader's first. */

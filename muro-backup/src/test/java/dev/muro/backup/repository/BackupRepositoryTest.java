@@ -192,7 +192,8 @@ class BackupRepositoryTest {
     DataFile.writeVersion(content, new KeyVersion(SystemKeys.CATALOG, 0, encoded.toBytes()));
     DataFile file = new DataFile(repository.writeSharedObject(content.toBytes()), Span.ALL, 1);
     writeManifest(repository, 1, 0, 10, SECRET_TEXT);
-    repository.writeManifest(new Manifest(1, 0, 20, List.of(file), List.of(), List.of(), Map.of()), true);
+    repository.writeManifest(
+        new Manifest(1, 0, 20, List.of(file), List.of(), List.of(), Map.of()), true);
 
     assertThatThrownBy(repository::verifyFiles).hasMessageContaining("during a restore");
     assertFailure("XX001", () -> repository.expireBackups(99, Set.of()));

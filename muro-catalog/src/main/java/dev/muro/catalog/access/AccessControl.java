@@ -23,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,9 +40,10 @@ public record AccessControl(
     Map<SecuredObject, Acl> acls,
     Map<DefaultKey, Acl> defaults,
     long maxPrivilegeAgeMillis) {
+  private static final int FIRST_ROLE_ID = 16_384;
   private static final AccessControl INITIAL =
       new AccessControl(
-          16_384,
+          FIRST_ROLE_ID,
           Map.of(
               CurrentRole.BOOTSTRAP_ID,
               new Role(
@@ -256,6 +258,32 @@ public record AccessControl(
     Map<Integer, Role> remaining = replaceEntry(roles, roleId, null);
     remaining.replaceAll((_, role) -> role.withMembership(roleId, null));
     return new AccessControl(nextRoleId, remaining, acls, defaults, maxPrivilegeAgeMillis);
+  }
+
+  /** Returns whether it has no role but the bootstrap user, and only the built-in grants. */
+  public boolean isEmpty() {
+    return roles.size() == 1 && acls.isEmpty() && defaults.isEmpty();
+  }
+
+  /**
+   * Returns these roles and grants without an identifier that {@code previous} has ever had, which
+   * an open session may still hold.
+   */
+  public AccessControl renumberAbove(AccessControl previous) {
+    int offset = previous.nextRoleId - FIRST_ROLE_ID;
+    IntUnaryOperator renumber = id -> id < FIRST_ROLE_ID ? id : id + offset;
+    Map<Integer, Role> newRoles = new LinkedHashMap<>();
+    roles.forEach((id, role) -> newRoles.put(renumber.applyAsInt(id), role.mapRoleIds(renumber)));
+    Map<SecuredObject, Acl> newAcls = new LinkedHashMap<>(acls);
+    newAcls.replaceAll((_, acl) -> acl.mapRoleIds(renumber));
+    Map<DefaultKey, Acl> newDefaults = new LinkedHashMap<>();
+    defaults.forEach(
+        (key, acl) ->
+            newDefaults.put(
+                new DefaultKey(renumber.applyAsInt(key.ownerId()), key.kind(), key.getSchema()),
+                acl.mapRoleIds(renumber)));
+    return new AccessControl(
+        nextRoleId + offset, newRoles, newAcls, newDefaults, maxPrivilegeAgeMillis);
   }
 
   public AccessControl withMaxPrivilegeAge(Duration age) {

@@ -3,6 +3,7 @@ package dev.muro.catalog.access;
 import java.util.List;
 import java.util.Set;
 import java.util.function.IntPredicate;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -81,13 +82,17 @@ public record Acl(int ownerId, List<Grant> grants) {
   }
 
   Acl changeOwner(int newOwnerId) {
-    Acl result = new Acl(newOwnerId, List.of());
+    return mapRoleIds(id -> id == ownerId ? newOwnerId : id);
+  }
+
+  Acl mapRoleIds(IntUnaryOperator mapping) {
+    Acl result = new Acl(mapping.applyAsInt(ownerId), List.of());
     for (Grant grant : grants) {
       result =
           result.addGrant(
               new Grant(
-                  grant.granteeId() == ownerId ? newOwnerId : grant.granteeId(),
-                  grant.grantorId() == ownerId ? newOwnerId : grant.grantorId(),
+                  mapping.applyAsInt(grant.granteeId()),
+                  mapping.applyAsInt(grant.grantorId()),
                   grant.privilege(),
                   grant.columnIndex(),
                   grant.isGrantable()));

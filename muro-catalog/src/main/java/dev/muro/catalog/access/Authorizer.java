@@ -1,12 +1,12 @@
 package dev.muro.catalog.access;
 
-import java.util.function.Consumer;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.PrivilegeAccess;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 
 /** The source of the grants that a running statement is checked against. */

@@ -3,6 +3,7 @@ package dev.muro.catalog.access;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,6 +41,12 @@ public record Role(
     Map<Integer, Boolean> changed = new LinkedHashMap<>(memberships);
     changed.compute(groupId, (_, _) -> adminOption);
     return new Role(id, name, attributes, verifier, validUntilMicros, changed);
+  }
+
+  Role mapRoleIds(IntUnaryOperator mapping) {
+    Map<Integer, Boolean> mapped = new LinkedHashMap<>();
+    memberships.forEach((groupId, option) -> mapped.put(mapping.applyAsInt(groupId), option));
+    return new Role(mapping.applyAsInt(id), name, attributes, verifier, validUntilMicros, mapped);
   }
 
   /** Omits the verifier. */

@@ -1,11 +1,11 @@
 package dev.muro.cli.cluster;
 
-import dev.muro.net.operator.OperatorKey;
 import dev.muro.cli.topology.Link;
 import dev.muro.cli.topology.Topology;
 import dev.muro.common.Member;
 import dev.muro.common.Membership;
 import dev.muro.common.NodeAddress;
+import dev.muro.net.operator.OperatorKey;
 import dev.muro.net.operator.OperatorSession;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -113,7 +113,12 @@ public record ClusterDescription(
   /** Returns a shell command that opens psql at {@code node}. */
   public String formatPsqlCommand(Node node) {
     return "%spsql -h %s -p %s -U %s %s"
-        .formatted(OperatorKey.isVerifier(password) ? "" : "PGPASSWORD=" + password + " ", node.host(), node.sqlPort(), user, database);
+        .formatted(
+            OperatorKey.isVerifier(password) ? "" : "PGPASSWORD=" + password + " ",
+            node.host(),
+            node.sqlPort(),
+            user,
+            database);
   }
 
   /**

@@ -1,6 +1,5 @@
 package dev.muro.cli.cluster;
 
-import dev.muro.server.PasswordVerifier;
 import dev.muro.cli.cluster.ClusterDescription.Node;
 import dev.muro.cli.cluster.HostLayout.Member;
 import dev.muro.cli.topology.Topology;
@@ -8,6 +7,7 @@ import dev.muro.common.NodeId;
 import dev.muro.net.netty.ClusterCertificates;
 import dev.muro.net.netty.TlsFiles;
 import dev.muro.server.NodeConfig;
+import dev.muro.server.PasswordVerifier;
 import dev.muro.wan.WanConfig;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -71,7 +71,13 @@ public final class ClusterInitializer {
       Files.createFile(directory.getUninitializedFile());
       String password = generateSecret();
       new ClusterInitializer(
-              directory, topology, ports, hosts, Ports.LOOPBACK_HOST, password, PasswordVerifier.createVerifier(password))
+              directory,
+              topology,
+              ports,
+              hosts,
+              Ports.LOOPBACK_HOST,
+              password,
+              PasswordVerifier.createVerifier(password))
           .writeFiles();
     }
   }

@@ -76,6 +76,14 @@ record ManagedProcess(String name, Path directory, String subcommand) {
    */
   Process start(List<String> jvmOptions, Path classPathArgumentFile, boolean detached)
       throws IOException {
+    Process process = spawnProcess(jvmOptions, classPathArgumentFile, detached);
+    Files.writeString(getPidFile(), process.pid() + "\n");
+    return process;
+  }
+
+  /** Starts a JVM that writes its pid file itself, in case this process is killed at once. */
+  Process spawnProcess(List<String> jvmOptions, Path classPathArgumentFile, boolean detached)
+      throws IOException {
     // RocksDB and Netty unpack native libraries, which a killed process leaves behind.
     Path temporaryDirectory = directory.resolve("tmp");
     ClusterDirectory.deleteRecursively(temporaryDirectory);
@@ -84,6 +92,7 @@ record ManagedProcess(String name, Path directory, String subcommand) {
     if (detached && isOnSearchPath("setsid")) {
       command.add("setsid");
     }
+    command.addAll(List.of("sh", "-c", "echo $$ > pid.new && mv pid.new pid && exec \"$@\"", "sh"));
     if (Files.exists(getCoresFile())) {
       command.addAll(List.of("taskset", "-c", Files.readString(getCoresFile())));
     }
@@ -105,9 +114,7 @@ record ManagedProcess(String name, Path directory, String subcommand) {
     builder.environment().putIfAbsent("MALLOC_ARENA_MAX", "2");
     // Huge pages for RocksDB's block cache and memtables (glibc 2.35).
     builder.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
-    Process process = builder.start();
-    Files.writeString(getPidFile(), process.pid() + "\n");
-    return process;
+    return builder.start();
   }
 
   /** Fails if {@code process}, the result of {@link #start}, has exited. */

@@ -1,10 +1,10 @@
 package dev.muro.cli.cluster;
 
-import java.nio.file.Path;
+import dev.muro.net.operator.OperatorKey;
 import dev.muro.server.NodeConfig;
 import dev.muro.server.PasswordVerifier;
-import dev.muro.net.operator.OperatorKey;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.DriverManager;
 import java.sql.SQLException;

@@ -1,7 +1,7 @@
 package dev.muro.engine.batch;
 
-import dev.muro.common.AddedField;
 import dev.muro.catalog.KeySpacePlacement;
+import dev.muro.common.AddedField;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.Codec;
@@ -32,7 +32,7 @@ record BatchRecord(
     String statement,
     @Nullable Chunks chunks,
     boolean isComplete,
- @AddedField boolean hasOwnKeySpace) {
+    @AddedField boolean hasOwnKeySpace) {
   private static final int OWN_KEY_SPACE_COUNT = 1 << 26;
   private static final Codec<BatchRecord> CODEC = Codec.ofStored(BatchRecord.class);
 
@@ -63,7 +63,8 @@ record BatchRecord(
   }
 
   BatchRecord withChunks(Chunks storedChunks) {
-    return new BatchRecord(batchId, generation, query, statement, storedChunks, false, hasOwnKeySpace);
+    return new BatchRecord(
+        batchId, generation, query, statement, storedChunks, false, hasOwnKeySpace);
   }
 
   BatchRecord toComplete(String lastStatement) {

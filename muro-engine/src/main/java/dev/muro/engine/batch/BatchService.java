@@ -1,10 +1,10 @@
 package dev.muro.engine.batch;
 
-import dev.muro.catalog.TablePlacement;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Schemas;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;

@@ -1,9 +1,9 @@
 package dev.muro.engine.transaction;
 
-import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
@@ -170,8 +170,9 @@ final class TransactionCatalog {
   }
 
   /**
-   * Continues {@code transaction} with the cached catalog if a routine, type or grant has changed, which
-   * fences all tables or groups, but nothing that it has used. It then runs {@code beginLocking} first.
+   * Continues {@code transaction} with the cached catalog if a routine, type or grant has changed,
+   * which fences all tables or groups, but nothing that it has used. It then runs {@code
+   * beginLocking} first.
    */
   void skipUnrelatedFences(KvTransaction transaction, Runnable beginLocking) {
     StoredCatalog cached = store.getCache().getCurrent();

@@ -1,8 +1,5 @@
 package dev.muro.net.operator;
 
-import javax.net.ssl.SSLException;
-import java.net.SocketException;
-import java.io.EOFException;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.NodeAddress;
@@ -10,14 +7,17 @@ import dev.muro.net.Transport;
 import dev.muro.net.operator.PasswordProof.Sender;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.DataInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.PublicKey;
 import java.time.Duration;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.SSLSocketFactory;
 

@@ -20,7 +20,8 @@ final class OperatorConnection extends ByteToMessageDecoder {
 
   /** The states in their order, each with the size of the longest message that it accepts. */
   private enum State {
-    AWAITING_PROOF(PasswordProof.NONCE_BYTES + PasswordProof.PROOF_BYTES + OperatorKey.SIGNATURE_BYTES),
+    AWAITING_PROOF(
+        PasswordProof.NONCE_BYTES + PasswordProof.PROOF_BYTES + OperatorKey.SIGNATURE_BYTES),
     AWAITING_CALL(Transport.MAX_MESSAGE_BYTES),
     ANSWERING(-1);
 
@@ -73,7 +74,8 @@ final class OperatorConnection extends ByteToMessageDecoder {
         verifyClient(context, Bytes.wrap(message));
       } else {
         state = State.ANSWERING;
-        service.submitCall(Bytes.wrap(message), isOperator, outcome -> writeLastMessage(context, outcome));
+        service.submitCall(
+            Bytes.wrap(message), isOperator, outcome -> writeLastMessage(context, outcome));
       }
     }
   }

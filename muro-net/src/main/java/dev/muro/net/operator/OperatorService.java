@@ -1,6 +1,5 @@
 package dev.muro.net.operator;
 
-import java.util.Set;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Invariants;
@@ -9,6 +8,7 @@ import java.io.IOException;
 import java.security.PublicKey;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -30,7 +30,9 @@ public final class OperatorService {
   private final Map<String, Handler<Bytes, Bytes>> handlers = new ConcurrentHashMap<>();
   private final Set<String> nodeOperationNames = ConcurrentHashMap.newKeySet();
 
-  /** {@code password} may be a verifier; see {@link OperatorKey}. Handlers run on {@code executor}. */
+  /**
+   * {@code password} may be a verifier; see {@link OperatorKey}. Handlers run on {@code executor}.
+   */
   public OperatorService(String password, Executor executor) {
     this.credentials = ChannelCredentials.of(password);
     this.executor = executor;
@@ -64,11 +66,14 @@ public final class OperatorService {
    * @param onAuthentication runs once the caller has proven the password
    */
   public void serveConnection(Channel channel, PublicKey serverKey, Runnable onAuthentication) {
-    channel.pipeline().addLast(new OperatorConnection(this, credentials, serverKey, onAuthentication));
+    channel
+        .pipeline()
+        .addLast(new OperatorConnection(this, credentials, serverKey, onAuthentication));
   }
 
   void submitCall(Bytes call, boolean isOperator, Consumer<Bytes> reply) {
-    executor.execute(() -> reply.accept(Codec.of(Operation.Outcome.class).encode(runCall(call, isOperator))));
+    executor.execute(
+        () -> reply.accept(Codec.of(Operation.Outcome.class).encode(runCall(call, isOperator))));
   }
 
   private Operation.Outcome runCall(Bytes encoded, boolean isOperator) {

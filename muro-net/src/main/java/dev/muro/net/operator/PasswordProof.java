@@ -13,13 +13,14 @@ import javax.crypto.spec.PBEKeySpec;
 import javax.crypto.spec.SecretKeySpec;
 
 /**
- * Proves knowledge of the cluster's password, or of its verifier, without sending it. Each message on the channel has a
- * 4-byte length, and the first three are:
+ * Proves knowledge of the cluster's password, or of its verifier, without sending it. Each message
+ * on the channel has a 4-byte length, and the first three are:
  *
  * <ol>
  *   <li>the server's nonce;
  *   <li>the client's nonce and proof, and with an {@link OperatorKey} an operator's signature;
- *   <li>the server's proof, or an empty message if the client's is wrong. The client can then send one other proof.
+ *   <li>the server's proof, or an empty message if the client's is wrong. The client can then send
+ *       one other proof.
  * </ol>
  *
  * A proof covers the server's TLS key, so a process that relays the connection cannot use it.

@@ -1,8 +1,5 @@
 package dev.muro.net.netty;
 
-import dev.muro.net.operator.OperatorKey;
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +9,7 @@ import dev.muro.common.NodeId;
 import dev.muro.net.operator.Operation;
 import dev.muro.net.operator.OperationRefusedException;
 import dev.muro.net.operator.OperatorClient;
+import dev.muro.net.operator.OperatorKey;
 import dev.muro.net.operator.OperatorService;
 import dev.muro.net.operator.OperatorSession;
 import io.netty.handler.ssl.JdkSslContext;
@@ -37,6 +35,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(60)
 class OperatorChannelTest {

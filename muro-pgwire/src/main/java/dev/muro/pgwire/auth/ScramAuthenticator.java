@@ -1,7 +1,5 @@
 package dev.muro.pgwire.auth;
 
-import java.util.stream.Stream;
-import java.util.List;
 import dev.muro.catalog.access.ScramCredential;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
@@ -11,10 +9,12 @@ import dev.muro.pgwire.protocol.MessageWriter;
 import java.nio.charset.StandardCharsets;
 import java.security.SecureRandom;
 import java.util.Base64;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Runs SCRAM-SHA-256 exchanges, without channel binding, for the configured user and for roles. */
 public final class ScramAuthenticator {
@@ -108,7 +108,8 @@ public final class ScramAuthenticator {
       String user, Supplier<Optional<ScramCredential>> roleCredential) {
     return user.equals(expectedUser)
         ? configuredCredentials
-        : List.of(roleCredential.get().orElseGet(() -> ScramCredential.createUnusable(user, saltSeed)));
+        : List.of(
+            roleCredential.get().orElseGet(() -> ScramCredential.createUnusable(user, saltSeed)));
   }
 
   private static MuroException createPasswordError(String user) {

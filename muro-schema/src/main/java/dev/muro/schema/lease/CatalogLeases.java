@@ -8,7 +8,10 @@ import java.util.concurrent.Executor;
 
 /** What tells a node's transactions whether their catalog is current, and tells changes of them. */
 public record CatalogLeases(
-    CatalogLease catalog, TableLeases tables, RevocationLease revocations, OpenTransactions openTransactions) {
+    CatalogLease catalog,
+    TableLeases tables,
+    RevocationLease revocations,
+    OpenTransactions openTransactions) {
   /**
    * Creates the leases of the cache of {@code store}. Renewals block threads of {@code executor}.
    */

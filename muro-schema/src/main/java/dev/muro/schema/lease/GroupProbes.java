@@ -1,9 +1,14 @@
 package dev.muro.schema.lease;
 
 import dev.muro.common.Bytes;
+import dev.muro.common.Environment;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.net.LinkStatistics;
+import dev.muro.net.Transport;
+import dev.muro.replica.GroupDirectory;
+import dev.muro.replica.Layout;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -14,11 +19,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import dev.muro.common.Environment;
-import dev.muro.net.LinkStatistics;
-import dev.muro.net.Transport;
-import dev.muro.replica.GroupDirectory;
-import dev.muro.replica.Layout;
 
 /** Asks the groups of some keys a question that any one of them can answer. Thread-safe. */
 record GroupProbes(Environment environment, Transport transport, GroupDirectory directory) {

@@ -1,26 +1,13 @@
 package dev.muro.schema.lease;
 
 import dev.muro.catalog.Catalog;
-import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.Environment;
-import dev.muro.common.GroupId;
-import dev.muro.common.NodeId;
-import dev.muro.net.LinkStatistics;
-import dev.muro.net.Transport;
-import dev.muro.replica.GroupDirectory;
-import dev.muro.replica.Layout;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.ReadRequest;
-import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;

@@ -1,8 +1,8 @@
 package dev.muro.schema.lease;
 
-import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.RelationOid;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.SequenceDescriptor;
@@ -46,7 +46,7 @@ public record TableTimestamps(Map<Integer, Entry> entries, long viewTimestamp) {
                 !(object instanceof SequenceDescriptor
                     || object instanceof RelationOid
                     || object instanceof DataRemoval
- || object instanceof KeySpacePlacement
+                    || object instanceof KeySpacePlacement
                     || object instanceof RowRewrite))
         .toList();
   }

@@ -1,12 +1,10 @@
 package dev.muro.schema.rewrite;
 
-import dev.muro.replica.GroupAdminException;
-import dev.muro.replica.GroupAdmin;
-import dev.muro.common.ClusterTopology;
-import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.TablePlacement;
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
@@ -14,6 +12,8 @@ import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
+import dev.muro.replica.GroupAdmin;
+import dev.muro.replica.GroupAdminException;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.replica.GroupRoute;
 import dev.muro.replica.Layout;

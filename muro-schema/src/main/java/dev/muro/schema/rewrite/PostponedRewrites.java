@@ -1,7 +1,5 @@
 package dev.muro.schema.rewrite;
 
-import dev.muro.common.Span;
-import dev.muro.schema.store.CatalogStore;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
@@ -14,6 +12,8 @@ import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.MuroException;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.DroppedSpanCollector;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.plan.BoundStatement;

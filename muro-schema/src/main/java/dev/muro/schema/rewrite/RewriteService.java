@@ -1,8 +1,5 @@
 package dev.muro.schema.rewrite;
 
-import dev.muro.schema.lease.RevocationLease;
-import dev.muro.common.SpanSets;
-import java.util.ArrayList;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.LayoutRewriter;
@@ -18,6 +15,7 @@ import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.common.SqlState;
 import dev.muro.jobs.JobRecord;
 import dev.muro.jobs.JobService;
@@ -29,6 +27,7 @@ import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.replica.host.ReplicaManager;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.lease.OpenTransactions;
+import dev.muro.schema.lease.RevocationLease;
 import dev.muro.schema.rewrite.RewriteProtocol.CountTransactions;
 import dev.muro.schema.store.CatalogStore;
 import dev.muro.schema.store.DroppedSpanCollector;
@@ -41,6 +40,7 @@ import dev.muro.sql.plan.BoundStatement.SchemaChange;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -233,8 +233,8 @@ public final class RewriteService implements LayoutRewriter {
 
   /**
    * Leaves a fence of {@code version} in every group, for {@link RevocationLease}. It covers one
-   * key of each, so it rejects hardly any request. Blocks. Fails with 57P03 unless every
-   * group can commit.
+   * key of each, so it rejects hardly any request. Blocks. Fails with 57P03 unless every group can
+   * commit.
    */
   public void fenceAllGroups(long version, KvTransaction transaction) {
     List<Span> fencedKeys = new ArrayList<>();

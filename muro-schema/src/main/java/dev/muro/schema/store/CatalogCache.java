@@ -1,9 +1,9 @@
 package dev.muro.schema.store;
 
-import dev.muro.common.BytesWriter;
-import dev.muro.common.BytesReader;
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Bytes;
+import dev.muro.common.BytesReader;
+import dev.muro.common.BytesWriter;
 import dev.muro.common.Disk;
 import dev.muro.common.DiskFile;
 import dev.muro.common.Span;

@@ -1,8 +1,8 @@
 package dev.muro.schema.store;
 
-import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.InvalidIndexes;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RowRewrite;
 import dev.muro.catalog.Schemas;
@@ -10,7 +10,6 @@ import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
-import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.ClusterTopology;
@@ -32,7 +31,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package dev.muro.server.admin;
 
-import dev.muro.common.SqlState;
 import dev.muro.backup.BackupService;
 import dev.muro.backup.repository.BackupLocation;
+import dev.muro.common.SqlState;
 import dev.muro.types.SqlType;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
@@ -39,7 +39,7 @@ final class BackupProcedures {
         new ProcedureDefinition(
                 "restore",
                 arguments ->
-List.<@Nullable Object[]>of(new Object[] {restoreBackup(backups, arguments)}))
+                    List.<@Nullable Object[]>of(new Object[] {restoreBackup(backups, arguments)}))
             .addParameter("location", SqlType.TEXT)
             .addOptionalParameter("at", SqlType.TIMESTAMPTZ)
             .addColumn("restored_time", SqlType.TIMESTAMPTZ);

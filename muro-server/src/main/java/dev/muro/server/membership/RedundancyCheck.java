@@ -56,7 +56,8 @@ public final class RedundancyCheck {
 
   /** Starts to answer the checks of other nodes. */
   void registerOperation(OperatorService operators, RunningNode node) {
-    operators.registerForNodes(REPORT_COPIES, query -> node.callOnLoop(() -> reportCopies(node, query)));
+    operators.registerForNodes(
+        REPORT_COPIES, query -> node.callOnLoop(() -> reportCopies(node, query)));
   }
 
   private Report reportCopies(RunningNode node, Query query) {

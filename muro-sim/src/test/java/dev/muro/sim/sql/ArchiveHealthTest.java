@@ -7,6 +7,9 @@ import dev.muro.backup.RecoveryPoints;
 import dev.muro.backup.repository.BackupLocation;
 import dev.muro.backup.repository.BackupRepository;
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.access.AccessControl;
+import dev.muro.catalog.access.Privilege;
+import dev.muro.catalog.access.SecuredObject;
 import dev.muro.common.Bytes;
 import dev.muro.common.BytesWriter;
 import dev.muro.common.MuroException;
@@ -332,8 +335,14 @@ class ArchiveHealthTest {
   }
 
   @Test
-  @ExpectedFailure(bug = "restore-after-dropped-role", message = "has never had roles")
   void emptiedClusterCanBeRestored() {
+    archived.executeSql("CREATE ROLE auditor");
+    archived.executeSql("GRANT SELECT ON payments TO auditor");
+    archived.runTask(
+        node -> {
+          node.getData().backups().startArchive(location, Set.of());
+          return true;
+        });
     callJobProcedure("cancel_job");
     for (String sql :
         List.of(
@@ -342,12 +351,18 @@ class ArchiveHealthTest {
             "GRANT SELECT ON payments TO teller",
             "DROP TABLE payments",
             "DROP TYPE side",
-            "DROP ROLE teller")) {
+            "DROP ROLE teller, auditor")) {
       archived.executeSql(sql);
     }
+    int firstUnusedRoleId = AccessControl.of(cluster.getFirstNode().getCatalog()).nextRoleId();
 
     archived.runTask(node -> node.getData().backups().restoreBackup(location, null, Set.of()));
     assertThat(cluster.getFirstNode().getCatalog().findTable("payments")).isPresent();
+    AccessControl access = AccessControl.of(cluster.getFirstNode().getCatalog());
+    int auditorId = access.getRole("auditor", Map.of()).id();
+    assertThat(auditorId).isGreaterThanOrEqualTo(firstUnusedRoleId);
+    assertThat(access.hasPrivilege(auditorId, SecuredObject.ofTable("payments"), Privilege.SELECT))
+        .isTrue();
   }
 
   @Test

@@ -21,6 +21,7 @@ import dev.muro.sql.parser.SqlParser;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
+import dev.muro.types.SessionValues;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -49,6 +50,7 @@ final class SqlSession implements StatementContext {
 
   private final SqlNode node;
   private final Engine engine;
+  private EvaluationContext evaluation = BOOTSTRAP_EVALUATION;
   private boolean allowsStaleReads;
   private boolean triesDirectQuery;
   private Runnable earlierWait = () -> {};
@@ -64,6 +66,17 @@ final class SqlSession implements StatementContext {
     SqlSession session = new SqlSession(node);
     session.triesDirectQuery = readOnly && statements.length == 1;
     return session.runWithReplays(readOnly, true, List.of(statements));
+  }
+
+  /** Executes {@code sql} with the privileges of the role {@code roleId}. Blocks. */
+  static Result runAsRole(SqlNode node, int roleId, String sql) {
+    SqlSession session = new SqlSession(node);
+    String id = Integer.toString(roleId);
+    session.evaluation =
+        EvaluationContext.EMPTY.withSettings(
+            ZoneOffset.UTC, Map.of(SessionValues.USER_ID, id, SessionValues.ROLE_ID, id));
+    session.triesDirectQuery = sql.startsWith("SELECT");
+    return session.runWithReplays(session.triesDirectQuery, true, List.of(sql));
   }
 
   /** Executes {@code sql} after {@code earlierWait}, which counts towards its deadline. */
@@ -265,7 +278,7 @@ final class SqlSession implements StatementContext {
 
   @Override
   public EvaluationContext getEvaluationContext() {
-    return BOOTSTRAP_EVALUATION;
+    return evaluation;
   }
 
   @Override
