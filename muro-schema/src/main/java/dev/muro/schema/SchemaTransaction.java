@@ -1,5 +1,6 @@
 package dev.muro.schema;
 
+import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.LayoutChange;
@@ -317,16 +318,23 @@ public final class SchemaTransaction {
     }
     TemporaryObjects.checkSize(before, after);
     long version = before.version() + 1;
-    StoredCatalog result = original.withCatalog(recordDataChanges(after).withVersion(version));
     List<Span> fencedSpans = listFencedSpans(before, after);
     usedSpans.removeAll(after.selectUsedSpans(usedSpans));
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
+    StoredCatalog result =
+        original.withCatalog(
+            store
+                .retainConstraints(before, recordDataChanges(after), dropped.spans())
+                .withVersion(version));
     // Precedes the lock on the version, which the readers of the views need for their commits.
     ViewLocks.recordChange(transaction, listChangedViews(before, after), version);
     store.writeCatalog(transaction, result);
     if (!usedSpans.isEmpty()) {
       dropped.checkUnused(after);
       DroppedSpanCollector.recordSpans(transaction, dropped);
+    }
+    if (Revocations.existBetween(before, after)) {
+      rewrites.fenceAllGroups(version, transaction);
     }
     if (!fencedSpans.isEmpty()) {
       rewrites.fenceBeforeCommit(fencedSpans, version, transaction);
