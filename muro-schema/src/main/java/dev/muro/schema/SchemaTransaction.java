@@ -1,6 +1,5 @@
 package dev.muro.schema;
 
-import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.LayoutChange;
@@ -20,6 +19,7 @@ import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.Views;
 import dev.muro.catalog.access.Authorizer;
 import dev.muro.catalog.access.Ownership;
+import dev.muro.catalog.access.Revocations;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;

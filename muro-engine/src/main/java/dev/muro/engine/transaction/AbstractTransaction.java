@@ -75,11 +75,21 @@ public abstract sealed class AbstractTransaction
 
   @Override
   public final Catalog awaitPrivilegeCatalog() {
+    return awaitCatalog(/* needsEveryGrant= */ true);
+  }
+
+  @Override
+  public final Catalog awaitUnrevokedCatalog() {
+    return awaitCatalog(/* needsEveryGrant= */ false);
+  }
+
+  private Catalog awaitCatalog(boolean needsEveryGrant) {
     SchemaTransaction changes = catalog.findChanges();
     Catalog newest =
         changes != null
             ? changes.getSchema().catalog()
-            : new PrivilegeSource(services).awaitCatalog(options.maxStaleness().isPositive());
+            : new PrivilegeSource(services)
+                .awaitCatalog(options.maxStaleness().isPositive(), needsEveryGrant);
     ProvisionalLogin.checkSession(audit.getSettings(), () -> newest);
     return newest;
   }
@@ -102,6 +112,7 @@ public abstract sealed class AbstractTransaction
       audit.recordError(denial);
       throw denial;
     }
+    DumpNotices.reportOmittedConstraints(statement, context);
   }
 
   @Override
