@@ -1,5 +1,8 @@
 package dev.muro.txn.lock;
 
+import dev.muro.common.SpanSets;
+import dev.muro.common.Span;
+import java.util.EnumMap;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
 import dev.muro.txn.protocol.PackedWrites;
@@ -222,16 +225,24 @@ final class LockIndex {
   /** Returns the holders, other than {@code requester}, that conflict with any of {@code locks}. */
   Set<LockHolder> findConflicts(LockHolder requester, List<Lock> locks) {
     Set<LockHolder> conflicts = new LinkedHashSet<>();
+    Map<LockMode, List<Span>> spansByMode = Map.of();
     for (Lock lock : locks) {
-      Bytes end = lock.range().end();
-      if (end == null) {
+      if (lock.range().end() == null) {
         collectConflicts(lockedKeys.get(lock.range().start()), lock.mode(), requester, conflicts);
       } else {
-        for (LockedKey lockedKey : getSortedKeys().subMap(lock.range().start(), end).values()) {
-          collectConflicts(lockedKey, lock.mode(), requester, conflicts);
-        }
+        spansByMode = spansByMode.isEmpty() ? new EnumMap<>(LockMode.class) : spansByMode;
+        spansByMode.computeIfAbsent(lock.mode(), _ -> new ArrayList<>()).add(lock.range().toSpan());
       }
     }
+    spansByMode.forEach(
+        (mode, spans) -> {
+          // A read set can have thousands of spans over the same keys.
+          for (Span span : SpanSets.normalize(spans)) {
+            for (LockedKey lockedKey : getSortedKeys().subMap(span.start(), span.end()).values()) {
+              collectConflicts(lockedKey, mode, requester, conflicts);
+            }
+          }
+        });
     spanLocksByHolder.forEach(
         (holder, spans) -> {
           if (!holder.equals(requester)
