@@ -21,7 +21,7 @@ Replay was the difficult part. Releasing at once is wrong: the replay would cont
 Keeping an attempt's locks for its replay is wrong too, since the same deadlock would recur. So locks that precede the checkpoint are released when
 it is discarded, and all others at once.
 
-Wound-wait cannot see a cycle through an advisory lock. A waiter therefore drops its row locks after 1 s, which is always safe.
+Wound-wait cannot see a cycle through an advisory lock. A waiter therefore drops its row locks after 1 s, unless [some are explicit](bugs/explicit-locks-are-lost.md).
 
 ## SKIP LOCKED
 

@@ -245,6 +245,29 @@ class ExplicitLockTest extends ClusterTestBase {
   }
 
   @Test
+  void advisoryWaiterKeepsAnExplicitLockThatNobodyAwaits() throws Exception {
+    executeSql(
+        "BEGIN",
+        "SELECT FROM jobs WHERE id = 1 FOR UPDATE",
+        "SAVEPOINT s",
+        "SET lock_timeout = '1200ms'");
+    executeOther("SELECT pg_advisory_lock(1)");
+    assertSqlState("55P03", "SELECT pg_advisory_xact_lock(1)");
+    assertThat(executeOther("SELECT id FROM jobs WHERE id = 1 FOR UPDATE SKIP LOCKED")).isEmpty();
+    executeSql("ROLLBACK TO s", "COMMIT");
+  }
+
+  @Test
+  void advisoryWaiterIsToldWhenItsExplicitLockIsNeeded() throws Exception {
+    executeSql("BEGIN", "SELECT FROM jobs WHERE id = 1 FOR UPDATE");
+    executeOther("SELECT pg_advisory_lock(1)");
+    Future<List<String>> locker =
+        executor.submit(() -> executeOther("SELECT id FROM jobs WHERE id = 1 FOR UPDATE"));
+    assertSqlState("40001", "SELECT pg_advisory_xact_lock(1)");
+    assertThat(locker.get()).containsExactly("1");
+  }
+
+  @Test
   void onlyTheLocksOfAStoppedNodeExpire() throws Exception {
     try (Connection lost = cluster.connect(0)) {
       TestCluster.executeSql(lost, "SELECT pg_advisory_lock(21)");

@@ -275,6 +275,10 @@ public interface KvTransaction extends LockingReader {
     return read(scans, isExclusive, mode);
   }
 
-  /** Gives up all locks, as after a wound. The commit validates the reads that they protected. */
+  /**
+   * Gives up all locks, as after a wound. The commit validates the reads that they protected. If
+   * some are {@linkplain ReadMode.Explicit explicit}, it keeps all, unless another transaction
+   * waits for them: then it fails with 40001.
+   */
   default void releaseLocks() {}
 }

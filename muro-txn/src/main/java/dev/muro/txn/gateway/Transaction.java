@@ -115,7 +115,7 @@ final class Transaction implements KvTransaction {
 
   @Override
   public void releaseLocks() {
-    Futures.await(runOnLoop(owner::releaseLocks));
+    Futures.await(submitRead(session::yieldLocks));
   }
 
   CompletableFuture<List<ReadResult>> startRead(

@@ -1,13 +1,13 @@
 package dev.muro.txn.lock;
 
-import dev.muro.common.SpanSets;
-import dev.muro.common.Span;
-import java.util.EnumMap;
 import dev.muro.common.Bytes;
 import dev.muro.common.Invariants;
+import dev.muro.common.Span;
+import dev.muro.common.SpanSets;
 import dev.muro.txn.protocol.PackedWrites;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;

@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -197,6 +198,23 @@ class LockTableTest {
 
     table.releaseHolder(writer);
     assertThat(events).containsExactly("granted 4");
+  }
+
+  /** A scan of the keys for each span would take hours. */
+  @Test
+  @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+  void overlappingSpansScanEachLockedKeyOnce() {
+    LockHolder holder = acquire(1, lockKey("a", true));
+    List<Lock> spans = new ArrayList<>();
+    for (int index = 0; index < 300_000; index++) {
+      Bytes key = Bytes.ofUtf8("b" + index);
+      table.holdLocks(holder, List.of(Lock.ofKey(key, LockMode.WRITE)));
+      spans.add(new Lock(new KeyRange(key, toBytes("z")), LockMode.SHARED));
+    }
+
+    assertThat(table.isAvailable(holder, spans)).isTrue();
+    acquire(2, lockKey("y", true));
+    assertThat(table.isAvailable(holder, spans)).isFalse();
   }
 
   private LockHolder acquire(int priority, Lock lock) {
