@@ -13,8 +13,10 @@
 | A grant waits for its entry | A commit round for each `FOR UPDATE`. The lease covers that time. |
 | A check before each result | Two more wide-area trips for a transfer between regions. The promise of 0.4 s spares short transactions all of them. |
 | Protect all locks of such a holder | A queue's anti join share-locks the payments, so idle workers would block older ones' commits. |
-| Follow waits from leader to leader to find cycles | Waits for deltas and staging are outside the lock table, and one missed edge is a hang. Cycles of two are exact, and others time out. |
+| Assume a deadlock once the holder has waited 1 s | Built first. Three transactions that locked in ascending order got 40001. Only a wait outside the lock table still counts so, after 5 s. |
 
+- **Its tester** found that a row which the transaction had already written got no explicit lock, and that a read-only holder was not told of a `TRUNCATE`. The tester of clients found that
+  `pg_restore --jobs` lost loads with 40001, since older schema changes took the catalog's lock. That lock is now explicit in an open transaction, and an unrelated earlier change no longer fails its first one.
 - **Cost:** Two log entries per locking statement and group at most, and one more round for a commit in several groups. After 0.4 s a result waits for one round to the leaders. A deadlock of three
-  takes 1 to 1.5 s to end, not 20 ms, and a long wait without a cycle can count as one. A commit that is refused, as during a failover, gets 40001 instead of a second attempt. It needs protocol 9.
+  takes about 1 s to end, not 20 ms. A commit that is refused, as during a failover, gets 40001 instead of a second attempt. It needs protocol 9.
 - **Tests:** `ExplicitLockRetentionTest`, `ExplicitLockSimulationTest`, `ExplicitLockTest`.

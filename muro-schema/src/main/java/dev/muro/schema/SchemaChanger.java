@@ -20,6 +20,7 @@ import dev.muro.sql.plan.BoundStatement.Notice;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -65,8 +66,8 @@ public final class SchemaChanger {
   }
 
   /** Locks the catalog for the schema changes of {@code transaction}. */
-  public SchemaTransaction beginChanges(KvTransaction transaction) {
-    return new SchemaTransaction(store, rewrites, transaction, sequences, tableSizes);
+  public SchemaTransaction beginChanges(KvTransaction transaction, ReadMode lockMode) {
+    return new SchemaTransaction(store, rewrites, transaction, lockMode, sequences, tableSizes);
   }
 
   /** Returns whether {@link #changeOnline} can run {@code change}. */

@@ -48,6 +48,7 @@ import dev.muro.table.rewrite.RowChecksums;
 import dev.muro.table.rewrite.RowConversion;
 import dev.muro.table.rewrite.TableBackfill;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
 import java.util.ArrayList;
@@ -91,6 +92,7 @@ public final class SchemaTransaction {
       CatalogStore store,
       RewriteService rewrites,
       KvTransaction transaction,
+      ReadMode lockMode,
       SequenceAllocator sequences,
       ToDoubleFunction<TableDescriptor> tableSizes) {
     this.sequences = sequences;
@@ -99,7 +101,7 @@ public final class SchemaTransaction {
     this.rewrites = rewrites;
     this.transaction = transaction;
     this.tableSizes = tableSizes;
-    original = store.lockCatalog(transaction);
+    original = store.lockCatalog(transaction, lockMode);
     if (original.catalog().nextKeySpaceId() == Catalog.RESTORING_KEY_SPACE) {
       throw new MuroException(SqlState.OBJECT_IN_USE, "the schema cannot change during a restore");
     }

@@ -134,6 +134,8 @@ class ExplicitLockTest extends ClusterTestBase {
         "SELECT FROM jobs WHERE id = 2 FOR UPDATE SKIP LOCKED",
         "DO $$ BEGIN PERFORM FROM jobs WHERE id = 2 FOR UPDATE; END $$",
         "DECLARE c CURSOR FOR SELECT id FROM jobs WHERE id >= 2 FOR UPDATE; FETCH c",
+        "UPDATE jobs SET run_count = run_count + 1 WHERE id = 2; SELECT FROM jobs WHERE id = 2 FOR UPDATE",
+        "UPDATE jobs SET run_count = 3 WHERE id = 2; SELECT FROM jobs WHERE id = 2 FOR UPDATE SKIP LOCKED",
         "LOCK jobs IN SHARE MODE"
       })
   void olderTransactionWaitsForAnExplicitLock(String lock) throws SQLException {
@@ -141,6 +143,32 @@ class ExplicitLockTest extends ClusterTestBase {
     executeOther("BEGIN", lock);
     assertSqlState("55P03", "UPDATE jobs SET run_count = 5 WHERE id = 2");
     executeOther("COMMIT");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"SELECT 1", "COMMIT"})
+  void readOnlyHolderIsToldOfATruncation(String nextStatement) throws SQLException {
+    executeSql("BEGIN READ ONLY", "LOCK jobs IN SHARE MODE");
+    cluster.executeWhenAvailable(3, "TRUNCATE jobs");
+    assertSqlState("40001", nextStatement);
+  }
+
+  @Test
+  void olderTransactionWaitsForTheCatalogLock() throws SQLException {
+    executeSql("SET lock_timeout = '200ms'", "BEGIN", "SELECT FROM jobs WHERE id = 1 FOR SHARE");
+    executeOther("BEGIN", "CREATE TABLE drafts (id int)");
+    assertSqlState("55P03", "CREATE TABLE letters (id int)");
+    executeOther("COMMIT");
+  }
+
+  @Test
+  void schemaChangeFollowsAnUnrelatedOne() throws SQLException {
+    executeSql("BEGIN", "UPDATE jobs SET run_count = 1 WHERE id = 1");
+    executeOther("CREATE TABLE notes (id int)");
+    executeSql("CREATE TABLE memos (id int)", "COMMIT");
+    executeSql("BEGIN", "UPDATE jobs SET run_count = 2 WHERE id = 1");
+    executeOther("TRUNCATE jobs");
+    assertSqlState("40001", "DROP TABLE memos");
   }
 
   @Test

@@ -183,6 +183,25 @@ class ExplicitLockRetentionTest {
     assertThat(cluster.awaitSqlState(victim)).isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
+  /** The youngest blocks an older transaction, and waits for an idle one. */
+  @ParameterizedTest
+  @EnumSource(names = {"NONE", "LEADER_CRASH"})
+  void chainOfWaitsIsNoDeadlock(Event event) {
+    KvTransaction youngest = beginTransaction(HOME_NEIGHBOR, FAR_ACCOUNT + 2);
+    List<ReadRequest> row = List.of(new ReadRequest.Get(encodeAccountKey(NEAR_ACCOUNT)));
+    cluster.await(older.readForUpdate(row));
+    cluster.await(lockAccount(youngest, HOME_ACCOUNT));
+    CompletableFuture<?> middle = youngest.readForUpdate(row);
+    CompletableFuture<?> last = lockAccount(holder, HOME_ACCOUNT);
+    runEvent(event);
+    cluster.runFor(Duration.ofSeconds(20));
+
+    older.rollback();
+    cluster.await(middle);
+    cluster.await(youngest.commit());
+    cluster.await(last);
+  }
+
   @Test
   void deadlockOfThreeEnds() {
     KvTransaction youngest = beginTransaction(HOME_LEADER, FAR_ACCOUNT + 2);

@@ -27,21 +27,21 @@ import org.junit.jupiter.params.provider.MethodSource;
  * confirmed one lock at the same time, and the bank's history must stay serializable.
  */
 class ExplicitLockSimulationTest {
-  private static final Duration RUN_TIME = Duration.ofSeconds(20);
+  private static final Duration RUN_TIME = Duration.ofSeconds(30);
   private static final int CLIENT_COUNT = 8;
   private static final int MAX_PAUSE_MILLIS = 700;
 
-  /** One lock, from its first confirmation to the start of its last. */
+  /** One lock, from its grant to the start of its last confirmation. */
   private static final class Tenure {
     final Client client;
     final Bytes key;
-    final long startNanos;
-    long endNanos = Long.MIN_VALUE;
+    final long startEvent;
+    long endEvent = Long.MIN_VALUE;
 
-    Tenure(Client client, Bytes key, long startNanos) {
+    Tenure(Client client, Bytes key, long startEvent) {
       this.client = client;
       this.key = key;
-      this.startNanos = startNanos;
+      this.startEvent = startEvent;
     }
   }
 
@@ -50,6 +50,10 @@ class ExplicitLockSimulationTest {
   private BankFixture fixture;
   private SplittableRandom random;
   private long lastTransferId = 1L << 40;
+
+  /** Orders grants and confirmations, several of which can share one virtual time. */
+  private long eventCount;
+
   private int commitCount;
   private int idleFailureCount;
   private boolean isStopped;
@@ -80,9 +84,9 @@ class ExplicitLockSimulationTest {
         assertThat(
                 !first.client.equals(second.client)
                     && first.key.equals(second.key)
-                    && first.startNanos <= second.startNanos
-                    && second.startNanos < Math.min(first.endNanos, second.endNanos + 1))
-            .as("two holders of %s at %d ns", first.key, second.startNanos)
+                    && first.startEvent <= second.startEvent
+                    && second.startEvent < Math.min(first.endEvent, second.endEvent + 1))
+            .as("two holders of %s at event %d", first.key, second.startEvent)
             .isFalse();
       }
     }
@@ -159,7 +163,7 @@ class ExplicitLockSimulationTest {
           .read(requests, true, ReadMode.EXPLICIT)
           .thenCompose(
               results -> {
-                ownTenures.add(new Tenure(this, key, fixture.cluster.getNowNanos()));
+                ownTenures.add(new Tenure(this, key, ++eventCount));
                 tenures.add(ownTenures.getLast());
                 return confirmLocks().thenCompose(_ -> holdLocks()).thenApply(_ -> results);
               });
@@ -183,10 +187,10 @@ class ExplicitLockSimulationTest {
       if (!openClients.contains(this)) {
         return new CompletableFuture<>();
       }
-      long startNanos = fixture.cluster.getNowNanos();
+      long startEvent = ++eventCount;
       return transaction
           .confirmReads()
-          .thenRun(() -> ownTenures.forEach(tenure -> tenure.endNanos = startNanos));
+          .thenRun(() -> ownTenures.forEach(tenure -> tenure.endEvent = startEvent));
     }
   }
 }

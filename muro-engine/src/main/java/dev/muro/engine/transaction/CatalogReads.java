@@ -12,6 +12,7 @@ import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryUse;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
+import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.BindException;
 import dev.muro.sql.RaisedException;
@@ -21,6 +22,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -137,9 +139,19 @@ final class CatalogReads {
             newer);
   }
 
-  /** Returns whether only fences validate some of the statements' dependencies. */
-  boolean reliesOnFences() {
-    return reliesOnFences;
+  /**
+   * Fails with 40001 unless the transaction can continue with {@code locked}, whose version no
+   * earlier fence rejects.
+   */
+  void checkLockedCatalog(StoredCatalog locked, Supplier<Catalog> pinned) {
+    boolean skipsFences =
+        reliesOnFences
+            && locked.catalog().version() != pinned.get().version()
+            && !canSkipFences(pinned.get(), locked.catalog());
+    if (skipsFences || !areUnchangedIn(locked)) {
+      services.catalogStore().refreshCache();
+      throw new RetryTransactionException("the schema changed during the transaction");
+    }
   }
 
   boolean isEmpty() {

@@ -30,7 +30,8 @@ import org.jspecify.annotations.Nullable;
 
 /** A transaction that reads one snapshot, and takes no locks but those of LOCK. */
 public final class ReadOnlyTransaction extends AbstractTransaction implements ExplicitLockAccess {
-  private final TableLocks tableLocks = new TableLocks(services.client());
+  private final TableLocks tableLocks =
+      new TableLocks(services.client(), services.catalogStore().getCache());
 
   /** That of the latest statement, which can outlast the pinned one. */
   private Catalog statementCatalog = Catalog.EMPTY;

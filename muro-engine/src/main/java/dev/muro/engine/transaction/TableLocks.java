@@ -2,9 +2,14 @@ package dev.muro.engine.transaction;
 
 import dev.muro.catalog.Catalog;
 import dev.muro.common.Futures;
+import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import dev.muro.exec.operator.ExplicitLocks;
+import dev.muro.schema.store.CatalogCache;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvTransaction;
+import java.util.HashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +20,11 @@ final class TableLocks {
   private final KvClient client;
   private @Nullable KvTransaction transaction;
 
-  TableLocks(KvClient client) {
+  private final CatalogCache cache;
+  private final Set<Integer> tableIds = new HashSet<>(0);
+
+  TableLocks(KvClient client, CatalogCache cache) {
+    this.cache = cache;
     this.client = client;
   }
 
@@ -29,6 +38,7 @@ final class TableLocks {
     }
     transaction.setSchemaVersion(catalog.version());
     ExplicitLocks.lockTable(transaction, catalog.getTable(tableId), isExclusive, mayWait, () -> {});
+    tableIds.add(tableId);
     // A later snapshot must have the commit whose locks have passed on to this transaction.
     confirmLocks();
   }
@@ -37,6 +47,12 @@ final class TableLocks {
   void confirmLocks() {
     if (transaction != null) {
       Futures.await(transaction.confirmReads());
+      // TRUNCATE and rewrites give a table other keys, without a lock on the old ones.
+      if (!cache.getCatalog().tables().keySet().containsAll(tableIds)) {
+        throw new MuroException(
+            SqlState.SERIALIZATION_FAILURE,
+            "could not serialize access: a schema change has replaced a locked table");
+      }
     }
   }
 

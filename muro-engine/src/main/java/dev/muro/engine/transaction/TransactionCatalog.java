@@ -31,6 +31,7 @@ import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.types.EvaluationContext;
 import java.util.List;
@@ -479,15 +480,11 @@ final class TransactionCatalog {
     if (state instanceof Locked(SchemaTransaction changes)) {
       return changes;
     }
-    SchemaTransaction changes = services.schemaChanger().beginChanges(transaction);
-    // The transaction continues with the locked version, which no earlier fence rejects.
-    boolean skipsFences =
-        reads.reliesOnFences()
-            && changes.getSchema().catalog().version() != getSchema().catalog().version();
-    if (skipsFences || !reads.areUnchangedIn(changes.getSchema())) {
-      store.refreshCache();
-      throw new RetryTransactionException("the schema changed during the transaction");
-    }
+    // A client that has seen results of its changes cannot be replayed, so it keeps the lock.
+    ReadMode mode =
+        isSingleStatement || options.mayDeferChecks() ? ReadMode.DEFAULT : ReadMode.EXPLICIT;
+    SchemaTransaction changes = services.schemaChanger().beginChanges(transaction, mode);
+    reads.checkLockedCatalog(changes.getSchema(), () -> getSchema().catalog());
     state = new Locked(changes);
     return changes;
   }

@@ -24,6 +24,7 @@ import dev.muro.replica.GroupDirectory;
 import dev.muro.txn.api.KvClient;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.api.Transactions;
@@ -217,7 +218,12 @@ public final class CatalogStore {
 
   /** Returns the newest catalog, which {@code transaction} then holds exclusively. */
   public StoredCatalog lockCatalog(KvTransaction transaction) {
-    Bytes value = Futures.await(transaction.readForUpdate(CATALOG_READ)).getFirst().getValue();
+    return lockCatalog(transaction, ReadMode.DEFAULT);
+  }
+
+  /** As above, with a lock in {@code mode}. */
+  public StoredCatalog lockCatalog(KvTransaction transaction, ReadMode mode) {
+    Bytes value = Futures.await(transaction.read(CATALOG_READ, true, mode)).getFirst().getValue();
     EncodedCatalog written = lastWritten;
     return written != null && written.value().equals(value)
         ? written.catalog()

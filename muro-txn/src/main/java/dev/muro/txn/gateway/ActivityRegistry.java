@@ -8,7 +8,6 @@ import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.routing.StatementDeadline;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,7 +16,6 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiConsumer;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The transactions and snapshots that are running at this gateway. */
@@ -25,12 +23,12 @@ final class ActivityRegistry {
   /** How long a failure is expected to repeat. */
   private static final long FAILURE_MEMORY_NANOS = 3000 * Timeouts.MILLISECOND;
 
+  private record RunningTransaction(StatementDeadline deadline, DeadlockDetector deadlocks) {}
+
   private record OpenSnapshot(Snapshot snapshot, long openedNanos) {}
 
   private final NodeServices node;
-  private final Map<TransactionId, StatementDeadline> runningTransactions = new LinkedHashMap<>();
-  private final Map<TransactionId, Consumer<Request.ReportLockWait>> waitListeners =
-      new HashMap<>();
+  private final Map<TransactionId, RunningTransaction> runningTransactions = new LinkedHashMap<>();
   private final Queue<OpenSnapshot> snapshots = new ConcurrentLinkedQueue<>();
 
   /** Most snapshots are closed before the next one reads, and so never enter {@link #snapshots}. */
@@ -47,25 +45,29 @@ final class ActivityRegistry {
     lastPinNanos = node.getMonotonicNanos();
   }
 
-  TransactionId startTransaction(StatementDeadline deadline) {
+  TransactionId startTransaction(StatementDeadline deadline, DeadlockDetector deadlocks) {
     TransactionId id = new TransactionId(node.getSelf(), node.getIncarnation(), ++lastSequence);
-    runningTransactions.put(id, deadline);
+    runningTransactions.put(id, new RunningTransaction(deadline, deadlocks));
     return id;
   }
 
   void endTransaction(TransactionId id) {
     runningTransactions.remove(id);
-    waitListeners.remove(id);
-  }
-
-  /** Passes the lock waits of the running transaction {@code id} to {@code listener}. */
-  void setWaitListener(TransactionId id, Consumer<Request.ReportLockWait> listener) {
-    waitListeners.put(id, listener);
   }
 
   void recordLockWait(Request.ReportLockWait report) {
     for (Contender party : List.of(report.waiter(), report.holder())) {
-      waitListeners.getOrDefault(party.id(), _ -> {}).accept(report);
+      RunningTransaction running = runningTransactions.get(party.id());
+      if (running != null) {
+        running.deadlocks().recordWait(report, party.id());
+      }
+    }
+  }
+
+  void handleDeadlockProbe(Request.ProbeDeadlock probe) {
+    RunningTransaction running = runningTransactions.get(probe.target());
+    if (running != null) {
+      running.deadlocks().handleProbe(probe);
     }
   }
 
@@ -74,7 +76,8 @@ final class ActivityRegistry {
   }
 
   void visitTransactions(BiConsumer<TransactionId, BooleanSupplier> visitor) {
-    runningTransactions.forEach((id, deadline) -> visitor.accept(id, deadline.getCancellation()));
+    runningTransactions.forEach(
+        (id, running) -> visitor.accept(id, running.deadline().getCancellation()));
   }
 
   /** Pins the versions of {@code snapshot} until it is closed. Thread-safe. */

@@ -47,6 +47,16 @@ final class BufferedRound {
     return remoteRequests;
   }
 
+  /** Makes the leaders also lock the keys that own writes answer. Those results are ignored. */
+  void lockOwnKeys() {
+    for (int index = 0; index < servedRequests.size(); index++) {
+      if (servedRequests.get(index) instanceof ReadRequest.Get get
+          && !overrides.get(index).isEmpty()) {
+        remoteRequests.add(get.limitPointRead(1));
+      }
+    }
+  }
+
   /** Returns the results of all requests, given those of {@link #getRemoteRequests}. */
   List<ReadResult> mergeResults(List<ReadResult> remoteResults) {
     List<ReadResult> servedResults =

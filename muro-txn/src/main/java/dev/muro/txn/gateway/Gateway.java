@@ -78,6 +78,11 @@ public final class Gateway implements KvClient {
     context.registry().recordLockWait(report);
   }
 
+  /** Confined to the node loop. */
+  public void handleDeadlockProbe(Request.ProbeDeadlock probe) {
+    context.registry().handleDeadlockProbe(probe);
+  }
+
   /** Answers a leader's question about silent lock holders. Confined to the node loop. */
   public Response answerProbe(Request.ProbeTransactions probe) {
     return new Response.Running(

@@ -30,6 +30,7 @@ final class LockOwner {
   private volatile long lockTimeoutNanos = Contender.NO_TIMEOUT;
 
   private final ExplicitLockSet explicitLocks;
+  private final DeadlockDetector deadlocks;
   private int failedReadCount;
 
   /** Only the transaction's thread changes it. */
@@ -46,6 +47,11 @@ final class LockOwner {
     this.schemaVersion = schemaVersion;
     this.priority = priority;
     explicitLocks = new ExplicitLockSet(gateway, this);
+    deadlocks = new DeadlockDetector(gateway.node());
+  }
+
+  DeadlockDetector getDeadlocks() {
+    return deadlocks;
   }
 
   ExplicitLockSet getExplicitLocks() {
@@ -87,7 +93,7 @@ final class LockOwner {
   /** Returns the current lock holder, and starts one if there is none. */
   Contender getContender() {
     if (id == null) {
-      id = gateway.registry().startTransaction(gateway.deadline());
+      id = gateway.registry().startTransaction(gateway.deadline(), deadlocks);
     }
     assignPriority();
     return new Contender(

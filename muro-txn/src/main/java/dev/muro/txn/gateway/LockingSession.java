@@ -81,7 +81,7 @@ final class LockingSession {
     this.gateway = gateway;
     this.owner = owner;
     explicitLocks = owner.getExplicitLocks();
-    deadlocks = new DeadlockDetector(gateway.node());
+    deadlocks = owner.getDeadlocks();
     readSet = new ReadSet(gateway);
     snapshot = new TransactionSnapshot(gateway, owner, readSet);
   }
@@ -246,7 +246,6 @@ final class LockingSession {
   }
 
   private CompletableFuture<Long> startCommit(CommitPart whole, @Nullable SpilledWrites spill) {
-    deadlocks.startOperation();
     if (spill == null && whole.writes().isEmpty() && readSet.findSpeculativeRead() != null) {
       return rejectSpeculativeRead();
     }
@@ -259,7 +258,9 @@ final class LockingSession {
       return CompletableFuture.completedFuture(readSet.getNewestTimestamp());
     }
     coordinator = new CommitCoordinator(gateway, owner, readSet, whole, spill, () -> cancelled);
-    return coordinator.start(usesLeases);
+    CompletableFuture<Long> result = coordinator.start(usesLeases);
+    deadlocks.startOperation(result);
+    return result;
   }
 
   /** Releases the locks and fails the pending read, or cancels the commit. Thread-safe. */
@@ -294,11 +295,10 @@ final class LockingSession {
     return CompletableFuture.completedFuture(null);
   }
 
-  private void handleLockWait(Request.ReportLockWait report, TransactionId self) {
-    GroupId group = deadlocks.findDeadlock(report, self, coordinator != null || !lastRead.isDone());
-    if (group != null && coordinator != null) {
+  private void handleDeadlock(GroupId group, TransactionId self) {
+    if (coordinator != null) {
       gateway.caller().notifyLeader(new Request.Release(group, self));
-    } else if (group != null) {
+    } else {
       abortForDeadlock();
     }
   }
@@ -350,7 +350,7 @@ final class LockingSession {
         afterLastRead(
             () -> {
               runningRead = result;
-              deadlocks.startOperation();
+              deadlocks.startOperation(outcome);
               return result.isDone() ? result : operation.get();
             }),
         outcome);
@@ -422,10 +422,17 @@ final class LockingSession {
                         && (round.exclusive() || !usesLeases || leased.findHolder(route) == null));
   }
 
+  /** Thread-safe. */
+  boolean takesExplicitLocks(ReadMode mode) {
+    return (mode instanceof ReadMode.Explicit || mode instanceof ReadMode.NoWait)
+        && !speculates
+        && gateway.node().isVersionActive(9);
+  }
+
   private Request.LockedRead.Mode chooseMode(
       List<ReadRequest> reads, boolean exclusive, ReadMode mode) {
     boolean isDefault = mode instanceof ReadMode.Default;
-    if (!isDefault && !speculates && gateway.node().isVersionActive(9)) {
+    if (takesExplicitLocks(mode)) {
       return exclusive
           ? Request.LockedRead.Mode.EXPLICIT_EXCLUSIVE
           : Request.LockedRead.Mode.EXPLICIT_SHARED;
@@ -498,8 +505,7 @@ final class LockingSession {
             coveringSpans);
     long sentNanos = gateway.node().getMonotonicNanos();
     if (request.mode().isExplicit()) {
-      TransactionId self = request.contender().id();
-      gateway.registry().setWaitListener(self, report -> handleLockWait(report, self));
+      deadlocks.setDeadlockListener(this::handleDeadlock);
     }
     return gateway
         .callGroup(request, CallOptions.DEFAULT.withCancellation(isUnnecessary))

@@ -562,6 +562,9 @@ final class Transaction implements KvTransaction {
                   .thenCompose(_ -> readThroughBuffer(all, exclusive, mode, hidden)));
     }
     BufferedRound round = new BufferedRound(all, buffer, hidden);
+    if (session.takesExplicitLocks(mode)) {
+      round.lockOwnKeys();
+    }
     List<ReadRequest> remote = round.getRemoteRequests();
     if (remote.isEmpty()) {
       return CompletableFuture.completedFuture(round.mergeResults(List.of()));

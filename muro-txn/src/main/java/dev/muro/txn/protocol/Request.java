@@ -371,8 +371,15 @@ public sealed interface Request {
   }
 
   /**
-   * A leader tells the gateway of a transaction with explicit locks, which is {@code waiter} or
-   * {@code holder}, of a lock wait. It repeats that for each hold time.
+   * A leader tells the gateway of {@code waiter} or {@code holder} of a lock wait. It repeats that
+   * for each hold time.
    */
   record ReportLockWait(GroupId group, Contender waiter, Contender holder) implements Request {}
+
+  /**
+   * Follows the waits from {@code victim}, whose explicit locks in {@code group} block an older
+   * transaction. It goes to the gateway of {@code target}, and ends a deadlock if it returns.
+   */
+  record ProbeDeadlock(GroupId group, TransactionId victim, TransactionId target, int hopCount)
+      implements Request {}
 }

@@ -1,5 +1,6 @@
 package dev.muro.txn.server.commit;
 
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SpanSets;
 import dev.muro.txn.lock.Lock;
@@ -211,6 +212,26 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
     TransactionId transaction = holder.getContender().id();
     return !gate.isClosed()
         && log.appendCommand(new Command.ReleaseLocks(transaction, firstNumber, lastNumber));
+  }
+
+  /**
+   * Tells the gateway of any {@code waiter} whose request has been held of one blocker. While that
+   * one stays, the waiter could not go on even if a cycle through another were ended.
+   */
+  void reportLongWait(LockHolder waiter) {
+    LockHolder blocker = waiter.getBlocker();
+    if (blocker == null || blocker.equals(waiter) || !group.node().isVersionActive(9)) {
+      return;
+    }
+    Request report =
+        new Request.ReportLockWait(
+            group.getGroupId(), waiter.getContender(), blocker.getContender());
+    NodeId waiterGateway = waiter.getContender().id().gateway();
+    NodeId blockerGateway = blocker.getContender().id().gateway();
+    group.node().sendNotification(waiterGateway, report);
+    if (blocker.isExplicit() && !blockerGateway.equals(waiterGateway)) {
+      group.node().sendNotification(blockerGateway, report);
+    }
   }
 
   @Override

@@ -126,6 +126,9 @@ final class LockWaiter {
 
   private void endHold(LockHolder holder, Response reply, Call call) {
     holder.setLastActiveNanos(node.getMonotonicNanos());
+    if (!(reply instanceof Response.LockTimeout)) {
+      prepares.getExplicitLocks().reportLongWait(holder);
+    }
     call.sendReply(gate.hasLease() ? reply : group.createNotLeader());
     locks.cancelRequest(holder);
   }
