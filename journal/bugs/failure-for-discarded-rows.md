@@ -21,3 +21,4 @@
 - **First attempt:** Each restriction copied the earlier ones, so the tester of this change got 54001 for ten
   subqueries. Those against overflow now copy only the plain input, and at most 100 operators per statement
   (`PlanGrowthTest`).
+- **Locking loops:** A tester showed that a loop over `FOR UPDATE` returned rows that its body had replaced. Its query is now bound like that of a cursor.

@@ -11,6 +11,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.BinaryOperator;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -27,17 +28,14 @@ public final class EnumTypes {
         .findFirst();
   }
 
-  /**
-   * Adds a type. Its identifier follows from its name, so a client's cached one stays valid if it
-   * is created again.
-   */
+  /** Adds a type with a random identifier, which differs from that of a dropped namesake. */
   public static Catalog createEnum(Catalog catalog, String name, List<String> labels) {
     if (UserType.findType(catalog, name).isPresent() || catalog.findTable(name).isPresent()) {
       throw new MuroException(SqlState.DUPLICATE_OBJECT, "type \"" + name + "\" already exists");
     }
     List<Integer> usedOids =
         catalog.listObjects(EnumDescriptor.class).stream().map(EnumDescriptor::oid).toList();
-    int oid = EnumType.FIRST_OID + 2 * Math.floorMod(name.hashCode(), EnumType.FIRST_OID / 4);
+    int oid = EnumType.FIRST_OID + 2 * ThreadLocalRandom.current().nextInt(EnumType.FIRST_OID / 4);
     while (usedOids.contains(oid)) {
       oid += 2;
     }

@@ -1,11 +1,14 @@
 package dev.muro.catalog;
 
+import dev.muro.catalog.postgres.TypeOids;
 import dev.muro.types.EnumType;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -16,12 +19,45 @@ public final class ObjectIdentifiers {
   private final Set<Long> usedOids = new HashSet<>();
   private final Map<String, Long> relationOids = new HashMap<>();
 
+  /** By one of {@link ObjectKeys}, or by the name of a relation. */
+  private final Map<String, Long> storedOids = new HashMap<>();
+
   public ObjectIdentifiers(Catalog catalog) {
     catalog
         .listObjects(RelationOid.class)
-        .forEach(stored -> relationOids.put(stored.relationName(), stored.oid()));
-    usedOids.addAll(relationOids.values());
-    streamNames(catalog).forEach(name -> relationOids.computeIfAbsent(name, this::assignOid));
+        .forEach(stored -> storedOids.put(stored.relationName(), stored.oid()));
+    usedOids.addAll(storedOids.values());
+    streamNames(catalog).forEach(this::getRelationOid);
+  }
+
+  /**
+   * Gives new OIDs to the objects other than tables and views that {@code before} lacks. Drivers
+   * cache the fields of a type by its OID. Protocol version 8 would discard them.
+   */
+  public static Catalog assignOtherOids(Catalog before, Catalog after) {
+    Set<String> newKeys = ObjectKeys.collectKeys(after);
+    Map<String, String> formerKeys = ObjectKeys.mapFormerKeys(before, after);
+    newKeys.addAll(formerKeys.keySet());
+    newKeys.removeAll(ObjectKeys.collectKeys(before));
+    if (newKeys.isEmpty()) {
+      return after;
+    }
+    ObjectIdentifiers oids = new ObjectIdentifiers(before);
+    TypeOids typeOids = new TypeOids(before);
+    List<RelationOid> added = new ArrayList<>();
+    for (String key : newKeys) {
+      String formerKey = formerKeys.getOrDefault(key, key);
+      Long oid = formerKey.equals(key) ? null : oids.storedOids.get(formerKey);
+      if (oid == null) {
+        String seed = key + ThreadLocalRandom.current().nextLong();
+        oid = ObjectKeys.isType(key) ? typeOids.assignOid(seed) : oids.assignOid(seed);
+      }
+      added.add(new RelationOid(key, oid));
+    }
+    return SchemaObjects.replaceObjects(
+        after,
+        object -> object instanceof RelationOid old && newKeys.contains(old.relationName()),
+        added);
   }
 
   /**
@@ -45,9 +81,11 @@ public final class ObjectIdentifiers {
   /** Returns the OIDs that {@code catalog} must store, so that no later change alters them. */
   static List<RelationOid> listIrregularOids(Catalog catalog) {
     ObjectIdentifiers oids = new ObjectIdentifiers(catalog);
-    return streamNames(catalog)
-        .filter(name -> oids.getRelationOid(name) != deriveOid(name))
-        .map(name -> new RelationOid(name, oids.getRelationOid(name)))
+    return Stream.concat(
+            streamNames(catalog).filter(name -> oids.getRelationOid(name) != deriveOid(name)),
+            ObjectKeys.collectKeys(catalog).stream().filter(oids.storedOids::containsKey))
+        .distinct()
+        .map(key -> new RelationOid(key, oids.getRelationOid(key)))
         .toList();
   }
 
@@ -62,7 +100,13 @@ public final class ObjectIdentifiers {
   }
 
   public long getRelationOid(String name) {
-    return relationOids.computeIfAbsent(name, this::assignOid);
+    return relationOids.computeIfAbsent(name, _ -> assignOid(name, name));
+  }
+
+  /** Returns the OID that is stored for {@code key}, or else assigns one for {@code name}. */
+  public long assignOid(String key, String name) {
+    Long stored = storedOids.get(key);
+    return stored == null ? assignOid(name) : stored;
   }
 
   public Map<String, Long> getRelationOids() {

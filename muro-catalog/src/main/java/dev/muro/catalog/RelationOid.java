@@ -1,4 +1,7 @@
 package dev.muro.catalog;
 
-/** The OID of a table or view, if it differs from the one that derives from its name. */
+/**
+ * The OID of a relation, or of an object with one of {@link ObjectKeys}, unless that derives from
+ * its name.
+ */
 public record RelationOid(String relationName, long oid) implements SchemaObject {}

@@ -262,9 +262,21 @@ public record RoutineDescriptor(
         boundBody);
   }
 
+  /** Returns whether {@code queryTypes} stand for the fields of its one composite output. */
+  public boolean expandsResult(List<SqlType> queryTypes) {
+    return !returnsFields()
+        && getResultType().kind() == TypeKind.COMPOSITE
+        && (queryTypes.size() != 1
+            || (queryTypes.getFirst().rowType() == null
+                && getResultType().getFields().size() == 1));
+  }
+
   /** Returns the types of the result, or fails if {@code queryTypes} cannot be assigned to them. */
   public List<SqlType> matchResultTypes(List<SqlType> queryTypes) {
-    List<SqlType> types = resultColumns.stream().map(Column::type).toList();
+    List<SqlType> types =
+        expandsResult(queryTypes)
+            ? getResultType().getFields().stream().map(RowType.Field::type).toList()
+            : resultColumns.stream().map(Column::type).toList();
     if (queryTypes.size() != types.size()
         || !IntStream.range(0, types.size())
             .allMatch(

@@ -59,6 +59,15 @@ public final class Schemas {
             .schema());
   }
 
+  /** Returns the temporary schema of {@code definition}, or of an object that it names; or null. */
+  public static @Nullable String findTemporarySchema(Catalog catalog, ViewDescriptor definition) {
+    return Stream.concat(Stream.of(definition.name()), definition.dependencies().stream())
+        .filter(name -> isTemporary(catalog, name))
+        .map(name -> getSchema(catalog, name))
+        .findFirst()
+        .orElse(null);
+  }
+
   public static boolean isTemporary(Catalog catalog, String storedName) {
     return SearchPath.isTemporarySchema(getSchema(catalog, storedName));
   }

@@ -127,10 +127,15 @@ public final class StoredRows {
 
   private static TableDescriptor adaptTable(
       TableDescriptor user, boolean isOwn, TableDescriptor table, TableDescriptor newForm) {
-    // An index keeps its rows, from which its entries were computed.
+    // An index keeps its fields, from which its entries were computed.
     TableDescriptor mapped =
         user.mapDefinitions(UnaryOperator.identity(), value -> adaptValue(value, table, newForm))
-            .withIndexes(user.indexes());
+            .withIndexes(
+                isOwn
+                    ? user.indexes()
+                    : user.mapDefinitions(
+                            UnaryOperator.identity(), value -> renameRows(value, table, newForm))
+                        .indexes());
     Shadow shadow = user.shadow();
     TableDescriptor result =
         (isOwn ? mapped.withConstraints(user.foreignKeys(), user.checks()) : mapped)
@@ -139,6 +144,16 @@ public final class StoredRows {
                     ? null
                     : shadow.withTable(adaptTable(shadow.table(), isOwn, table, newForm)));
     return result.equals(user) ? user : result;
+  }
+
+  private static Expression renameRows(
+      Expression value, TableDescriptor table, TableDescriptor newForm) {
+    return Expressions.mapTypes(
+        value,
+        type ->
+            type.getUserTypeName().equals(table.name())
+                ? type.withRowType(new RowType(newForm.name(), type.getFields()))
+                : type);
   }
 
   /**

@@ -7,6 +7,7 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDefinition;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.LayoutChange;
+import dev.muro.catalog.ObjectIdentifiers;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.SchemaObject;
@@ -43,7 +44,7 @@ import org.jspecify.annotations.Nullable;
  * Computes the catalog that a schema statement leads to. It touches no data.
  *
  * @param numbersForeignKeys whether all nodes can read the creation number and the declared order
- *     of a foreign key
+ *     of a foreign key, and keep the OIDs of all objects
  */
 record CatalogEditor(
     Catalog catalog,
@@ -51,8 +52,9 @@ record CatalogEditor(
     Consumer<Notice> notices,
     boolean numbersForeignKeys) {
   RewriteTarget applyChange(BoundStatement.SchemaChange change) {
+    Catalog edited = editCatalog(change);
     return new RewriteTarget(
-        editCatalog(change),
+        numbersForeignKeys ? ObjectIdentifiers.assignOtherOids(catalog, edited) : edited,
         change instanceof BoundStatement.AlterTable alter ? alter.fillValues() : Map.of());
   }
 

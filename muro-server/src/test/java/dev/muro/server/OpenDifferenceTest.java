@@ -98,17 +98,6 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
-  @ExpectedFailure(bug = "catalog-omits-built-in-objects", message = ANSWER + "\\[t]")
-  void recreatedSequenceGetsANewOid() {
-    first.runSetup(
-        "CREATE SEQUENCE tickets",
-        "CREATE TABLE old_oids AS SELECT 'tickets'::regclass::oid::bigint AS old_oid",
-        "DROP SEQUENCE tickets",
-        "CREATE SEQUENCE tickets");
-    first.assertSameAnswer("SELECT old_oid = 'tickets'::regclass::oid::bigint FROM old_oids");
-  }
-
-  @Test
   @ExpectedFailure(bug = "stable-function-cannot-call-writer", message = ANSWER + "error 0A000")
   void stableFunctionCallsAWritingOne() {
     first.runSetup(
@@ -143,7 +132,6 @@ class OpenDifferenceTest extends ClusterTestBase {
 
   /** "Aa" and "BB" have one hash. */
   @Test
-  @ExpectedFailure(bug = "type-oids-collide", message = "described types.*Aa\", \"Aa")
   void resultHasItsOwnCompositeType() throws SQLException {
     executeSql("CREATE TYPE \"Aa\" AS (x int)", "CREATE TYPE \"BB\" AS (y text)");
     try (PreparedStatement query =

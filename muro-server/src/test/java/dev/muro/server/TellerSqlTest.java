@@ -70,6 +70,7 @@ class TellerSqlTest extends ClusterTestBase {
         "repeated-patterns",
         "first-error",
         "derived-types",
+        "object-identifiers",
         "routine-evaluation",
         "assumptions"
       })

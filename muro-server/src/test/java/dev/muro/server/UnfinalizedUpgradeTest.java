@@ -88,7 +88,23 @@ class UnfinalizedUpgradeTest {
       assertThatExceptionOfType(SQLException.class)
           .isThrownBy(() -> executeSql(connection, "CREATE TABLE terms AS SELECT interval '1' day"))
           .withMessageContaining("--finalize");
-      executeSql(connection, "CREATE TABLE payments (due date DEFAULT now() + interval '1' day)");
+      executeSql(
+          connection,
+          "CREATE TABLE payments (due date DEFAULT now() + interval '1' day, term interval)",
+          "CREATE VIEW days AS SELECT '1'::interval day, 'term::interval day' AS label",
+          "CREATE FUNCTION mark() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END'");
+      for (String use :
+          List.of(
+              "CREATE VIEW terms AS SELECT 1 FROM payments WHERE term::interval day > '0'",
+              "CREATE TRIGGER mark BEFORE INSERT ON payments FOR EACH ROW WHEN (NEW.term::interval day > '0') EXECUTE FUNCTION mark()")) {
+        assertThatExceptionOfType(SQLException.class)
+            .isThrownBy(() -> executeSql(connection, use))
+            .withMessageContaining("--finalize");
+      }
+      assertThat(
+              executeSql(connection, "EXPLAIN SELECT FROM payments WHERE term::interval day > '0'"))
+          .as("a plan that the previous release evaluates alike")
+          .anyMatch(line -> line.contains("date_trunc"));
 
       MembershipProtocol.finalizeUpgrade(cluster.openSession());
       assertThat(executeSql(connection, definition, "SELECT 5::amount")).containsExactly("5");

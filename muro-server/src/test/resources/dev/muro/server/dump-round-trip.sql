@@ -77,7 +77,12 @@ CREATE TABLE quotes (id int CHECK (id <> (ROW(0, 7, 'a')::tariffs).id), tariff t
 CREATE FUNCTION format_tariff(tariff text = to_json(ROW(0, 3, 'c')::tariffs)) RETURNS text RETURN tariff
 ALTER TABLE tariffs DROP legacy, ADD note text; ALTER TABLE tariffs RENAME label TO title; ALTER TABLE tariffs RENAME TO z_tariffs
 DROP TABLE z_tariffs
+CREATE TABLE north.index_pairs (a int, b int); CREATE TABLE north.index_links (x int, y int)
+CREATE UNIQUE INDEX ON north.index_links ((ROW(x, y)::north.index_pairs))
+ALTER TABLE north.index_pairs RENAME TO index_couples
+ALTER TABLE north.index_couples ADD c text
 # Probes
+INSERT INTO north.index_links VALUES (1, 2), (1, 2)
 INSERT INTO quotes VALUES (1) RETURNING *, format_tariff()
 INSERT INTO quotes VALUES (7)
 SELECT *, get_quote() FROM base_rates, quoted

@@ -14,6 +14,9 @@ SELECT interval '1 2' day
 CREATE FUNCTION truncate_term(term interval day) RETURNS text LANGUAGE plpgsql AS $$ DECLARE days interval day := term; BEGIN RETURN term || ' ' || days; END $$
 SELECT truncate_term('1 day 2 hours')
 DROP FUNCTION truncate_term
+SELECT s::interval year, s::interval month, s::interval day, s::interval hour, s::text::interval minute, s::interval second FROM terms
+DO $$ DECLARE a interval day := '5'; b interval day; c interval day; BEGIN SELECT '6' INTO b; c := '7'; INSERT INTO terms (d, h, s) VALUES (a, b, c); END $$
+SELECT d, h, s FROM terms
 DROP TABLE terms
 # The type name is preferred to char and varchar, and compares with char as text.
 CREATE TABLE labels AS SELECT 'a'::char(3) c, 'a '::name n, 'a '::varchar(5) v, 'a '::text t
@@ -32,3 +35,22 @@ DROP TABLE messages
 DROP TYPE envelope
 # A subquery tells equal outer values apart.
 SELECT (SELECT octet_length(c)), (SELECT r::text) FROM (VALUES ('a'::bpchar, ROW('[]'::json)), ('a ', ROW('[ ]'::json))) v (c, r)
+# The schema decides between overloads with the same argument types.
+CREATE SCHEMA earlier; CREATE FUNCTION earlier.pick(VARIADIC a int[]) RETURNS int RETURN 1; CREATE FUNCTION pick(a int) RETURNS int RETURN 2
+CREATE FUNCTION pick(VARIADIC a numeric[]) RETURNS int RETURN 3; CREATE FUNCTION pick(a bigint, b bigint) RETURNS int RETURN 4
+SELECT pick(1, 2)
+SET search_path = earlier, public; SELECT pick(1), pick(1, 2); RESET search_path
+DROP FUNCTION earlier.pick, pick(int), pick(numeric[]), pick(bigint, bigint); DROP SCHEMA earlier
+# One composite output stands for its fields.
+CREATE TYPE couple AS (a int, b text)
+CREATE FUNCTION list_couples() RETURNS TABLE (r couple) LANGUAGE sql AS $$ SELECT 1, 'x'::text $$
+CREATE FUNCTION query_couples() RETURNS TABLE (r couple) LANGUAGE plpgsql AS $$ BEGIN RETURN QUERY SELECT 2, 'y'::text; r := ROW(3, 'z'); RETURN NEXT; END $$
+CREATE FUNCTION get_couple(OUT r couple) LANGUAGE sql AS $$ SELECT 4, 'w'::text $$
+SELECT *, to_json(get_couple()) FROM list_couples(), query_couples()
+DROP FUNCTION list_couples, query_couples, get_couple; DROP TYPE couple
+# A RETURN body keeps the temporary table that hides a permanent one.
+CREATE TABLE staging AS SELECT 1 AS id; CREATE TEMPORARY TABLE staging (id int)
+CREATE FUNCTION count_staged() RETURNS bigint RETURN (SELECT count(*) FROM staging)
+SELECT count_staged()
+DROP TABLE staging
+DROP FUNCTION count_staged; DROP TABLE pg_temp.staging, public.staging

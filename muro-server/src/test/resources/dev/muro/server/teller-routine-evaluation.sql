@@ -43,6 +43,14 @@ CREATE FUNCTION list_counts(OUT stable_sum bigint, OUT latest_sum bigint, OUT ho
 SELECT * FROM list_counts()
 DO $$ DECLARE r record; BEGIN FOR r IN SELECT format('ALTER TABLE %s DROP %I', attrelid::regclass, attname) command FROM pg_attribute WHERE attrelid = 'days'::regclass AND attnum > 1 LOOP EXECUTE r.command; END LOOP; END $$
 SELECT * FROM days WHERE id = 1
+# A locking loop omits the rows that its body has replaced before their fetch.
+CREATE FUNCTION count_locked(is_dynamic bool) RETURNS int LANGUAGE plpgsql AS $$ DECLARE r record; n int := 0; BEGIN
+  IF is_dynamic THEN FOR r IN EXECUTE 'SELECT id FROM days ORDER BY id FOR UPDATE' LOOP n := n + 1; UPDATE days SET id = id WHERE id = r.id + 100; END LOOP;
+  ELSE FOR r IN SELECT id FROM days ORDER BY id FOR UPDATE LOOP n := n + 1; DELETE FROM days WHERE id = r.id + 100; END LOOP; END IF;
+  RAISE '%', n; EXCEPTION WHEN raise_exception THEN RETURN SQLERRM; END $$
+SELECT count_locked(true), count_locked(false)
+SELECT run_loop('SELECT 1; SELECT 2', 5)
+DROP FUNCTION count_locked
 # A subquery does not fail for an outer row that nobody needs.
 SELECT x FROM generate_series(1, 3) x WHERE (SELECT sum(6 / (3 - y)) FROM generate_series(1, 3) y WHERE y = x) > 0 LIMIT 1
 SELECT x FROM generate_series(1, 3) x WHERE (SELECT sum(6 / (3 - y)) FROM generate_series(1, 3) y WHERE y = x) > 0 LIMIT 3

@@ -6,6 +6,7 @@ import dev.muro.common.AddedField;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -20,6 +21,8 @@ import org.jspecify.annotations.Nullable;
  * @param enumType that of an enum or of its array
  * @param rowType that of a composite type or of its array
  * @param domain that of a domain or of its array. The other components describe the base type
+ * @param userTypeOid the OID of the composite type or domain in the catalog. It is set only in the
+ *     types that a client sees, and equality ignores it
  */
 public record SqlType(
     TypeKind kind,
@@ -27,7 +30,8 @@ public record SqlType(
     int scale,
     @AddedField @Nullable EnumType enumType,
     @AddedField @Nullable RowType rowType,
-    @AddedField @Nullable DomainType domain) {
+    @AddedField @Nullable DomainType domain,
+    @AddedField int userTypeOid) {
   public static final int UNCONSTRAINED = -1;
 
   public static final SqlType BOOLEAN = new SqlType(TypeKind.BOOLEAN, UNCONSTRAINED, 0);
@@ -55,6 +59,17 @@ public record SqlType(
   private static final int MAX_TIMESTAMP_PRECISION = 6;
   private static final int REAL_MANTISSA_BITS = 24;
   private static final int DOUBLE_MANTISSA_BITS = 53;
+
+  /** Creates a type without a {@link #userTypeOid}. */
+  public SqlType(
+      TypeKind kind,
+      int precision,
+      int scale,
+      @Nullable EnumType enumType,
+      @Nullable RowType rowType,
+      @Nullable DomainType domain) {
+    this(kind, precision, scale, enumType, rowType, domain, 0);
+  }
 
   /** Creates a built-in type. */
   public SqlType(TypeKind kind, int precision, int scale) {
@@ -166,15 +181,41 @@ public record SqlType(
 
   /** Returns the identifier in the system catalog. Only for a domain is it not {@link #getOid}. */
   public int getCatalogOid() {
-    return domain == null ? getOid() : RowType.computeOid(domain.name()) + (isDomain() ? 0 : 1);
+    return domain == null ? getOid() : getUserTypeOid(domain.name()) + (isDomain() ? 0 : 1);
   }
 
   /** Returns the identifier in the protocol, where a domain has that of its base type. */
   public int getOid() {
     if (rowType != null && !rowType.isAnonymous()) {
-      return RowType.computeOid(rowType.name()) + (kind.isArray() ? 1 : 0);
+      return getUserTypeOid(rowType.name()) + (kind.isArray() ? 1 : 0);
     }
     return enumType == null ? kind.getOid() : enumType.oid() + (kind.isArray() ? 1 : 0);
+  }
+
+  private int getUserTypeOid(String name) {
+    return userTypeOid == 0 ? RowType.computeOid(name) : userTypeOid;
+  }
+
+  public SqlType withUserTypeOid(int oid) {
+    return new SqlType(kind, precision, scale, enumType, rowType, domain, oid);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof SqlType type
+        && kind == type.kind
+        && precision == type.precision
+        && scale == type.scale
+        && Objects.equals(enumType, type.enumType)
+        && Objects.equals(rowType, type.rowType)
+        && Objects.equals(domain, type.domain);
+  }
+
+  @Override
+  public int hashCode() {
+    int hash = 31 * (31 * kind.hashCode() + precision) + scale;
+    hash = 31 * (31 * hash + Objects.hashCode(enumType)) + Objects.hashCode(rowType);
+    return 31 * hash + Objects.hashCode(domain);
   }
 
   /** Returns this type with the labels of {@code current}, if that is its enum type. */
@@ -259,7 +300,8 @@ public record SqlType(
   public SqlType getElementType() {
     return domain != null && isDomain()
         ? domain.baseType().getElementType()
-        : new SqlType(kind.getElementKind(), precision, scale, enumType, rowType, domain);
+        : new SqlType(
+            kind.getElementKind(), precision, scale, enumType, rowType, domain, userTypeOid);
   }
 
   /** Returns the type of the arrays of this type, or fails with 0A000. */
@@ -271,7 +313,7 @@ public record SqlType(
                     new MuroException(
                         SqlState.FEATURE_NOT_SUPPORTED,
                         "an array of " + this + " is not supported"));
-    return new SqlType(arrayKind, precision, scale, enumType, rowType, domain);
+    return new SqlType(arrayKind, precision, scale, enumType, rowType, domain, userTypeOid);
   }
 
   public boolean hasModifiers() {

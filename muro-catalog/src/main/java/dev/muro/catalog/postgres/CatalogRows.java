@@ -9,6 +9,7 @@ import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.ObjectComment;
 import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.ObjectKeys;
 import dev.muro.catalog.RoutineDescriptor;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
@@ -137,13 +138,17 @@ final class CatalogRows {
   }
 
   long getRoutineOid(String signature) {
-    return routineOids.computeIfAbsent(signature, oids::assignOid);
+    return routineOids.computeIfAbsent(
+        signature, _ -> oids.assignOid(ObjectKeys.ofRoutine(signature), signature));
   }
 
   long getConstraintOid(TableDescriptor table, String name) {
     return constraintOids.computeIfAbsent(
         List.of(table.name(), name),
-        _ -> oids.assignOid(getRelationOid(table.name()) + " " + name));
+        _ ->
+            oids.assignOid(
+                ObjectKeys.ofConstraint(table.name(), name),
+                getRelationOid(table.name()) + " " + name));
   }
 
   int getTypeOid(SqlType type) {
@@ -155,7 +160,8 @@ final class CatalogRows {
   }
 
   long getSchemaOid(String name) {
-    return schemaOids.computeIfAbsent(name, _ -> oids.assignOid("schema " + name));
+    return schemaOids.computeIfAbsent(
+        name, _ -> oids.assignOid(ObjectKeys.ofSchema(name), "schema " + name));
   }
 
   /** Returns the OIDs of all schemas by name. */
@@ -398,7 +404,10 @@ final class CatalogRows {
           null);
     }
     List<String> names = List.of(table.name(), trigger.name());
-    long oid = oids.assignOid(getRelationOid(table.name()) + " trigger " + trigger.name());
+    long oid =
+        oids.assignOid(
+            ObjectKeys.ofTrigger(table.name(), trigger.name()),
+            getRelationOid(table.name()) + " trigger " + trigger.name());
     triggerOids.put(names, oid);
     addRow(
         BaseTable.TRIGGERS,

@@ -1,13 +1,12 @@
 package dev.muro.catalog.postgres;
 
-import static java.util.Objects.requireNonNull;
-
 import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ForeignKeyRules;
 import dev.muro.catalog.IndexDescriptor;
 import dev.muro.catalog.IndexOptions;
 import dev.muro.catalog.ReferentialAction;
 import dev.muro.catalog.RoutineDescriptor;
+import dev.muro.catalog.RowTypes;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.StoredRows;
 import dev.muro.catalog.TableDescriptor;
@@ -15,6 +14,7 @@ import dev.muro.catalog.UserType;
 import dev.muro.types.Identifiers;
 import dev.muro.types.NameString;
 import dev.muro.types.NamedOid;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.StoredNames;
@@ -29,6 +29,7 @@ import dev.muro.types.function.FunctionRegistry;
 import dev.muro.types.function.GatewayFunctions;
 import dev.muro.types.function.SystemRelations;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -131,12 +132,7 @@ public record Definitions(Catalog catalog, SearchPath path) {
       return printer.apply(check.operand());
     }
     if (Composites.findConstructorArguments(node) != null) {
-      return Composites.expandFields(node).stream()
-              .map(printer)
-              .collect(Collectors.joining(", ", "ROW(", ")"))
-          + (requireNonNull(node.type().rowType()).isAnonymous()
-              ? ""
-              : "::" + formatType(node.type()));
+      return formatConstructor(node, printer);
     }
     Optional<String> literal =
         findSequenceName(node)
@@ -179,6 +175,35 @@ public record Definitions(Catalog catalog, SearchPath path) {
           "(" + printer.apply(operand) + " IS DISTINCT FROM NULL)";
       default -> null;
     };
+  }
+
+  /**
+   * An index keeps the fields that a table's row had, also once that table is changed or dropped.
+   */
+  private String formatConstructor(Expression row, Function<Expression, String> printer) {
+    String name = row.type().getUserTypeName();
+    List<SqlType> types = row.type().getFields().stream().map(RowType.Field::type).toList();
+    List<SqlType> presentTypes =
+        catalog
+            .findTable(name)
+            .map(
+                table ->
+                    RowTypes.describeRow(table).fields().stream().map(RowType.Field::type).toList())
+            .orElse(types);
+    boolean hasType =
+        (catalog.findTable(name).isPresent() || UserType.findType(catalog, name).isPresent())
+            && Collections.indexOfSubList(presentTypes, types) == 0;
+    return Composites.expandFields(row).stream()
+        .map(printer)
+        .collect(
+            Collectors.joining(
+                ", ",
+                "ROW(",
+                hasType
+                    ? ", NULL".repeat(presentTypes.size() - types.size())
+                        + ")::"
+                        + formatType(row.type())
+                    : ")"));
   }
 
   private static boolean isAnonymousRecord(Expression value) {

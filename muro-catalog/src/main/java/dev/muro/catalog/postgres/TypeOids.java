@@ -1,10 +1,13 @@
 package dev.muro.catalog.postgres;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.ObjectKeys;
+import dev.muro.catalog.RelationOid;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.types.RowType;
 import dev.muro.types.SqlType;
+import dev.muro.types.StoredNames;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -12,13 +15,17 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The OIDs of types in one system catalog. Of the names with one hash, later ones take free OIDs.
+ * The OIDs of types in one catalog. A type from protocol version 8 has the hash of its name, or a
+ * free OID if an earlier type has that.
  */
 public final class TypeOids {
-  /** By type name, the difference from {@link SqlType#getCatalogOid}. */
-  private final Map<String, Integer> offsets = new HashMap<>();
+  /** By type name. An array type has the next number. */
+  private final Map<String, Integer> oidsByName = new HashMap<>();
+
+  private final Set<Integer> usedOids = new HashSet<>();
 
   public TypeOids(Catalog catalog) {
     // The protocol has the hashes of composite types, but not those of domains.
@@ -26,21 +33,58 @@ public final class TypeOids {
         TypeRows.listNamedTypes(catalog).stream()
             .sorted(Comparator.comparing(SqlType::isDomain))
             .toList();
-    Set<Integer> usedOids = new HashSet<>();
+    Map<String, Long> storedOids = new HashMap<>();
+    catalog
+        .listObjects(RelationOid.class)
+        .forEach(each -> storedOids.put(each.relationName(), each.oid()));
     List<SqlType> displaced = new ArrayList<>();
     for (SqlType type : types) {
-      if (!usedOids.add(type.getCatalogOid())) {
+      Long stored = storedOids.get(ObjectKeys.ofType(type.getUserTypeName()));
+      int oid = stored == null ? type.getCatalogOid() : stored.intValue();
+      if (usedOids.add(oid)) {
+        oidsByName.put(type.getUserTypeName(), oid);
+      } else {
         displaced.add(type);
       }
     }
-    for (SqlType type : displaced) {
-      // An array type has the next number.
-      int offset = 2;
-      while (!usedOids.add(type.getCatalogOid() + offset)) {
-        offset += 2;
-      }
-      offsets.put(type.getUserTypeName(), offset);
+    displaced.forEach(
+        type -> oidsByName.put(type.getUserTypeName(), assignOid(type.getUserTypeName())));
+  }
+
+  /** Returns the first free OID from the hash of {@code name} on. */
+  public int assignOid(String name) {
+    int oid = new RowType(name, List.of()).toSqlType().getOid();
+    while (!usedOids.add(oid)) {
+      oid += 2;
     }
+    return oid;
+  }
+
+  /** Returns {@code type} with the OIDs of {@code catalog}, as clients must see it. */
+  public static SqlType resolveOids(Catalog catalog, SqlType type) {
+    return type.rowType() == null && type.domain() == null
+        ? type
+        : new TypeOids(catalog).resolveOids(type);
+  }
+
+  private SqlType resolveOids(SqlType type) {
+    RowType rowType = type.rowType();
+    SqlType result = rowType == null ? type : type.withRowType(rowType.mapTypes(this::resolveOids));
+    // Protocol version 8 cannot decode a type with an OID.
+    return getOid(type) == type.getCatalogOid()
+        ? result
+        : result.withUserTypeOid(getOid(type) & ~1);
+  }
+
+  /**
+   * Returns the OID of the user's type or row type whose name in SQL is {@code sqlName}, or null.
+   */
+  public @Nullable Integer findOid(String sqlName) {
+    return oidsByName.entrySet().stream()
+        .filter(entry -> StoredNames.quoteName(entry.getKey()).equals(sqlName))
+        .map(Map.Entry::getValue)
+        .findFirst()
+        .orElse(null);
   }
 
   /**
@@ -64,7 +108,7 @@ public final class TypeOids {
   }
 
   public int getOid(SqlType type) {
-    return type.getCatalogOid() + offsets.getOrDefault(type.getUserTypeName(), 0);
+    return type.withUserTypeOid(oidsByName.getOrDefault(type.getUserTypeName(), 0)).getCatalogOid();
   }
 
   int getRowTypeOid(String relationName) {

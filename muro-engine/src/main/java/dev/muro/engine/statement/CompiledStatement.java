@@ -13,6 +13,7 @@ import dev.muro.catalog.access.SecuredObject;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
+import dev.muro.catalog.postgres.TypeOids;
 import dev.muro.common.MuroException;
 import dev.muro.common.resource.Event;
 import dev.muro.common.resource.Timing;
@@ -59,6 +60,7 @@ public final class CompiledStatement implements PreparedStatement {
   private final SourceStatement source;
   private final StoredCatalog schema;
   private final BoundStatement bound;
+  private final List<SqlType> parameterTypes;
   private final Optional<List<ResultColumn>> resultColumns;
   private final List<ViewDescriptor> views;
   private final boolean needsAdmission;
@@ -97,10 +99,10 @@ public final class CompiledStatement implements PreparedStatement {
             .map(
                 column ->
                     column.source() == null
-                        ? new ResultColumn(column.name(), column.type())
+                        ? new ResultColumn(column.name(), resolveOids(column.type()))
                         : new ResultColumn(
                             column.name(),
-                            column.type(),
+                            resolveOids(column.type()),
                             (int) oids.getRelationOid(column.source().relationName()),
                             schema
                                 .catalog()
@@ -108,6 +110,7 @@ public final class CompiledStatement implements PreparedStatement {
                                     column.source().relationName(),
                                     column.source().columnNumber() - 1)))
             .toList();
+    this.parameterTypes = bound.parameterTypes().stream().map(this::resolveOids).toList();
     this.resultColumns = bound.returnsRows() ? Optional.of(columns) : Optional.empty();
     this.views =
         bound
@@ -146,7 +149,11 @@ public final class CompiledStatement implements PreparedStatement {
 
   @Override
   public List<SqlType> getParameterTypes() {
-    return bound.parameterTypes();
+    return parameterTypes;
+  }
+
+  private SqlType resolveOids(SqlType type) {
+    return TypeOids.resolveOids(schema.catalog(), type);
   }
 
   @Override

@@ -117,8 +117,12 @@ public final class CompiledRoutine {
         : new Interpreter(this, new Frame(this, arguments, host), host).runRoutine();
   }
 
-  @SuppressWarnings("ReferenceEquality") // A private catalog has no version of its own.
   EmbeddedStatement bindStatement(RoutineBody.Sql sql, Frame frame) {
+    return bindStatement(sql, frame, false);
+  }
+
+  @SuppressWarnings("ReferenceEquality") // A private catalog has no version of its own.
+  EmbeddedStatement bindStatement(RoutineBody.Sql sql, Frame frame, boolean isLoopQuery) {
     List<EmbeddedStatement> variants =
         frame.getCatalog() != catalog
             ? new ArrayList<>()
@@ -138,7 +142,8 @@ public final class CompiledRoutine {
                 createResolver(frame.getCatalog(), frame),
                 slotTypes,
                 descriptor.boundBody(),
-                createScope(sql, frame, fieldsBySlot, () -> hasTimeLiteral[0] = true)));
+                createScope(
+                    sql, frame, fieldsBySlot, isLoopQuery, () -> hasTimeLiteral[0] = true)));
     // PostgreSQL parses a SQL routine again for each query that calls it.
     boolean keepsLiterals =
         (hasTimeLiteral[0] || sql.isStringLiteral())
@@ -173,9 +178,10 @@ public final class CompiledRoutine {
 
   /** Binds a statement of EXECUTE, which sees no variable. */
   EmbeddedStatement bindDynamicStatement(
-      Statement statement, List<SqlType> parameterTypes, Frame frame) {
+      Statement statement, List<SqlType> parameterTypes, Frame frame, boolean isLoopQuery) {
     BoundStatement bound =
-        Binder.bindForValues(statement, createResolver(frame.getCatalog(), frame), parameterTypes);
+        Binder.bindForValues(
+            statement, createResolver(frame.getCatalog(), frame), parameterTypes, isLoopQuery);
     if (bound.parameterTypes().size() > parameterTypes.size()) {
       throw new MuroException(
           SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + bound.parameterTypes().size());
@@ -196,8 +202,14 @@ public final class CompiledRoutine {
       RoutineBody.Sql sql,
       Frame frame,
       Map<Integer, List<ResultColumn>> fieldsBySlot,
+      boolean isLoopQuery,
       Runnable onTimeLiteral) {
     return new VariableScope() {
+      @Override
+      public boolean isLoopQuery() {
+        return isLoopQuery;
+      }
+
       @Override
       public void recordTimeLiteral() {
         onTimeLiteral.run();

@@ -227,6 +227,12 @@ final class Frame {
       throw new MuroException(
           SqlState.DATATYPE_MISMATCH, "cannot assign a value of type " + source + " to a record");
     }
+    if (target.kind() == TypeKind.INTERVAL
+        && target.hasModifiers()
+        && source.kind().isCharacter()) {
+      // Only a literal takes its default unit from the field restriction.
+      return castValue(castValue(value, source, SqlType.INTERVAL), SqlType.INTERVAL, target);
+    }
     EvaluationContext evaluation = host.createEvaluation(Rows.EMPTY);
     return Casts.canCast(source.kind(), target.kind(), CastContext.ASSIGNMENT)
             && !source.hasOtherEnumThan(target)

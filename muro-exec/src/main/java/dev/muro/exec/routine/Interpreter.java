@@ -18,6 +18,7 @@ import dev.muro.sql.plan.ResultColumn;
 import dev.muro.types.DomainViolationException;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.PendingRowAccess;
+import dev.muro.types.RowType;
 import dev.muro.types.SessionAccess;
 import dev.muro.types.SqlArray;
 import dev.muro.types.SqlType;
@@ -249,7 +250,14 @@ final class Interpreter {
   }
 
   private @Nullable Step runRowLoop(RoutineBody.RowLoop loop) {
-    StatementRunner.Invocation source = prepareStatement(loop.source());
+    StatementRunner.Invocation source =
+        prepareStatement(
+            loop.source(),
+            !loop.isArray(),
+            _ -> {
+              throw new RaisedException(
+                  "42P11", "cannot open multi-query plan as cursor", null, null);
+            });
     List<ResultColumn> columns = source.getColumns();
     if (loop.isArray()) {
       SqlType type = columns.getFirst().type();
@@ -292,19 +300,22 @@ final class Interpreter {
     }
   }
 
-  private StatementRunner.Invocation prepareStatement(Sql sql) {
-    StatementRunner runner = new StatementRunner(routine, frame, host);
+  private StatementRunner.Invocation prepareStatement(
+      Sql sql, boolean isLoopQuery, Consumer<StatementRunner.Invocation> earlierRunner) {
+    StatementRunner runner = new StatementRunner(routine, frame, host, isLoopQuery);
     if (!sql.isDynamic()) {
       return runner.prepareStatement(sql);
     }
     EmbeddedStatement arguments = routine.bindStatement(sql, frame);
     return runner.prepareDynamicStatement(
         (SqlArray) requireNonNull(evaluate(arguments)),
-        arguments.getBound().resultColumns().getFirst().type());
+        arguments.getBound().resultColumns().getFirst().type(),
+        earlierRunner);
   }
 
   private void executeStatement(RoutineBody.Execute execute) {
-    StatementRunner.Invocation statement = prepareStatement(execute.sql());
+    StatementRunner.Invocation statement =
+        prepareStatement(execute.sql(), false, earlier -> earlier.run(ALL_ROWS));
     BoundStatement.Action action =
         statement.bound() == null ? null : statement.bound().getMainAction();
     boolean isDynamic = execute.sql().isDynamic();
@@ -387,7 +398,10 @@ final class Interpreter {
   }
 
   private void emitRows(Sql query) {
-    StatementRunner.Invocation statement = prepareStatement(query);
+    emitRowsOf(prepareStatement(query, false, this::emitRowsOf));
+  }
+
+  private void emitRowsOf(StatementRunner.Invocation statement) {
     List<ResultColumn> columns = statement.getColumns();
     int maxRowCount = routine.descriptor.returnsSet() ? ALL_ROWS : 1;
     if (columns.size() == 1 && isWholeResult(columns.getFirst().type())) {
@@ -400,8 +414,17 @@ final class Interpreter {
       return;
     }
     List<SqlType> types = matchResultTypes(columns);
-    runAndCountRows(statement, maxRowCount, true)
-        .forEach(row -> addResult(frame.convertRow(row, columns, types)));
+    boolean isExpanded =
+        routine.descriptor.expandsResult(columns.stream().map(ResultColumn::type).toList());
+    for (@Nullable Object[] row : runAndCountRows(statement, maxRowCount, true)) {
+      @Nullable Object[] values = frame.convertRow(row, columns, types);
+      if (isExpanded) {
+        RowType rowType = requireNonNull(routine.descriptor.getResultType().rowType());
+        addValue(SqlArray.of(rowType.listFieldNames(), Arrays.asList(values)));
+      } else {
+        addResult(values);
+      }
+    }
   }
 
   private List<SqlType> matchResultTypes(List<ResultColumn> columns) {

@@ -19,12 +19,14 @@ import dev.muro.types.SqlType;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Runs the SQL statements of one call: written or dynamic ones, and schema changes. */
-record StatementRunner(CompiledRoutine routine, Frame frame, RoutineHost host) {
+record StatementRunner(
+    CompiledRoutine routine, Frame frame, RoutineHost host, boolean isLoopQuery) {
   /**
    * A statement with its parameters.
    *
@@ -61,16 +63,17 @@ record StatementRunner(CompiledRoutine routine, Frame frame, RoutineHost host) {
         ? prepareChange(
             change,
             routine.slotTypes,
-            routine.createScope(sql, frame, new HashMap<>(), () -> {}),
+            routine.createScope(sql, frame, new HashMap<>(), false, () -> {}),
             frame.copyValues())
-        : createInvocation(routine.bindStatement(sql, frame), frame.copyValues());
+        : createInvocation(routine.bindStatement(sql, frame, isLoopQuery), frame.copyValues());
   }
 
   /**
-   * Runs all statements of an EXECUTE but the last, and returns that. {@code arguments} of {@code
-   * type} has the text and then the parameters.
+   * Passes all statements of an EXECUTE but the last to {@code runner}, and returns that. {@code
+   * arguments} of {@code type} has the text and then the parameters.
    */
-  Invocation prepareDynamicStatement(SqlArray arguments, SqlType type) {
+  Invocation prepareDynamicStatement(
+      SqlArray arguments, SqlType type, Consumer<Invocation> runner) {
     if (!(frame.convertValue(arguments.get(0), type.getFields().getFirst().type(), SqlType.TEXT)
         instanceof String text)) {
       throw new MuroException(
@@ -78,17 +81,20 @@ record StatementRunner(CompiledRoutine routine, Frame frame, RoutineHost host) {
     }
     List<SqlType> types = type.getFields().stream().skip(1).map(RowType.Field::type).toList();
     @Nullable Object[] values = arguments.getElements().subList(1, arguments.size()).toArray();
-    Invocation last = new Invocation(null, _ -> new RoutineHost.Result(List.of(), 0));
+    Invocation last = null;
     for (Statement parsed : SqlParser.parse(text)) {
-      var _ = last.run(Integer.MAX_VALUE);
+      if (last != null) {
+        runner.accept(last);
+      }
       Statement statement =
           RoutineParser.adaptStatement(parsed, "EXECUTE of a session statement, COPY or EXPLAIN");
       last =
           statement instanceof Statement.SchemaStatement change
               ? prepareChange(change, types, null, values)
-              : createInvocation(routine.bindDynamicStatement(statement, types, frame), values);
+              : createInvocation(
+                  routine.bindDynamicStatement(statement, types, frame, isLoopQuery), values);
     }
-    return last;
+    return last == null ? new Invocation(null, _ -> new RoutineHost.Result(List.of(), 0)) : last;
   }
 
   private Invocation createInvocation(EmbeddedStatement statement, @Nullable Object[] values) {

@@ -1,6 +1,7 @@
 package dev.muro.sql.binder;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TriggerDescriptor;
 import dev.muro.catalog.ViewDescriptor;
 import dev.muro.catalog.postgres.TypeOids;
@@ -81,7 +82,7 @@ public final class Binder {
 
   /** As {@link #bind}, for parameters whose values exist already, and so keep their fields. */
   public static BoundStatement bindForValues(
-      Statement statement, NameResolver resolver, List<SqlType> types) {
+      Statement statement, NameResolver resolver, List<SqlType> types, boolean isCursor) {
     return bindForTypes(
         statement,
         resolver,
@@ -89,7 +90,7 @@ public final class Binder {
             types.stream()
                 .map(type -> type.rowType() == null ? resolver.refreshType(type) : type)
                 .toList(),
-        false);
+        isCursor);
   }
 
   private static BoundStatement bindForTypes(
@@ -149,8 +150,15 @@ public final class Binder {
       List<SqlType> slotTypes,
       @Nullable ViewDescriptor boundBody,
       VariableScope variables) {
+    String temporarySchema =
+        boundBody == null ? null : Schemas.findTemporarySchema(resolver.getCatalog(), boundBody);
+    if (temporarySchema != null
+        && !temporarySchema.equals(resolver.getSearchPath().temporarySchema())) {
+      throw SqlErrors.createUnsupported("access to the temporary objects of another session");
+    }
     BindContext context = new BindContext(resolver, slotTypes, null);
     context.setVariables(variables);
+    context.setCursor(variables.isLoopQuery());
     Function<BindContext, BoundStatement> binder =
         target ->
             boundBody == null

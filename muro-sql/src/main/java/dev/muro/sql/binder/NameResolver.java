@@ -110,10 +110,7 @@ public final class NameResolver {
         path == null
             ? SearchPath.DEFAULT
             : new SearchPath(
-                SearchPath.parse(path).schemas(),
-                Schemas.isTemporary(catalog, referenced.name())
-                    ? Schemas.getSchema(catalog, referenced.name())
-                    : null),
+                SearchPath.parse(path).schemas(), Schemas.findTemporarySchema(catalog, referenced)),
         dependencies,
         requirements,
         referenced);

@@ -1,8 +1,6 @@
 package dev.muro.sql.binder.expression;
 
-import dev.muro.catalog.Catalog;
 import dev.muro.catalog.Schemas;
-import dev.muro.catalog.UserType;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.catalog.postgres.PostgresCatalog;
@@ -137,15 +135,12 @@ record NameStringBinder(BindContext context) {
         && SqlType.findByOid((int) value.oid()).isEmpty())) {
       return node;
     }
-    Catalog catalog = context.getNames().getCatalog();
-    for (UserType candidate : UserType.listTypes(catalog)) {
-      SqlType type = candidate.toSqlType();
-      if (value.name().equals(type.toString()) || value.name().equals(type + "[]")) {
-        long oid = new TypeOids(catalog).getOid(type) + (value.oid() & 1);
-        return Expression.Constant.of(new NamedOid(oid, value.name()), node.type());
-      }
-    }
-    return node;
+    Integer oid =
+        new TypeOids(context.getNames().getCatalog())
+            .findOid(value.name().replaceFirst("\\[]$", ""));
+    return oid == null
+        ? node
+        : Expression.Constant.of(new NamedOid(oid + (value.oid() & 1), value.name()), node.type());
   }
 
   private static boolean isEnumOid(Expression node) {

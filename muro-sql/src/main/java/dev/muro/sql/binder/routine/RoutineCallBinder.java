@@ -62,12 +62,24 @@ public record RoutineCallBinder(BindContext context) {
 
   /** An overload that accepts the arguments, with these in the order of its parameters. */
   private record Match(
-      RoutineDescriptor routine, List<Expression> arguments, int score, boolean isPacked) {
-    /** Of two overloads with the same types, that which needs no variadic array wins. */
+      RoutineDescriptor routine,
+      List<Expression> arguments,
+      List<SqlType> writtenTypes,
+      int score,
+      boolean isPacked) {
     static final Comparator<Match> ORDER =
-        Comparator.comparingInt(Match::score)
-            .thenComparingInt(Match::scoreDomains)
-            .thenComparing(match -> !match.isPacked());
+        Comparator.comparingInt(Match::score).thenComparingInt(Match::scoreDomains);
+
+    /**
+     * Of two overloads with the same types for the written arguments, that of the earlier schema
+     * wins, and then that which needs no variadic array.
+     */
+    boolean isHiddenBy(Match other, boolean isOtherEarlier) {
+      return writtenTypes.equals(other.writtenTypes)
+          && (routine.name().equals(other.routine.name())
+              ? isPacked && !other.isPacked
+              : isOtherEarlier);
+    }
 
     /** An argument's own domain fits best, and its base type next. */
     int scoreDomains() {
@@ -107,9 +119,21 @@ public record RoutineCallBinder(BindContext context) {
             !isProcedure
                 && argument.value() instanceof Expression.Parameter(var _, SqlType type)
                 && type.kind() == TypeKind.VOID);
-    List<Match> matches =
+    List<Match> candidates =
         overloads.stream()
             .flatMap(routine -> Stream.ofNullable(matchArguments(routine, arguments)))
+            .toList();
+    List<Match> matches =
+        IntStream.range(0, candidates.size())
+            .filter(
+                index ->
+                    IntStream.range(0, candidates.size())
+                        .noneMatch(
+                            other ->
+                                candidates
+                                    .get(index)
+                                    .isHiddenBy(candidates.get(other), other < index)))
+            .mapToObj(candidates::get)
             .sorted(Match.ORDER.reversed())
             .toList();
     List<TypeKind> kinds =
@@ -403,6 +427,7 @@ public record RoutineCallBinder(BindContext context) {
     }
     List<String> names = parameters.stream().map(RoutineDescriptor.Parameter::name).toList();
     Map<Integer, Expression> values = new HashMap<>();
+    List<SqlType> writtenTypes = new ArrayList<>();
     int score = 0;
     for (NamedValue argument : arguments) {
       int index = argument.name().isEmpty() ? values.size() : names.indexOf(argument.name());
@@ -415,6 +440,7 @@ public record RoutineCallBinder(BindContext context) {
           && (kind != TypeKind.VOID || parameters.get(index).isInput())) {
         return null;
       }
+      writtenTypes.add(parameters.get(index).type());
       score += BuiltInFunctions.scoreArgument(kind, expected);
     }
     List<Expression> ordered = new ArrayList<>();
@@ -428,6 +454,6 @@ public record RoutineCallBinder(BindContext context) {
       }
       ordered.add(value);
     }
-    return new Match(routine, ordered, score, isPacked);
+    return new Match(routine, ordered, writtenTypes, score, isPacked);
   }
 }

@@ -19,6 +19,11 @@ public interface VariableScope {
     return false;
   }
 
+  /** Returns whether the statement is the query of a FOR loop, whose body runs between its rows. */
+  default boolean isLoopQuery() {
+    return false;
+  }
+
   /** Reports that the statement has a literal whose value depends on the session or the time. */
   default void recordTimeLiteral() {}
 }

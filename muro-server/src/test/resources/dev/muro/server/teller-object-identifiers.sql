@@ -1,0 +1,34 @@
+# A recreated object has a new OID, and an altered one keeps its OID.
+SET client_min_messages = warning
+CREATE SCHEMA vault
+CREATE VIEW object_oids AS SELECT 'relation ' || relname AS name, oid::bigint AS id FROM pg_class WHERE relnamespace = (SELECT oid FROM pg_namespace WHERE nspname = 'vault')
+  UNION ALL SELECT 'type ' || typname, t.oid::bigint FROM pg_type t JOIN pg_namespace n ON n.oid = typnamespace WHERE nspname = 'vault'
+  UNION ALL SELECT 'routine ' || proname, oid::bigint FROM pg_proc WHERE proname = 'guard'
+  UNION ALL SELECT 'constraint ' || conname, oid::bigint FROM pg_constraint WHERE conname LIKE 'boxes%'
+  UNION ALL SELECT 'trigger ' || tgname, oid::bigint FROM pg_trigger WHERE tgname = 'guard'
+  UNION ALL SELECT 'schema', oid::bigint FROM pg_namespace WHERE nspname = 'vault'
+CREATE PROCEDURE create_objects() LANGUAGE plpgsql AS $$ BEGIN
+  CREATE TYPE vault.size AS ENUM ('s'); CREATE TYPE vault.pair AS (a int); CREATE DOMAIN vault.cents AS int;
+  CREATE TABLE vault.boxes (id serial PRIMARY KEY, n int CHECK (n > 0)); CREATE INDEX by_n ON vault.boxes (n); CREATE VIEW vault.listed AS SELECT 1;
+  CREATE FUNCTION vault.guard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NEW; END';
+  CREATE TRIGGER guard BEFORE INSERT ON vault.boxes FOR EACH ROW EXECUTE FUNCTION vault.guard(); END $$
+CALL create_objects()
+CREATE TABLE old_oids AS TABLE object_oids
+DROP SCHEMA vault CASCADE; CREATE SCHEMA vault; CALL create_objects()
+SELECT name, a.id = b.id FROM object_oids a JOIN old_oids b USING (name) WHERE name LIKE 'type%'
+SELECT name, a.id = b.id FROM object_oids a JOIN old_oids b USING (name) WHERE name NOT LIKE 'type%'
+DELETE FROM old_oids; INSERT INTO old_oids TABLE object_oids
+DROP INDEX vault.by_n
+CREATE INDEX by_n ON vault.boxes (n)
+ALTER TABLE vault.boxes DROP CONSTRAINT boxes_n_check
+ALTER TABLE vault.boxes ADD CHECK (n > 1)
+TRUNCATE vault.boxes RESTART IDENTITY
+ALTER TABLE vault.boxes ALTER n TYPE bigint USING n + 1, ADD note text
+CREATE OR REPLACE FUNCTION vault.guard() RETURNS trigger LANGUAGE plpgsql AS 'BEGIN RETURN NULL; END'
+SELECT name FROM object_oids a JOIN old_oids b USING (name) WHERE a.id <> b.id
+DELETE FROM old_oids; INSERT INTO old_oids TABLE object_oids
+ALTER INDEX vault.by_n RENAME TO by_number
+ALTER TABLE vault.boxes RENAME TO crates
+SELECT name FROM object_oids WHERE id NOT IN (SELECT id FROM old_oids)
+SELECT pg_typeof(NULL::vault.crates)::oid = reltype, pg_typeof(NULL::vault.pair[])::oid = 'vault.pair[]'::regtype::oid, pg_typeof(1::vault.cents)::oid::regtype::text FROM pg_class WHERE relname = 'crates'
+DROP SCHEMA vault CASCADE; DROP VIEW object_oids; DROP TABLE old_oids; DROP PROCEDURE create_objects
