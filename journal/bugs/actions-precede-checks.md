@@ -17,6 +17,7 @@
 - **Test:** `ledger-event-order.sql`, `KeyExchangeCascadeTest`, and `LedgerSchemaTest.agreesOnRandomCascadesWithTriggersAndRoles`. Of 2,400 random statements,
   7 differed: 3 named another of two violated keys, in statements without actions or row triggers, and 4 failed in PostgreSQL, or failed otherwise, because it checks a row again that a trigger has updated.
   The first three are [fixed](copy-reports-foreign-key-first.md). For the others, `ReplacedRowTracker` now collects the rows that such a statement and its routines write, and an update checks all their keys again.
-  Of 3,000 statements one now differs, in the order of two rows after an update, which PostgreSQL does not specify.
+  Of 9,000 statements, 8 still differ, apparently all by the order of rows, which PostgreSQL does not specify. Three change several rows that violate different keys, and name another one.
+  Five call their triggers in another order or state, in scripts where PostgreSQL stores updated rows last. `agreesOnRareCascades` has seeds of the fixed kinds.
 - **Cost:** Without an index on the foreign key, the referencing table is scanned once per 32 MiB of cached rows, where it was once per 2 MiB of parents.
   A trigger that uses the referencing table costs a read per parent row, as in PostgreSQL.

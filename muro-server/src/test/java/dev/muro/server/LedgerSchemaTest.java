@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.function.LongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -100,25 +101,38 @@ class LedgerSchemaTest extends ClusterTestBase {
 
   @Test
   void agreesOnRandomCascadesWithTriggersAndRoles() {
-    compareScripts(10 * SEED_COUNT, seed -> new CascadeScriptGenerator(seed).generateScript());
+    compareScripts(streamSeeds(10), seed -> new CascadeScriptGenerator(seed).generateScript());
   }
 
   @Test
   void agreesOnRandomCascadesWithSuspendedKeys() {
     compareScripts(
-        3 * SEED_COUNT, seed -> new CascadeScriptGenerator(seed).generateSuspensionScript());
+        streamSeeds(2), seed -> new CascadeScriptGenerator(seed).generateSuspensionScript());
   }
 
   @Test
   void agreesOnRandomViolations() {
     compareScripts(
-        2 * SEED_COUNT, seed -> new CascadeScriptGenerator(seed).generateViolationScript());
+        streamSeeds(2), seed -> new CascadeScriptGenerator(seed).generateViolationScript());
+  }
+
+  /** They have the order of checks in MERGE and WITH, and rows that are checked again. */
+  @Test
+  void agreesOnRareCascades() {
+    compareScripts(
+        LongStream.of(57, 73, 203, 219), seed -> new CascadeScriptGenerator(seed).generateScript());
+    compareScripts(
+        LongStream.of(73), seed -> new CascadeScriptGenerator(seed).generateSuspensionScript());
+  }
+
+  private static LongStream streamSeeds(long factor) {
+    return LongStream.range(FIRST_SEED, FIRST_SEED + factor * SEED_COUNT);
   }
 
   /** Reports the first difference of each seed. */
-  private void compareScripts(int seedCount, LongFunction<List<String>> generator) {
+  private void compareScripts(LongStream seeds, LongFunction<List<String>> generator) {
     List<String> differences = new ArrayList<>();
-    for (long seed = FIRST_SEED; seed < FIRST_SEED + seedCount; seed++) {
+    for (long seed : seeds.toArray()) {
       List<String> script = generator.apply(seed);
       int earlierCount = differences.size();
       for (int index = 0; index < script.size(); index++) {

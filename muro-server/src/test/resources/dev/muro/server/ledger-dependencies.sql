@@ -47,6 +47,7 @@ CREATE SCHEMA east; CREATE SCHEMA west; CREATE TABLE east.sums AS SELECT 100 AS 
   CREATE FUNCTION east.net(amount int) RETURNS int LANGUAGE sql AS 'SELECT amount - east.fee()';
   CREATE FUNCTION east.gross(int) RETURNS int LANGUAGE sql SET search_path = east AS 'SELECT $1 + 3 * fee()'
 UPDATE east.sums SET amount = east.net(amount) RETURNING east.gross(amount)
+CREATE FUNCTION east.quote() RETURNS int STABLE LANGUAGE sql AS 'SELECT east.net(7)'; SELECT east.quote()
 # A schema without USAGE is not searched.
 CREATE ROLE clerk; CREATE TABLE west.sums AS SELECT 5 AS amount; CREATE SEQUENCE east.n START 10; CREATE SEQUENCE west.n START 20; GRANT ALL ON SCHEMA east TO clerk; GRANT ALL ON east.sums, west.sums, east.n, west.n TO clerk;
   CREATE FUNCTION east.read_sum() RETURNS int LANGUAGE plpgsql SET search_path = west, east AS 'BEGIN RETURN (SELECT amount FROM sums); END'

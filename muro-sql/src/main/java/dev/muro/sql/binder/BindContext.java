@@ -577,7 +577,9 @@ public final class BindContext {
   }
 
   public boolean locksRows() {
-    return locksRows || routineUsage.writesRows();
+    // A routine's statement is bound for the search path under which it runs.
+    return locksRows
+        || (variables == null ? routineUsage.writesRows() : routineUsage.callsWritingRoutine());
   }
 
   public RoutineUsage getRoutineUsage() {
