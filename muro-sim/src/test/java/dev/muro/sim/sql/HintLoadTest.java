@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.ClusterTopology;
+import dev.muro.common.Disk;
 import dev.muro.common.NodeId;
 import dev.muro.txn.api.StagingLimits;
 import dev.muro.types.KeyCodec;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -77,6 +79,25 @@ class HintLoadTest {
 
     assertThat(countCorrectHints(listNodes(REMOTE_SITE).getFirst(), 20_500))
         .isCloseTo(20_500, COLLISIONS);
+  }
+
+  @Test
+  void forbiddenSiteKeepsItsHintsOnlyInMemory() throws IOException {
+    startCluster(2);
+    insertItems(0, 20_000);
+    SqlNode node = listNodes(REMOTE_SITE).getFirst();
+    Disk disk = cluster.getSimulation().getNode(node.getId()).getDisk();
+    missHints(node, 19_000);
+    runFor(25);
+    assertThat(disk.list()).anyMatch(name -> name.startsWith("hints-"));
+
+    cluster.runStatement(0, "CALL muro.set_constraint('owners', 3, 'hq,r02,r03,r04')");
+    runFor(6);
+    insertItems(20_000, 20_500);
+    runFor(6);
+
+    assertThat(disk.list()).noneMatch(name -> name.startsWith("hints-"));
+    assertThat(countCorrectHints(node, 20_500)).isCloseTo(20_500, COLLISIONS);
   }
 
   @Test

@@ -2,10 +2,12 @@ package dev.muro.table.hint;
 
 import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
+import dev.muro.catalog.TablePlacement;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
 import dev.muro.common.Futures;
+import dev.muro.common.SiteId;
 import dev.muro.common.Span;
 import dev.muro.net.Rpc;
 import dev.muro.net.Service;
@@ -70,6 +72,9 @@ public final class HintDirectory implements KeyHints, StoreListener {
   /** The indexes that may have files. */
   private final Set<IndexHints> loadedIndexes = new LinkedHashSet<>();
 
+  /** Those of {@link #loadedIndexes} whose files were deleted for a placement constraint. */
+  private final Set<IndexHints> unstoredIndexes = new LinkedHashSet<>();
+
   private final CompletableFuture<Void> restoration;
 
   /** By key space: when its table's rows may be scanned again. Each is also that scan's lock. */
@@ -90,7 +95,7 @@ public final class HintDirectory implements KeyHints, StoreListener {
             Service.HINTS,
             Codec.of(HintRequest.class),
             Codec.of(HintRequest.Response.class));
-    files = new HintFiles(services, disk);
+    files = new HintFiles(services, disk, this::mayStoreHints);
     fetcher = new SegmentFetcher(services, rpc);
     loader =
         new SegmentLoader(
@@ -228,6 +233,18 @@ public final class HintDirectory implements KeyHints, StoreListener {
     return tasks;
   }
 
+  /** Hints contain key values, so a site that may not hold a table keeps them off its disks. */
+  private boolean mayStoreHints(int keySpaceId) {
+    HintSchema current = getSchema();
+    TableDescriptor table = current.tablesByIndex().get(keySpaceId);
+    SiteId site = services.topology().getSiteOf(services.environment().nodeId());
+    return table != null
+        && TablePlacement.findEffective(current.catalog(), table)
+            .map(TablePlacement::allowedSites)
+            .filter(sites -> !sites.isEmpty() && !sites.contains(site))
+            .isEmpty();
+  }
+
   private void restoreSegment(StoredSegment stored, List<KeyValue> changes) {
     IndexHints index = getSchema().findIndex(stored.getSegment().span().start());
     if (index == null) {
@@ -253,6 +270,11 @@ public final class HintDirectory implements KeyHints, StoreListener {
         if (!index.equals(current.indexes().get(index.getKeySpaceId()))) {
           index.replaceSegments(Span.USER, null).forEach(files::deleteSegment);
           loadedIndexes.remove(index);
+          unstoredIndexes.remove(index);
+        } else if (mayStoreHints(index.getKeySpaceId())) {
+          unstoredIndexes.remove(index);
+        } else if (unstoredIndexes.add(index)) {
+          index.listSegments(Span.USER).forEach(files::deleteSegment);
         }
       }
       double remainingEntryCount =

@@ -1,5 +1,6 @@
 package dev.muro.table.hint;
 
+import dev.muro.catalog.StorageKeys;
 import dev.muro.common.Bytes;
 import dev.muro.common.Codec;
 import dev.muro.common.Disk;
@@ -14,6 +15,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
+import java.util.function.IntPredicate;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -41,9 +43,12 @@ final class HintFiles {
 
   private final HintServices services;
   private final Disk disk;
+  private final IntPredicate mayStore;
   private final AtomicLong nextNumber = new AtomicLong();
 
-  HintFiles(HintServices services, Disk disk) {
+  /** {@code mayStore} gets the key space of an index. The hints of the others stay in memory. */
+  HintFiles(HintServices services, Disk disk, IntPredicate mayStore) {
+    this.mayStore = mayStore;
     this.services = services;
     this.disk = disk;
   }
@@ -108,6 +113,9 @@ final class HintFiles {
   }
 
   private void appendRecord(StoredSegment stored, Content content) {
+    if (!mayStore.test(StorageKeys.getKeySpaceId(stored.getSegment().span().start()))) {
+      return;
+    }
     Bytes body = CODEC.encode(content);
     ByteBuffer record = ByteBuffer.allocate(2 * Integer.BYTES + body.length());
     record.putInt(body.length()).putInt(computeChecksum(body)).put(body.unwrap()).flip();
