@@ -161,6 +161,33 @@ class ExplicitLockTest extends ClusterTestBase {
     executeOther("COMMIT");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "SAVEPOINT s; CREATE TABLE undone (id int PRIMARY KEY)",
+        "SELECT FROM jobs WHERE id = 1; SAVEPOINT s; TRUNCATE jobs",
+        "DELETE FROM jobs WHERE id = 9; SAVEPOINT s; CREATE TABLE jobs (id int)"
+      })
+  void undoneSchemaChangeBlocksNoOther(String change) throws SQLException {
+    try (SqlClient client = cluster.connectClient(0)) {
+      client.runRequest("BEGIN; " + change);
+      assertThat(client.runRequest("ROLLBACK TO s")).isEqualTo("ROLLBACK");
+
+      executeSql(
+          "SET lock_timeout = '20s'",
+          "DROP TABLE IF EXISTS later",
+          "CREATE TABLE later AS SELECT 1 AS id");
+
+      assertThat(
+              client.runRequest(
+                  "INSERT INTO jobs VALUES (0, 0); CREATE TABLE own (id int); DROP TABLE own; COMMIT"))
+          .endsWith("COMMIT");
+    }
+    assertThat(executeSql("SELECT count(*) FROM jobs WHERE id < 3")).containsExactly("3");
+    assertThat(executeSql("TABLE later")).containsExactly("1");
+    assertSqlState("42P01", "TABLE undone");
+  }
+
   @Test
   void schemaChangeFollowsAnUnrelatedOne() throws SQLException {
     executeSql("BEGIN", "UPDATE jobs SET run_count = 1 WHERE id = 1");

@@ -123,9 +123,12 @@ class OpenDifferenceTest extends ClusterTestBase {
 
   @Test
   @ExpectedFailure(bug = "undone-change-keeps-catalog-lock", message = ANSWER + "error 55P03")
-  void undoneSchemaChangeBlocksNoOther() {
+  void undoneSchemaChangeThatReadRowsBlocksNoOther() {
     first.runSetup(
-        "BEGIN", "SAVEPOINT attempt", "CREATE TABLE drafts (id int)", "ROLLBACK TO attempt");
+        "BEGIN",
+        "SAVEPOINT attempt",
+        "CREATE TABLE drafts AS TABLE accounts",
+        "ROLLBACK TO attempt");
     second.runSetup("SET lock_timeout = 200");
     second.assertSameAnswer("CREATE TABLE letters (id int)");
   }

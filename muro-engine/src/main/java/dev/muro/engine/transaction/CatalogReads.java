@@ -6,6 +6,7 @@ import dev.muro.catalog.dependency.CatalogReadSet;
 import dev.muro.catalog.dependency.Dependencies;
 import dev.muro.catalog.dependency.Dependency;
 import dev.muro.catalog.dependency.RelatedTables;
+import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.SqlState;
 import dev.muro.common.resource.LedgerAccount;
@@ -16,6 +17,7 @@ import dev.muro.pgwire.engine.RetryTransactionException;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.sql.BindException;
 import dev.muro.sql.RaisedException;
+import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.Values;
 import java.util.ArrayList;
@@ -152,6 +154,14 @@ final class CatalogReads {
       services.catalogStore().refreshCache();
       throw new RetryTransactionException("the schema changed during the transaction");
     }
+  }
+
+  /** Returns a catalog with every change whose writes {@code transaction} has read. */
+  StoredCatalog readNewestCatalog(KvTransaction transaction) {
+    // A locking read can see a commit that is not replicated yet.
+    Futures.await(transaction.confirmReads());
+    services.catalogStore().refreshCache();
+    return services.catalogStore().getCache().getCurrent();
   }
 
   boolean isEmpty() {

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *   <li>{@link Leased} to {@link Unbound}, if nothing was read;
  *   <li>{@link Leased} to {@link AtSnapshot}, when a block opens its snapshot;
  *   <li>{@link AtSnapshot} to {@link Leased}, with the first lock or write;
- *   <li>{@link Leased} to {@link Locked}, with the first schema change.
+ *   <li>{@link Leased} to {@link Locked}, with the first schema change;
+ *   <li>{@link Locked} to {@link Leased}, if ROLLBACK TO undoes all changes and they read no row.
  * </ul>
  */
 sealed interface CatalogState {

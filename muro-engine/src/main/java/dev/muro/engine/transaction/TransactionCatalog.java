@@ -361,7 +361,7 @@ final class TransactionCatalog {
     ViewLocks.lockForReading(transaction, statement.getViews());
     if (!statement
         .getViewDependencies()
-        .areUnchanged(getSchema().catalog(), readNewestCatalog(transaction).catalog())) {
+        .areUnchanged(getSchema().catalog(), reads.readNewestCatalog(transaction).catalog())) {
       throw new RetryTransactionException("a view changed during the transaction");
     }
   }
@@ -489,6 +489,17 @@ final class TransactionCatalog {
     return changes;
   }
 
+  /**
+   * Returns to the pinned catalog if that is the locked {@code version}, whose changes are undone.
+   */
+  boolean tryUnlockCatalog(long version) {
+    if (registration == null || registration.getSchema().catalog().version() != version) {
+      return false;
+    }
+    state = new Leased(registration.getSchema(), CompletableFuture.completedFuture(version));
+    return true;
+  }
+
   /** Returns the transaction's schema changes, or null if it has not locked the catalog. */
   @Nullable SchemaTransaction findChanges() {
     return state instanceof Locked(SchemaTransaction changes) ? changes : null;
@@ -507,18 +518,12 @@ final class TransactionCatalog {
     long lockedVersion = store.readVersion(transaction);
     StoredCatalog cached = store.getCache().getCurrent();
     if (!reads.areUnchangedIn(
-        cached.catalog().version() == lockedVersion ? cached : readNewestCatalog(transaction))) {
+        cached.catalog().version() == lockedVersion
+            ? cached
+            : reads.readNewestCatalog(transaction))) {
       throw new RetryTransactionException(
           "the system catalog changed after the transaction read it");
     }
-  }
-
-  /** Returns a catalog with every change whose writes {@code transaction} has read. */
-  private StoredCatalog readNewestCatalog(KvTransaction transaction) {
-    // A locking read can see a commit that is not replicated yet.
-    Futures.await(transaction.confirmReads());
-    store.refreshCache();
-    return store.getCache().getCurrent();
   }
 
   boolean isSingleStatement() {

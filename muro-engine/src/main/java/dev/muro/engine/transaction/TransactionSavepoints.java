@@ -26,6 +26,7 @@ final class TransactionSavepoints {
   /** Stands for all savepoints that precede the key-value transaction. */
   private @Nullable KvSavepoint initialSavepoint;
 
+  private @Nullable KvTransaction currentTransaction;
   private @Nullable Catalog lastSavedCatalog;
 
   TransactionSavepoints(TransactionCatalog catalog, ReplacedRowTracker replacedRows) {
@@ -37,6 +38,7 @@ final class TransactionSavepoints {
    * Makes the savepoints so far refer to the start of the new {@code transaction}, or to nothing.
    */
   void setTransaction(@Nullable KvTransaction transaction) {
+    currentTransaction = transaction;
     initialSavepoint =
         transaction != null && needsInitialSavepoint ? transaction.createSavepoint() : null;
   }
@@ -49,6 +51,8 @@ final class TransactionSavepoints {
     KvSavepoint own = transaction == null ? null : transaction.createSavepoint();
 
     Runnable trackerRestorer = replacedRows.createUndoAction();
+    boolean precedesCatalogLock = catalog.findChanges() == null;
+    int readCount = transaction == null ? 0 : transaction.getReadCount();
     return new EngineSavepoint() {
       @Override
       public void undoChanges() {
@@ -56,6 +60,9 @@ final class TransactionSavepoints {
             .ifPresent(KvSavepoint::undoWrites);
         trackerRestorer.run();
         schemaRestorer.run();
+        if (precedesCatalogLock && tryDiscardCatalogRead(readCount)) {
+          releaseLocks();
+        }
       }
 
       @Override
@@ -71,6 +78,25 @@ final class TransactionSavepoints {
         }
       }
     };
+  }
+
+  /**
+   * Ends the undone schema changes if the catalog is the only read after the first {@code
+   * readCount}. Other reads must stay valid, and may be of key spaces that another change would
+   * reuse.
+   */
+  private boolean tryDiscardCatalogRead(int readCount) {
+    SchemaTransaction changes = catalog.findChanges();
+    KvTransaction transaction = currentTransaction;
+    if (changes == null
+        || transaction == null
+        || transaction.getReadCount() != readCount + 1
+        || !catalog.tryUnlockCatalog(changes.getSchema().catalog().version())) {
+      return false;
+    }
+    changes.discardLoadedRows();
+    transaction.discardReads(readCount);
+    return true;
   }
 
   /** Returns the action that restores the present schema and the state of {@code constraints}. */
