@@ -3,6 +3,7 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.concurrent.ExecutorService;
@@ -10,6 +11,7 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SchemaChangeTest extends ClusterTestBase {
   @Test
@@ -106,14 +108,21 @@ class SchemaChangeTest extends ClusterTestBase {
     assertThat(executeSql("SELECT * FROM pets")).containsExactly("7");
   }
 
+  /** Before protocol 9, an older transaction takes the lock away. */
   @Test
-  void transactionThatLostTheCatalogLockReadsNoDroppedKeySpace() throws SQLException {
-    executeSql("CREATE TABLE rates (id int PRIMARY KEY)", "INSERT INTO rates VALUES (1)");
-    try (Connection older = cluster.connect(3)) {
+  void transactionThatLostTheCatalogLockReadsNoDroppedKeySpace(@TempDir Path directory)
+      throws Exception {
+    try (TestCluster earlier = TestCluster.createAtVersion(directory, 1, 8);
+        Connection older = earlier.connect(0);
+        Connection younger = earlier.connect(0)) {
+      TestCluster.executeSql(
+          older, "CREATE TABLE rates (id int PRIMARY KEY)", "INSERT INTO rates VALUES (1)");
       TestCluster.executeSql(older, "BEGIN", "SELECT * FROM rates");
-      executeSql("BEGIN", "CREATE TABLE IF NOT EXISTS rates (id int PRIMARY KEY)");
+      TestCluster.executeSql(
+          younger, "BEGIN", "CREATE TABLE IF NOT EXISTS rates (id int PRIMARY KEY)");
       TestCluster.executeSql(older, "TRUNCATE rates", "INSERT INTO rates VALUES (2)", "COMMIT");
+      assertThatThrownBy(() -> TestCluster.executeSql(younger, "SELECT count(*) FROM rates"))
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
     }
-    assertSqlState("40001", "SELECT count(*) FROM rates");
   }
 }

@@ -594,8 +594,6 @@ final class TransactionCatalog {
   }
 
   private void closeRegistration() {
-    if (registration != null) {
-      registration.close();
-    }
+    Optional.ofNullable(registration).ifPresent(OpenTransactions.Registration::close);
   }
 }
