@@ -322,6 +322,10 @@ public record Definitions(Catalog catalog, SearchPath path) {
 
   private String formatIndexKey(TableDescriptor table, Expression key) {
     String text = formatExpression(table, key);
+    if (key.type().kind() == TypeKind.JSON) {
+      // An earlier release has created the index, which compares in this way.
+      return "((" + text + ")::jsonb)";
+    }
     Expression value = removeImplicitCast(key);
     return value instanceof Expression.ColumnReference
             || (value instanceof Expression.Call && text.endsWith(")"))
