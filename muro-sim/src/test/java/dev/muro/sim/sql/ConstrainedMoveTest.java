@@ -1,14 +1,18 @@
 package dev.muro.sim.sql;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.allocator.AllocatorControl;
 import dev.muro.allocator.moves.MoveRecord;
 import dev.muro.allocator.search.Action;
 import dev.muro.allocator.search.Assignment;
 import dev.muro.allocator.search.Decision;
+import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
+import dev.muro.common.Span;
+import dev.muro.replica.GroupRoute;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -51,6 +55,37 @@ class ConstrainedMoveTest {
 
     assertThat(move.failure()).contains("forbids site r04");
     assertThat(queryFragment("replica_sites")).isEqualTo("r01,r02,r03");
+  }
+
+  @Test
+  void chunksOfAFailedBatchStayAtTheSitesThatAllItsTablesAllow() {
+    String batch =
+        "CALL muro.run_batch('pairs', 'SELECT id, (SELECT id FROM cards WHERE id = 1) FROM customers WHERE id = 1', '%s')";
+    List.of(
+            "CREATE TABLE cards (id int PRIMARY KEY)",
+            "CALL muro.place_rows('cards', NULL, NULL, 'hq', 'hq,r02,r03')",
+            "CALL muro.set_constraint('customers', 3, 'r01,r02,r03,r04')",
+            "CALL muro.set_constraint('cards', 3, 'hq,r02,r03,r04')",
+            "INSERT INTO customers VALUES (1)",
+            "INSERT INTO cards VALUES (1)")
+        .forEach(sql -> cluster.runStatement(0, sql));
+    assertThatThrownBy(
+            () -> cluster.runStatement(0, batch.formatted("SELECT 1 / (($1)[1] - ($2)[1])")))
+        .hasMessageContaining("division by zero");
+
+    // The allocator merges a group without tables after two minutes.
+    cluster.getSimulation().runFor(Duration.ofSeconds(150));
+    SqlNode node = cluster.getFirstNode();
+    Span chunks = node.getCatalog().listObjects(KeySpacePlacement.class).getFirst().getSpan();
+    GroupRoute group =
+        node.getData().replicas().getDirectory().getLayout().locateKey(chunks.start());
+    assertThat(group.descriptor().voters())
+        .map(voter -> cluster.getSimulation().getTopology().getNode(voter).siteName())
+        .containsExactlyInAnyOrder("r02", "r03", "r04");
+
+    cluster.runStatement(0, batch.formatted("SELECT 1"));
+    cluster.getSimulation().runFor(Duration.ofSeconds(15));
+    assertThat(node.getCatalog().listObjects(KeySpacePlacement.class)).isEmpty();
   }
 
   private Object queryFragment(String column) {
