@@ -28,14 +28,28 @@ class OpenSessionBugsTest extends WireTestBase {
   }
 
   @Test
-  @ExpectedFailure(
-      bug = "commit-error-at-earlier-write",
-      message = "but was: .error.55P03. ready.I.")
   void timeoutOfDeferredWriteArrivesAtThatWrite() throws Exception {
     executeSql(LOCK_LAST_ROW);
     runBatch("SET lock_timeout = 100");
     String credit = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
     assertThat(runBatch(credit + 1, credit + 3)).isEqualTo("tag(UPDATE 1) error(55P03) ready(I)");
+    assertThat(runBatch("BEGIN", credit + 1, credit + 2, credit + 3))
+        .isEqualTo("tag(BEGIN) tag(UPDATE 1) tag(UPDATE 1) error(55P03) ready(E)");
+    runBatch("ROLLBACK");
+    runBatch("BEGIN", credit + 1);
+    assertThat(runBatch(credit + 1, credit + 2, credit + 3))
+        .isEqualTo("tag(UPDATE 1) tag(UPDATE 1) error(55P03) ready(E)");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "commit-error-at-earlier-write",
+      message = "but was: .error.57014. ready.I.")
+  void statementTimeoutOfDeferredWriteArrivesAtThatWrite() throws Exception {
+    executeSql(LOCK_LAST_ROW);
+    runBatch("SET statement_timeout = 500");
+    String credit = "UPDATE wallets SET balance = balance + 1 WHERE id = ";
+    assertThat(runBatch(credit + 1, credit + 3)).isEqualTo("tag(UPDATE 1) error(57014) ready(I)");
   }
 
   @Test

@@ -438,6 +438,11 @@ public final class ReadWriteTransaction extends AbstractTransaction
   }
 
   @Override
+  public boolean defersWrites() {
+    return deferredWrites != null || (hasDeferredChecks && !options.singleStatement());
+  }
+
+  @Override
   public boolean undoDeferredWrites() {
     DeferredWrites writes = deferredWrites;
     deferredWrites = null;

@@ -89,6 +89,11 @@ public interface EngineTransaction {
   /** Runs those checks in one round. A failed one throws {@link RetryTransactionException}. */
   default void verifyDeferredWrites() {}
 
+  /** Returns whether the writes of several statements wait for their locks together. */
+  default boolean defersWrites() {
+    return false;
+  }
+
   /** Undoes the unverified writes. Returns false if the whole transaction must be rolled back. */
   default boolean undoDeferredWrites() {
     return false;

@@ -127,6 +127,10 @@ final class TransactionController {
     return Objects.requireNonNull(transaction);
   }
 
+  boolean defersWrites() {
+    return lastAttempt != null && lastAttempt.defersWrites();
+  }
+
   boolean isSingleStatement() {
     return options != null && options.singleStatement();
   }
@@ -203,7 +207,12 @@ final class TransactionController {
     }
     // A routine's statements are checked when they run.
     if (!prepared.isReadOnly() && !prepared.isRoutineCall() && !prepared.writesWhenFetched()) {
-      checkWritable(prepared);
+      if ((state.readOnly() && !prepared.writesOnlyTemporaryTables())
+          || (options != null && options.readOnly())) {
+        throw new MuroException(
+            SqlState.READ_ONLY_SQL_TRANSACTION,
+            "cannot execute a write in a read-only transaction");
+      }
     }
     if (options != null && hasLeasedReads && state.settings().confirmsReads()) {
       throw new MuroException(
@@ -266,14 +275,6 @@ final class TransactionController {
       beginTransaction(lookahead.createOpenOptions(state, lastAttempt));
     }
     getEngineTransaction().openSnapshot();
-  }
-
-  private void checkWritable(PreparedStatement prepared) {
-    if ((state.readOnly() && !prepared.writesOnlyTemporaryTables())
-        || (options != null && options.readOnly())) {
-      throw new MuroException(
-          SqlState.READ_ONLY_SQL_TRANSACTION, "cannot execute a write in a read-only transaction");
-    }
   }
 
   /**
