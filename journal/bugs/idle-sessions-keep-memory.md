@@ -13,5 +13,7 @@
   refusal can reach those. Each account now has a `MemoryOwner`, and a stalled waiter ends the largest idle owners until the rest hold a third of the use.
   That covers portals, results, messages, cursors' operators, read sets and write buffers. Ending only as many as one waiter needs was rejected: each later
   waiter would stall again.
+- **Other forms:** small named statements were outside the ledger, and now count for the first session that names them. Counting them for every session
+  would charge thousands of tellers for the same few trees. The locks of idle transactions filled a leader's memory; it now releases the largest holders.
 - **Cost:** an idle session can be ended, after another has waited 5 s. One unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
-- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters`, `readSetsAreLimitedTogether`, `MemoryLedgerTest` and `IdleSessionMemoryTest`.
+- **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters`, `readSetsAreLimitedTogether`, `MemoryLedgerTest`, `LeaderMemoryTest` and `IdleSessionMemoryTest`.

@@ -75,6 +75,36 @@ class IdleSessionMemoryTest {
     }
   }
 
+  @Test
+  void smallStatementsCountOnceAgainstTheLimit() throws Exception {
+    MemoryLedger ledger = new MemoryLedger(LIMIT_BYTES);
+    ResourceControls controls = ResourceControls.create(Metrics.NONE, ledger, System::nanoTime);
+    try (PgServer server = ServerFixture.startServer(new InMemoryEngine(), _ -> null, controls);
+        WireClient first = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD);
+        WireClient second = WireClient.connect(server.getAddress(), ServerFixture.PASSWORD)) {
+      assertThat(prepareStatements(first, 0, 500)).doesNotContain("error");
+      first.runQuery("");
+      long reservedBytes = ledger.getReservedBytes(MemoryUse.SESSIONS);
+      assertThat(prepareStatements(second, 0, 500)).doesNotContain("error");
+      second.runQuery("");
+      assertThat(ledger.getReservedBytes(MemoryUse.SESSIONS)).isEqualTo(reservedBytes);
+
+      assertThat(prepareStatements(first, 500, 1500)).contains("error(53200)");
+
+      first.runQuery("DEALLOCATE ALL");
+      first.runQuery("");
+      assertThat(ledger.getReservedBytes(MemoryUse.SESSIONS)).isZero();
+    }
+  }
+
+  private static String prepareStatements(WireClient client, int startIndex, int endIndex)
+      throws IOException {
+    for (int index = startIndex; index < endIndex; index++) {
+      client.addMessage('P', "statement" + index, "SELECT " + index, (short) 0);
+    }
+    return client.addMessage('S').readResponses(1);
+  }
+
   private static void bindBesideIdlePortals(int namedPortalCount) throws Exception {
     ResourceControls controls =
         ResourceControls.create(Metrics.NONE, new MemoryLedger(LIMIT_BYTES), System::nanoTime);

@@ -3,6 +3,8 @@ package dev.muro.simenv;
 import dev.muro.common.Environment;
 import dev.muro.common.Invariants;
 import dev.muro.common.NodeId;
+import dev.muro.common.resource.MemoryLedger;
+import dev.muro.common.resource.Metrics;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.net.Transport;
 import java.time.Duration;
@@ -23,6 +25,7 @@ public final class SimulatedNode {
   private final SimulatedClock clock;
   private @Nullable SimulatedLoop loop;
   private ResourceControls controls = ResourceControls.createUnlimited();
+  private long memoryLimitBytes;
   private boolean rebooted = true;
   private LongSupplier preemptionNanos = () -> 0;
   private long minOffloadNanos;
@@ -47,6 +50,11 @@ public final class SimulatedNode {
 
   public SimulatedClock getClock() {
     return clock;
+  }
+
+  /** Limits each use of the memory ledger of later processes; 0 for no limit. */
+  public void setMemoryLimit(long limitBytes) {
+    memoryLimitBytes = limitBytes;
   }
 
   /** Returns the controls of the latest process. */
@@ -78,7 +86,11 @@ public final class SimulatedNode {
                 random.nextLong(
                     Math.max(minOffloadNanos, maxOffloadNanos / 20), maxOffloadNanos + 1));
     loop.setPreemption(() -> preemptionNanos.getAsLong());
-    controls = ResourceControls.createUnlimited(clock::getMonotonicNanos);
+    controls =
+        memoryLimitBytes == 0
+            ? ResourceControls.createUnlimited(clock::getMonotonicNanos)
+            : ResourceControls.create(
+                Metrics.NONE, new MemoryLedger(memoryLimitBytes), clock::getMonotonicNanos);
     return boot.apply(
         new Environment(id, clock, loop, disk, random.split(), controls),
         network.attachNode(id, loop));

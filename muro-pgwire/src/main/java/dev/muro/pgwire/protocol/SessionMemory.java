@@ -36,6 +36,11 @@ public final class SessionMemory implements AutoCloseable {
   private final MemoryLedger ledger;
   private final MemoryOwner owner = new MemoryOwner();
   private final LedgerAccount account;
+
+  /** Apart from {@link #account}, whose size is computed after each batch. */
+  private final LedgerAccount smallStatements;
+
+  private long smallStatementBytes;
   private long retainedBytes;
   private long batchBytes;
   private long outputBytes;
@@ -46,6 +51,7 @@ public final class SessionMemory implements AutoCloseable {
   public SessionMemory(MemoryLedger ledger) {
     this.ledger = ledger;
     this.account = new LedgerAccount(ledger, MemoryUse.SESSIONS, owner);
+    this.smallStatements = new LedgerAccount(ledger, MemoryUse.SESSIONS, owner);
   }
 
   /** Lets the ledger end this session if it holds memory that others wait for. */
@@ -107,13 +113,26 @@ public final class SessionMemory implements AutoCloseable {
     if (!account.isEmpty()) {
       retainedBytes = retainedSize.getAsLong();
       account.shrinkTo(retainedBytes);
-      owner.setRetainedBytes(retainedBytes);
+      owner.setRetainedBytes(retainedBytes + smallStatementBytes);
     }
+  }
+
+  /** Reserves {@code sizeBytes} for all small named statements, or fails with 53200. */
+  public void reserveSmallStatements(long sizeBytes) {
+    smallStatements.growTo(sizeBytes);
+    shrinkSmallStatements(sizeBytes);
+  }
+
+  public void shrinkSmallStatements(long sizeBytes) {
+    smallStatements.shrinkTo(sizeBytes);
+    smallStatementBytes = sizeBytes;
+    owner.setRetainedBytes(retainedBytes + smallStatementBytes);
   }
 
   @Override
   public void close() {
     ledger.removeOwner(owner);
+    smallStatements.close();
     account.close();
   }
 

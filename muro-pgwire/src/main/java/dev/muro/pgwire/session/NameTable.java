@@ -20,6 +20,8 @@ final class NameTable<T> {
   /** Most clients replace this entry with each statement. */
   private @Nullable T unnamedEntry;
 
+  private boolean hasLostNamedEntry;
+
   private final List<Change<T>> undoLog = new ArrayList<>();
 
   NameTable(String objectName, int maxSize, SqlState undefinedState, SqlState duplicateState) {
@@ -90,7 +92,15 @@ final class NameTable<T> {
   void clear() {
     visitEntries(this::recordChange);
     unnamedEntry = null;
+    hasLostNamedEntry |= !namedEntries.isEmpty();
     namedEntries.clear();
+  }
+
+  /** Returns whether a named entry may have been removed since the last call. */
+  boolean pollRemoval() {
+    boolean result = hasLostNamedEntry;
+    hasLostNamedEntry = false;
+    return result;
   }
 
   /** Makes the changes so far permanent. */
@@ -115,6 +125,7 @@ final class NameTable<T> {
   /** Returns the previous entry. */
   private @Nullable T replaceEntry(String name, @Nullable T entry) {
     if (!name.isEmpty()) {
+      hasLostNamedEntry |= entry == null;
       return entry == null ? namedEntries.remove(name) : namedEntries.put(name, entry);
     }
     T previous = unnamedEntry;

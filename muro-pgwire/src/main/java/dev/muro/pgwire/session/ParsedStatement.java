@@ -32,6 +32,9 @@ final class ParsedStatement {
   /** Computed at its first use. */
   private volatile long treeHeapBytes;
 
+  /** Identifies the first session that has named this statement. */
+  private volatile @Nullable Object payer;
+
   private final int sqlLength;
   private final Engine engine;
   private final LongConsumer growthListener;
@@ -75,6 +78,17 @@ final class ParsedStatement {
   /** Returns whether the text is too long for the cache, so that only one session has it. */
   boolean isLarge() {
     return sql.length() > SessionMemory.MAX_SHARED_SQL_LENGTH;
+  }
+
+  /**
+   * Returns whether this shared statement counts towards the memory of {@code session}, as it does
+   * for the first one that asks.
+   */
+  boolean tryChargeTo(Object session) {
+    if (payer == null) {
+      payer = session;
+    }
+    return session.equals(payer);
   }
 
   /** Keeps only the text of this large statement, until it is used again. */

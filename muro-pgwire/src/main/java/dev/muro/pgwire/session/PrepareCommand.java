@@ -21,7 +21,7 @@ record PrepareCommand(SessionServices services, TransactionController transactio
         bindText(prepare.sql(), types.stream().map(SqlType::getOid).toList());
     statement.setWrittenTypes(types);
     statement.captureLiteralContext(contexts);
-    transactions.getObjects().getStatements().add(prepare.name(), statement);
+    transactions.getObjects().addStatement(prepare.name(), statement);
     return StatementResult.ofTag("PREPARE");
   }
 

@@ -144,8 +144,7 @@ public final class Session {
   public void run() {
     executor
         .getCancellation()
-        .attachSession(
-            () -> transactions.getState().settings().getLockTimeout(), this::checkConnection);
+        .attachSession(() -> DeferredLockWaits.getLockTimeout(transactions), this::checkConnection);
     try {
       writeReadyForQuery();
       writer.flush();
@@ -178,6 +177,7 @@ public final class Session {
       if (!isInTransaction()) {
         objects.spillUnnamedStatement();
       }
+      objects.releaseRemovedStatements();
       reader.getMemory().endBatch(retainedSize);
     } while (isInTransaction());
   }
@@ -294,7 +294,9 @@ public final class Session {
     }
     MuroException reported =
         transactions.handleFailure(
-            isCancelled ? Objects.requireNonNull(cancellationCause) : error,
+            isCancelled
+                ? Objects.requireNonNull(cancellationCause)
+                : DeferredLockWaits.translateError(transactions, error),
             !mayBeRefusedSavepoint(error));
     if (reported == null) {
       return;
@@ -402,7 +404,7 @@ public final class Session {
     ClientStatement statement = new ClientStatement(parsed, parse.parameterOids(), transactions);
     statement.captureLiteralContext(
         () -> executor.createContext(NO_PARAMETERS, transactions.getStartTime()));
-    objects.getStatements().add(parse.statementName(), statement);
+    objects.addStatement(parse.statementName(), statement);
     writer.writeEmptyMessage(EmptyMessage.PARSE_COMPLETE);
   }
 

@@ -59,6 +59,13 @@ final class SessionObjects {
   private boolean areSequenceValuesShared;
 
   private long boundPortalCount;
+
+  /** Stands for this session in shared statements, which must not keep it reachable. */
+  private final Object payerId = new Object();
+
+  /** The sum of {@link #chargeSmallStatement} over the statements. */
+  private long smallStatementBytes;
+
   private final HeldCursors heldCursors = new HeldCursors();
   private final SessionLocks locks;
   private final SessionMemory memory;
@@ -137,6 +144,33 @@ final class SessionObjects {
     } else {
       HeapGuard.PROCESS.checkRoomFor(heapBytes);
     }
+  }
+
+  /** Adds {@code statement}, or fails with 53200. */
+  void addStatement(String name, ClientStatement statement) {
+    long heapBytes = chargeSmallStatement(name, statement);
+    if (heapBytes > 0) {
+      memory.reserveSmallStatements(smallStatementBytes + heapBytes);
+    }
+    statements.add(name, statement);
+    smallStatementBytes += heapBytes;
+  }
+
+  void releaseRemovedStatements() {
+    if (statements.pollRemoval() && smallStatementBytes > 0) {
+      LongAdder sizeBytes = new LongAdder();
+      statements.visitEntries((name, entry) -> sizeBytes.add(chargeSmallStatement(name, entry)));
+      smallStatementBytes = sizeBytes.sum();
+      memory.shrinkSmallStatements(smallStatementBytes);
+    }
+  }
+
+  /** Returns the heap of a statement that sessions can share, or 0 if another one counts it. */
+  private long chargeSmallStatement(String name, ClientStatement statement) {
+    ParsedStatement parsed = statement.getParsed();
+    return name.isEmpty() || parsed == null || parsed.isLarge() || !parsed.tryChargeTo(payerId)
+        ? 0
+        : PLAN_HEAP_BYTES + parsed.estimateHeapBytes();
   }
 
   private static long estimateStatementBytes(String name, String sql) {

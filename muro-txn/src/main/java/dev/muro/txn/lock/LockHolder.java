@@ -64,6 +64,10 @@ public final class LockHolder {
 
   boolean prepared;
   long lastActiveNanos;
+  long lastRequestNanos;
+
+  /** The locks that it was granted, with repetitions. */
+  long grantedLockCount;
 
   /** The lock timeout of the latest request. */
   long lockTimeoutNanos;
@@ -93,6 +97,10 @@ public final class LockHolder {
   /** Returns a number that no other holder of this table had or will have. */
   public long getGrantId() {
     return grantId;
+  }
+
+  public long getGrantedLockCount() {
+    return grantedLockCount;
   }
 
   public long getFirstGrantId() {

@@ -92,6 +92,7 @@ public final class LockTable {
     LockHolder holder =
         holders.computeIfAbsent(contender.id(), id -> new LockHolder(contender, ++lastGrantId));
     holder.lastActiveNanos = nowNanos;
+    holder.lastRequestNanos = nowNanos;
     holder.savepointNumber = contender.savepointNumber();
     holder.isWoundingForbidden = false;
     if (holder.lockTimeoutNanos != contender.lockTimeoutNanos()) {
@@ -144,6 +145,15 @@ public final class LockTable {
     holders.values().forEach(holder -> survey.addHolder(holder, heldLocks));
   }
 
+  /** Returns the holders that may lose their locks, and have had no request since {@code nanos}. */
+  public List<LockHolder> listIdleHolders(long nanos) {
+    return holders.values().stream()
+        .filter(holder -> holder.lastRequestNanos <= nanos && holder.request == null)
+        .filter(
+            holder -> !holder.prepared && !holder.isExplicit() && holder.getStagedSpans().isEmpty())
+        .toList();
+  }
+
   /** Returns a copy of the list of holders. */
   public List<LockHolder> listHolders() {
     return List.copyOf(holders.values());
@@ -188,6 +198,7 @@ public final class LockTable {
 
   /** Takes {@code locks}, which must have just been reported as available. */
   public void holdLocks(LockHolder holder, List<Lock> locks) {
+    holder.grantedLockCount += locks.size();
     locks.forEach(lock -> heldLocks.addLock(holder, lock));
   }
 

@@ -3,15 +3,20 @@ package dev.muro.txn.server;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.common.resource.MemoryLedger;
 import dev.muro.common.resource.MemoryUse;
+import dev.muro.txn.lock.LockHolder;
+import dev.muro.txn.lock.LockTable;
 import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Response;
 import dev.muro.txn.protocol.Timeouts;
+import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.protocol.Write;
 import dev.muro.txn.routing.NodeServices;
 import dev.muro.txn.state.SortedWrites;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Bounds the locks and the pending writes that all gateways together have at this node. */
@@ -26,9 +31,13 @@ final class LeaderMemory {
 
   private static final long RESEND_DELAY_NANOS = 100 * Timeouts.MILLISECOND;
 
+  private static final long IDLE_NANOS = 4000 * Timeouts.MILLISECOND;
+
+  private record IdleHolder(LockTable table, LockHolder holder) {}
+
   private final NodeServices node;
   private final MemoryLedger ledger;
-  private final LongSupplier lockCounter;
+  private final Supplier<List<LockTable>> lockTables;
   private final LedgerAccount lockMemory;
 
   /** The last count, plus the locks of the large requests since. */
@@ -36,19 +45,21 @@ final class LeaderMemory {
 
   private int pendingRequestCount;
 
-  LeaderMemory(NodeServices node, LongSupplier lockCounter) {
+  LeaderMemory(NodeServices node, Supplier<List<LockTable>> lockTables) {
     this.node = node;
     this.ledger = node.getControls().memory();
-    this.lockCounter = lockCounter;
+    this.lockTables = lockTables;
     this.lockMemory = new LedgerAccount(ledger, MemoryUse.LEADERS);
   }
 
   /** Returns the callback for the answer to {@code request}, or null if it must not be served. */
   @Nullable Consumer<Response> reserveRequest(Request.ToGroup request, Consumer<Response> reply) {
     return switch (request) {
-      case Request.LockedRead read -> reserveLocks(read.listRanges().size(), reply);
+      case Request.LockedRead read ->
+          reserveLocks(read.contender().id(), read.listRanges().size(), reply);
       case Request.LockPart lock ->
           reserveLocks(
+              lock.contender().id(),
               lock.part().writes().size()
                   + lock.part().conditions().size()
                   + lock.part().reads().size(),
@@ -61,23 +72,56 @@ final class LeaderMemory {
 
   /** Releases the memory of the locks that have ended. */
   void recountLocks() {
-    lockCount = lockCounter.getAsLong();
+    lockCount = lockTables.get().stream().mapToLong(LockTable::countKeyLocks).sum();
     lockMemory.shrinkTo(lockCount * LOCK_HEAP_BYTES);
   }
 
-  private @Nullable Consumer<Response> reserveLocks(int count, Consumer<Response> reply) {
+  private @Nullable Consumer<Response> reserveLocks(
+      TransactionId requester, int count, Consumer<Response> reply) {
     if (count <= MAX_FREE_LOCK_COUNT) {
       return reply;
     }
-    if (!lockMemory.tryGrowToHardLimit((lockCount + count) * LOCK_HEAP_BYTES)) {
+    if (!tryReserveLocks(count)) {
       recountLocks();
-      if (!lockMemory.tryGrowToHardLimit((lockCount + count) * LOCK_HEAP_BYTES)) {
-        reply.accept(new Response.OutOfMemory());
-        return null;
+      if (!tryReserveLocks(count)) {
+        releaseIdleHolders(requester);
+        if (!tryReserveLocks(count)) {
+          reply.accept(new Response.OutOfMemory());
+          return null;
+        }
       }
     }
     lockCount += count;
     return reply;
+  }
+
+  private boolean tryReserveLocks(int count) {
+    return lockMemory.tryGrowToHardLimit((lockCount + count) * LOCK_HEAP_BYTES);
+  }
+
+  /**
+   * Releases the largest idle holders other than {@code requester}, until the rest are within a
+   * third of the limit. Their commits validate their reads, as after a wound.
+   */
+  private void releaseIdleHolders(TransactionId requester) {
+    List<IdleHolder> candidates = new ArrayList<>();
+    for (LockTable table : lockTables.get()) {
+      for (LockHolder holder : table.listIdleHolders(node.getMonotonicNanos() - IDLE_NANOS)) {
+        if (holder.getGrantedLockCount() > MAX_FREE_LOCK_COUNT
+            && !holder.getContender().id().equals(requester)) {
+          candidates.add(new IdleHolder(table, holder));
+        }
+      }
+    }
+    candidates.sort(Comparator.comparingLong(idle -> idle.holder().getGrantedLockCount()));
+    long retainedCount = 0;
+    for (IdleHolder idle : candidates) {
+      retainedCount += idle.holder().getGrantedLockCount();
+      if (retainedCount * LOCK_HEAP_BYTES > ledger.getTaskShareBytes()) {
+        idle.table().releaseHolder(idle.holder());
+      }
+    }
+    recountLocks();
   }
 
   /** One request always proceeds: its own transaction may hold the memory that is missing. */

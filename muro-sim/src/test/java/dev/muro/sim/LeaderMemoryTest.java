@@ -1,0 +1,69 @@
+package dev.muro.sim;
+
+import static dev.muro.sim.BankFixture.HOME_ACCOUNT;
+import static dev.muro.sim.BankFixture.HOME_LEADER;
+import static dev.muro.sim.BankFixture.HOME_NEIGHBOR;
+import static dev.muro.sim.bank.BankKeys.encodeLedgerKey;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.muro.common.Bytes;
+import dev.muro.common.SqlState;
+import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A leader with memory for about 1,000 locks. */
+class LeaderMemoryTest {
+  private final BankFixture fixture = new BankFixture(1);
+  private final KvCluster cluster = fixture.cluster;
+
+  @BeforeEach
+  void restartLeaderWithLimit() {
+    cluster.getSimulation().getNode(HOME_LEADER).setMemoryLimit(256_000);
+    cluster.crashNode(HOME_LEADER);
+    cluster.startNode(HOME_LEADER);
+    cluster.runFor(Duration.ofSeconds(10));
+    cluster.await(cluster.getAdmin(HOME_LEADER).transferLeader(fixture.homeGroup, HOME_LEADER));
+    cluster.runFor(Duration.ofSeconds(1));
+  }
+
+  @Test
+  void largestIdleTransactionLosesItsLocksToAnother() {
+    KvTransaction small = beginTransaction();
+    KvTransaction large = beginTransaction();
+    cluster.await(lockKeys(small, 0, 200));
+    cluster.await(lockKeys(large, 200, 900));
+    assertThat(cluster.awaitSqlState(lockKeys(beginTransaction(), 1000, 1500)))
+        .isEqualTo(SqlState.OUT_OF_MEMORY);
+    cluster.runFor(Duration.ofSeconds(5));
+
+    KvTransaction active = beginTransaction();
+    cluster.await(lockKeys(active, 200, 700));
+    cluster.await(writeAndCommit(active, 200));
+
+    cluster.await(writeAndCommit(small, 0));
+    assertThat(cluster.awaitSqlState(writeAndCommit(large, 200)))
+        .isEqualTo(SqlState.SERIALIZATION_FAILURE);
+  }
+
+  private KvTransaction beginTransaction() {
+    return cluster.getClient(HOME_NEIGHBOR).begin(1, null);
+  }
+
+  private static CompletableFuture<?> lockKeys(KvTransaction transaction, int start, int end) {
+    return transaction.readForUpdate(
+        IntStream.range(start, end)
+            .<ReadRequest>mapToObj(
+                index -> new ReadRequest.Get(encodeLedgerKey(HOME_ACCOUNT, index)))
+            .toList());
+  }
+
+  private static CompletableFuture<?> writeAndCommit(KvTransaction transaction, int index) {
+    transaction.put(encodeLedgerKey(HOME_ACCOUNT, index), Bytes.of(1));
+    return transaction.commit();
+  }
+}
