@@ -1,10 +1,12 @@
 package dev.muro.engine.transaction;
 
+import dev.muro.catalog.dependency.Dependency;
 import dev.muro.common.Futures;
 import dev.muro.common.Span;
 import dev.muro.engine.EngineServices;
 import dev.muro.engine.statement.CompiledStatement;
 import dev.muro.schema.lease.CatalogLease;
+import dev.muro.schema.store.CatalogCache;
 import dev.muro.schema.store.StoredCatalog;
 import dev.muro.txn.api.GroupUnavailableException;
 import dev.muro.txn.api.KvSnapshot;
@@ -12,6 +14,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -147,12 +150,16 @@ record SnapshotChooser(
     for (String name : statement.getRelationNames()) {
       schema.catalog().findTable(name).ifPresent(table -> spans.addAll(table.listSpans()));
     }
+    List<Dependency> dependencies = statement.getDependencies().getEntries();
+    Predicate<String> usesRoutine =
+        name ->
+            statement.getBound().effects().callsRoutines()
+                || dependencies.contains(new Dependency(Dependency.Kind.ROUTINE, name))
+                || dependencies.contains(new Dependency(Dependency.Kind.IDENTIFIER, name));
+    CatalogCache cache = services.catalogStore().getCache();
     return !statement.hasUnfencedObjects()
-        && (statement.getViews().isEmpty()
-            || candidate.getTimestamp() >= services.catalogStore().getCache().getViewTimestamp())
-        && services
-            .catalogStore()
-            .getCache()
-            .describesSnapshot(schema, spans, candidate.getTimestamp());
+        && !cache.hasChangedRoutine(usesRoutine, candidate.getTimestamp())
+        && (statement.getViews().isEmpty() || candidate.getTimestamp() >= cache.getViewTimestamp())
+        && cache.describesSnapshot(schema, spans, candidate.getTimestamp());
   }
 }

@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.SequencedMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntConsumer;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,7 @@ public final class CatalogCache {
   private static final String FILE_NAME = "catalog";
   private static final String TEMPORARY_FILE_NAME = "catalog.new";
   private static final String CONFIRMATION_FILE_NAME = "confirmation";
+  private static final String TIMESTAMPS_FILE_NAME = "timestamps";
   private static final String FENCING_FILE_NAME = "fencing";
   private static final Duration CONFIRMATION_WRITE_INTERVAL = Duration.ofSeconds(4);
 
@@ -71,6 +73,10 @@ public final class CatalogCache {
     if (catalog != null) {
       current = StoredCatalog.decode(catalog);
       tableTimestamps = TableTimestamps.NONE.advanceTo(Catalog.EMPTY, current);
+      Bytes timestamps = readFile(TIMESTAMPS_FILE_NAME);
+      if (timestamps != null) {
+        tableTimestamps = tableTimestamps.restoreFrom(timestamps, current);
+      }
     }
     Bytes encoded = readFile(CONFIRMATION_FILE_NAME);
     CatalogConfirmation stored = encoded == null ? null : CatalogConfirmation.CODEC.decode(encoded);
@@ -87,6 +93,7 @@ public final class CatalogCache {
   static void replaceCatalog(Disk disk, Bytes encodedCatalog) throws IOException {
     disk.delete(CONFIRMATION_FILE_NAME);
     disk.delete(FENCING_FILE_NAME);
+    disk.delete(TIMESTAMPS_FILE_NAME);
     writeFile(disk, FILE_NAME, encodedCatalog.unwrap());
   }
 
@@ -178,6 +185,12 @@ public final class CatalogCache {
     return tableTimestamps.viewTimestamp();
   }
 
+  /** Returns whether a routine whose name {@code isUsed} has changed after {@code timestamp}. */
+  public boolean hasChangedRoutine(Predicate<String> isUsed, long timestamp) {
+    return tableTimestamps.routineTimestamps().entrySet().stream()
+        .anyMatch(entry -> entry.getValue() > timestamp && isUsed.test(entry.getKey()));
+  }
+
   /** Adopts the committed {@code candidate} if it is newer. */
   synchronized void offerCatalog(StoredCatalog candidate) {
     if (candidate.catalog().version() <= current.catalog().version()) {
@@ -202,6 +215,10 @@ public final class CatalogCache {
     for (var file = pollPendingFile(); file != null; file = pollPendingFile()) {
       try {
         byte[] content = file.getValue().get().unwrap();
+        if (file.getKey().equals(FILE_NAME)) {
+          // A restart can use timestamps that are newer than its catalog, but no older ones.
+          writeFile(disk, TIMESTAMPS_FILE_NAME, encodeTimestamps().unwrap());
+        }
         writeFile(disk, file.getKey(), content);
         pacer.accept(content.length);
       } catch (IOException e) {
@@ -209,6 +226,10 @@ public final class CatalogCache {
         LOG.warn("cannot store the catalog cache", e);
       }
     }
+  }
+
+  private synchronized Bytes encodeTimestamps() {
+    return tableTimestamps.encode(current.catalog().version());
   }
 
   private synchronized Map.@Nullable Entry<String, Supplier<Bytes>> pollPendingFile() {
