@@ -6,7 +6,9 @@
 - **Fix:** Each node pins, for an unreachable peer, the oldest timestamp that the peer could read when it was lost. That lasts for 30 minutes,
   and only while the disk has spare space.
 - **Cost:** No old version is collected in the first 30 minutes of any node's outage.
-- **Still open:** Longer partitions, nearly full disks and dropped data. Keeping all versions would fill the disks in a long outage, and so stop
+- **Dropped data:** `OutageRetention` keeps it for the same 30 minutes, which covers `DROP`, `TRUNCATE` and automatic rewrites. It gives way if any disk
+  lacks spare space, since `DROP TABLE` is the remedy for that, and if no table is left, since a restore waits for the clearing. `BlockedWorkTest` shows it.
+- **Still open:** Longer partitions and nearly full disks. Keeping all versions would fill the disks in a long outage, and so stop
   the majority's writes, against P5. Any finite limit leaves the case. Another SQLSTATE would only hide it from retry loops.
   Reading the site's own copies would not do either, since a site has only some fragments.
 - **Test:** `OpenSnapshotTest.snapshotOutlastsALongPartitionOfItsOwnSite`. `snapshotOutlastsALongPartitionWhileDiskSpaceIsLow` is an expected failure.

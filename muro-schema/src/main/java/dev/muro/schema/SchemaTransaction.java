@@ -4,6 +4,7 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.DataRemoval;
 import dev.muro.catalog.LayoutChange;
 import dev.muro.catalog.ObjectIdentifiers;
+import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.RewriteTarget;
 import dev.muro.catalog.Rewrites;
 import dev.muro.catalog.RowRewrite;
@@ -184,6 +185,11 @@ public final class SchemaTransaction {
           context);
       return;
     }
+    for (RewriteJob job : current.rewrites()) {
+      if (RetiredRewrites.canAbandon(current.catalog(), job, change)) {
+        setCatalog(Rewrites.finish(current.catalog(), job.id()));
+      }
+    }
     detachChildren(change, context);
     RewriteTarget target =
         new CatalogEditor(
@@ -324,10 +330,12 @@ public final class SchemaTransaction {
     usedSpans.removeAll(after.selectUsedSpans(usedSpans));
     DroppedSpans dropped = new DroppedSpans(version, List.copyOf(usedSpans));
     StoredCatalog result =
-        original.withCatalog(
-            store
-                .retainConstraints(before, recordDataChanges(after), dropped.spans())
-                .withVersion(version));
+        RetiredRewrites.finishAbandonedJobs(
+            before,
+            original.withCatalog(
+                store
+                    .retainConstraints(before, recordDataChanges(after), dropped.spans())
+                    .withVersion(version)));
     // Precedes the lock on the version, which the readers of the views need for their commits.
     ViewLocks.recordChange(transaction, listChangedViews(before, after), version);
     store.writeCatalog(transaction, result);

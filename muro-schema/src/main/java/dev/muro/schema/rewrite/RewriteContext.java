@@ -28,7 +28,8 @@ public record RewriteContext(
     CatalogStore store,
     GroupDirectory directory,
     GroupAdmin admin,
-    Rpc<RewriteProtocol.Request, RewriteProtocol.Response> rpc) {
+    Rpc<RewriteProtocol.Request, RewriteProtocol.Response> rpc,
+    OutageRetention outageRetention) {
 
   private static final Duration COUNT_TIMEOUT = Duration.ofSeconds(1);
 

@@ -79,4 +79,7 @@ public final class RewriteProtocol {
 
   /** The receiver counts its transactions of any version that may use {@code spans}. */
   record CountUsers(List<Span> spans) implements Request {}
+
+  /** The receiver counts 1 as affected if its disk has no spare space. Needs protocol version 9. */
+  record CountFullDisks() implements Request {}
 }

@@ -25,6 +25,7 @@ import dev.muro.net.Service;
 import dev.muro.net.Transport;
 import dev.muro.pgwire.engine.Cancellation;
 import dev.muro.replica.host.ReplicaManager;
+import dev.muro.schema.RetiredRewrites;
 import dev.muro.schema.lease.CatalogLease;
 import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.schema.lease.RevocationLease;
@@ -39,6 +40,7 @@ import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.BoundStatement.SchemaChange;
 import dev.muro.txn.api.KvTransaction;
 import dev.muro.types.EvaluationContext;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -108,7 +110,8 @@ public final class RewriteService implements LayoutRewriter {
             store,
             replicas.getDirectory(),
             replicas.getAdmin(),
-            rpc);
+            rpc,
+            new OutageRetention());
     this.store = store;
     this.executor = executor;
     this.jobs = jobs;
@@ -467,7 +470,9 @@ public final class RewriteService implements LayoutRewriter {
       RewriteJob job = stored.findRewrite(rewriteId);
       if (job == null
           || job.isFinished()
-          || (job.isPostponed() && PostponedRewrites.canPrecede(statement, job))) {
+          || (job.isPostponed() && PostponedRewrites.canPrecede(statement, job))
+          || (poll % POLLS_PER_REFRESH == 0
+              && RetiredRewrites.canAbandon(stored.catalog(), job, statement))) {
         return;
       }
       if (poll % POLLS_PER_REFRESH == 0) {
@@ -527,6 +532,11 @@ public final class RewriteService implements LayoutRewriter {
               () ->
                   openTransactions.countTransactions(
                       new CountTransactions(0, Long.MAX_VALUE, spans, List.of())));
+      case RewriteProtocol.CountFullDisks _ ->
+          runBlocking(
+              () ->
+                  new RewriteProtocol.TransactionCounts(
+                      new OpenTransactions.Counts(hasSpareSpace() ? 0 : 1, 0), 0));
       case CountTransactions count ->
           runBlocking(
               () -> {
@@ -534,6 +544,14 @@ public final class RewriteService implements LayoutRewriter {
                 return openTransactions.countTransactions(count);
               });
     };
+  }
+
+  private boolean hasSpareSpace() {
+    try {
+      return context.environment().disk().hasSpareSpace();
+    } catch (IOException _) {
+      return false;
+    }
   }
 
   private <T> CompletableFuture<T> runBlocking(Supplier<T> task) {

@@ -11,6 +11,7 @@ import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
+import dev.muro.schema.lease.OpenTransactions;
 import dev.muro.schema.rewrite.RewriteContext;
 import dev.muro.schema.rewrite.RewriteProtocol.CountTransactions;
 import dev.muro.txn.api.KeyValue;
@@ -115,8 +116,7 @@ public final class DroppedSpanCollector {
   }
 
   /**
-   * Clears {@code dropped}, or returns false if a backup, or a snapshot at a reachable node, may
-   * read it.
+   * Clears {@code dropped}, or returns false if a backup or a snapshot may read it.
    *
    * @param isPending reads whether the clearing is still due. Once another node has completed it, a
    *     restore can use the spans again, under a catalog that does not list them
@@ -140,7 +140,9 @@ public final class DroppedSpanCollector {
     }
     CountTransactions request =
         new CountTransactions(0, unused.version(), List.of(), unused.spans());
-    if (context.countTransactions(request).stream().anyMatch(node -> node.affectedCount() > 0)) {
+    List<OpenTransactions.Counts> counts = context.countTransactions(request);
+    if (counts.stream().anyMatch(node -> node.affectedCount() > 0)
+        || context.outageRetention().shouldRetainData(context, counts.size())) {
       return false;
     }
     Futures.await(context.client().fence(unused.spans(), unused.version()));

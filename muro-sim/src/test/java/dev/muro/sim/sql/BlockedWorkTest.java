@@ -3,6 +3,7 @@ package dev.muro.sim.sql;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.StorageKeys;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.DiskSpace;
@@ -22,9 +23,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Long-running work that lacks disk space or a node ends with an error, and blocks nothing. */
 class BlockedWorkTest {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
   private static final int CHUNK_KEY_SPACE = Integer.MAX_VALUE - 1;
   private static final String LARGE_BATCH =
       "CALL muro.run_batch('large', 'SELECT repeat(''x'', 100000) || n FROM generate_series(1, 200) n', 'SELECT 1')";
@@ -70,6 +75,66 @@ class BlockedWorkTest {
     cluster.runStatement(0, "DROP TABLE notes");
   }
 
+  @ParameterizedTest
+  @EnumSource(names = {"SWITCHED", "RETIRED"})
+  void rewriteThatCannotDeleteOldRowsLetsItsTableBeDropped(RewriteJob.Phase phase) {
+    cluster.runStatement(0, "INSERT INTO notes SELECT n, 'b' FROM generate_series(2, 50) n");
+    cluster.runStatement(0, "ALTER TABLE notes SET (slice_column = id, slice_bounds = '10')");
+    CompletableFuture<?> rewrite =
+        submitStatement("ALTER TABLE notes SET (slice_column = id, slice_bounds = '20')");
+    cluster.getSimulation().runUntil(() -> hasRewriteIn(RewriteJob.Phase.SWITCHED), TIMEOUT);
+    cluster
+        .getSimulation()
+        .getNodes()
+        .forEach(node -> node.getDisk().setReportedSpace(DiskSpace.LOW));
+    if (phase == RewriteJob.Phase.RETIRED) {
+      cluster.getSimulation().runFor(Duration.ofSeconds(10));
+      assertThat(hasRewriteIn(phase)).isTrue();
+    }
+
+    cluster.runStatement(0, "DROP TABLE notes");
+
+    cluster.await(rewrite);
+    assertThat(hasRewriteIn(RewriteJob.Phase.RETIRED)).isFalse();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void droppedRowsStayForACutOffReaderUnlessDisksAreFull(boolean areDisksFull) {
+    cluster.runStatement(0, "CREATE TABLE others (id int PRIMARY KEY)");
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    Consumer<String> reader =
+        cluster.await(
+            cluster.submitTask(
+                2,
+                node -> {
+                  Consumer<String> opened = SqlSession.beginStaleReader(node);
+                  opened.accept("SELECT count(*) FROM others WHERE id = 1");
+                  return opened;
+                }));
+    cluster.getSimulation().getNetwork().partition(cluster.listSiteNodes(2));
+    changeDisks(disk -> disk.setSpareBytes(areDisksFull ? -1 : Integer.MAX_VALUE));
+    cluster.getSimulation().runFor(Duration.ofSeconds(5));
+    cluster.runStatement(0, "TRUNCATE notes");
+    cluster.getSimulation().runFor(Duration.ofSeconds(15));
+    cluster.getSimulation().getNetwork().heal();
+    cluster.getSimulation().runFor(Duration.ofSeconds(10));
+
+    CompletableFuture<Boolean> read =
+        cluster.submitTask(
+            2,
+            _ -> {
+              reader.accept("SELECT body FROM notes WHERE id = 1");
+              return true;
+            });
+
+    if (areDisksFull) {
+      assertFails(SqlState.SERIALIZATION_FAILURE, read);
+    } else {
+      assertThat(cluster.await(read)).isTrue();
+    }
+  }
+
   @Test
   void analyzeDoesNotWaitForASamplerThatHasCrashed() {
     cluster.runStatement(0, "CALL muro.place_rows('notes', NULL, NULL, 'r02', 'hq,r01,r02')");
@@ -86,6 +151,11 @@ class BlockedWorkTest {
     cluster.crashNode(sampler);
 
     cluster.getSimulation().runUntil(analyze::isDone, Duration.ofSeconds(5));
+  }
+
+  private boolean hasRewriteIn(RewriteJob.Phase phase) {
+    return cluster.getFirstNode().getCatalogStore().getCache().getCurrent().rewrites().stream()
+        .anyMatch(job -> job.phase() == phase);
   }
 
   private void changeDisks(Consumer<SimulatedDisk> change) {
