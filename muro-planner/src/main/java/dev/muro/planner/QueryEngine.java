@@ -5,6 +5,7 @@ import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.resource.LedgerAccount;
 import dev.muro.cost.CostModel;
 import dev.muro.exec.ExecutionLimits;
@@ -51,6 +52,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -81,6 +83,7 @@ public final class QueryEngine implements AutoCloseable {
   private final NodeServices node;
   private final Supplier<Layout> layouts;
   private final Supplier<CostModel> costModels;
+  private final Supplier<Set<NodeId>> unreachablePeers;
   private final StatisticsSource statistics;
   private final ExecutionLimits limits;
   private final TaskService tasks;
@@ -106,6 +109,7 @@ public final class QueryEngine implements AutoCloseable {
     this.node = node;
     this.layouts = layouts;
     this.costModels = costModels;
+    this.unreachablePeers = shippingTransport::getUnreachablePeers;
     this.statistics = statistics;
     this.sequences = sequences;
     this.limits = limits;
@@ -202,6 +206,7 @@ public final class QueryEngine implements AutoCloseable {
     return planned == null
         || (plan.getLayoutVersion() == layouts.get().getVersion()
             && plan.getCostModel().equals(costModels.get())
+            && plan.getUnreachableNodes().equals(unreachablePeers.get())
             && PlannerOptions.parse(planned.getSettings())
                 .equals(PlannerOptions.parse(evaluation.getSettings()))
             && (!isLarge || !physical.usesParameters() || planned.hasSameParameters(evaluation)));
@@ -449,6 +454,7 @@ public final class QueryEngine implements AutoCloseable {
         node.topology().getSnapshot(),
         node.nodeId(),
         costModels.get(),
-        limits.memoryBytes());
+        limits.memoryBytes(),
+        unreachablePeers.get());
   }
 }

@@ -6,6 +6,7 @@ import dev.muro.catalog.StorageKeys;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.catalog.postgres.BaseTable;
 import dev.muro.common.MuroException;
+import dev.muro.common.NodeId;
 import dev.muro.common.Span;
 import dev.muro.common.SqlState;
 import dev.muro.cost.CostModel;
@@ -56,6 +57,7 @@ public final class StatementPlan {
   private final boolean isRepeatable;
   private final long layoutVersion;
   private final CostModel costModel;
+  private final Set<NodeId> unreachableNodes;
   private final @Nullable EvaluationContext plannedEvaluation;
   private final List<Span> readSpans;
   private final List<Span> snapshotSpans;
@@ -93,6 +95,7 @@ public final class StatementPlan {
     this.output = output;
     this.isDistributed = physical.isDistributed();
     this.costModel = environment.costModel();
+    this.unreachableNodes = environment.unreachableNodes();
     this.layoutVersion = environment.layout().getVersion();
     Set<Integer> keySpaceIds = new TreeSet<>();
     boolean hasLockingRead = false;
@@ -122,6 +125,10 @@ public final class StatementPlan {
                 && !queryOutput.followsSettings()
             ? ShippablePlan.create(physical, catalog)
             : null;
+  }
+
+  Set<NodeId> getUnreachableNodes() {
+    return unreachableNodes;
   }
 
   public Catalog getCatalog() {

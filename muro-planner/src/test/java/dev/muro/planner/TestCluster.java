@@ -392,6 +392,11 @@ final class TestCluster implements AutoCloseable {
     }
 
     @Override
+    public Set<NodeId> getUnreachablePeers() {
+      return Set.of();
+    }
+
+    @Override
     public long computeTimeoutNanos(NodeId destination) {
       return shippingTimeout.toNanos();
     }

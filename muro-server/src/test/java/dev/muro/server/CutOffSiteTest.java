@@ -34,6 +34,10 @@ class CutOffSiteTest {
   private static final String BY_ID = "SELECT balance FROM accounts WHERE account_id = 11";
   private static final String BY_IBAN = "SELECT balance FROM accounts WHERE iban = 'B'";
   private static final String ENTRIES = "SELECT amount FROM entries WHERE account_id = 12";
+
+  /** An empty table is planned as a large one, so a scan of all accounts is the cheapest plan. */
+  private static final String POSTINGS = "SELECT count(*) FROM postings WHERE account_id = 12";
+
   private static final String ALLOW_STALE = "SET muro.max_staleness = '1h'";
 
   private TestCluster cluster;
@@ -49,10 +53,15 @@ class CutOffSiteTest {
               + " branch_id int NOT NULL REFERENCES branches)",
           "CREATE TABLE entries (account_id int NOT NULL REFERENCES accounts, entry_id int,"
               + " amount int, PRIMARY KEY (account_id, entry_id))",
+          "CREATE TABLE postings (account_id int NOT NULL REFERENCES accounts, posting_id int,"
+              + " PRIMARY KEY (account_id, posting_id))",
           "INSERT INTO branches VALUES (1), (2)",
           "INSERT INTO accounts VALUES (11, 'A', 100, 1), (12, 'B', 200, 1), (21, 'C', 300, 2)",
-          "INSERT INTO entries VALUES (12, 1, 7)");
+          "INSERT INTO entries VALUES (12, 1, 7)",
+          "ANALYZE");
+      assertThat(executeSql(connection, "EXPLAIN " + POSTINGS).toString()).contains("Range Scan");
       moveBranchToSite();
+      assertThat(executeSql(connection, POSTINGS)).containsExactly("0");
       executeSql(
           connection, "UPDATE accounts SET balance = 101 WHERE branch_id = 1 AND balance = 100");
       awaitCheckpoint(connection);
@@ -126,6 +135,7 @@ class CutOffSiteTest {
         assertThat(readMarkedValue(connection, BY_ID)).isEqualTo(101);
         assertThat(readMarkedValue(connection, BY_IBAN)).isEqualTo(200);
         assertThat(readMarkedValue(connection, ENTRIES)).isEqualTo(7);
+        assertThat(readMarkedValue(connection, POSTINGS)).isZero();
       }
       executeSql(connection, "DECLARE report CURSOR WITH HOLD FOR " + BY_ID);
       List<String> timestamp = executeSql(connection, "SHOW muro.read_timestamp");
@@ -156,7 +166,7 @@ class CutOffSiteTest {
     MuroNode node = cluster.getNode(SITE);
     Span suffixes = new Span(KeyCodec.encode(1L), KeyCodec.encode(2L));
     List<Span> spans =
-        Stream.of("branches", "accounts", "entries")
+        Stream.of("branches", "accounts", "entries", "postings")
             .map(name -> node.getCatalog().findTable(name).orElseThrow())
             .map(table -> StorageKeys.createSpan(table.id(), suffixes))
             .toList();

@@ -91,9 +91,24 @@ public final class PhysicalPlanner {
     // All stages run at once, whereas the gateway reads one input after the other.
     long maxStageCount =
         Math.clamp(environment.memoryBytes() / STAGE_HEAP_BYTES, MIN_STAGE_LIMIT, MAX_STAGE_LIMIT);
-    return mayDistribute && chosen.countExchanges() > maxStageCount
+    return mayDistribute
+            && (chosen.countExchanges() > maxStageCount
+                || scansUnreachableRows(chosen, environment))
         ? plan(plan, environment, false, evaluation)
         : chosen;
+  }
+
+  /** A scan needs every group of its table, whereas a seek may need only those that answer. */
+  private static boolean scansUnreachableRows(PhysicalPlan plan, PlanningEnvironment environment) {
+    return plan.operators().stream()
+        .anyMatch(
+            operator ->
+                switch (operator.node()) {
+                  case PlanNode.RangeScan(var read) -> environment.hasUnreachableRows(read.table());
+                  case PlanNode.ReplicaScan(var read, _) ->
+                      environment.hasUnreachableRows(read.table());
+                  default -> false;
+                });
   }
 
   /**

@@ -13,6 +13,7 @@ import dev.muro.net.Rpc;
 import dev.muro.net.Service;
 import dev.muro.net.TrafficClass;
 import dev.muro.net.Transport;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -27,6 +28,7 @@ public final class RpcShippingTransport implements ShippingTransport {
   private static final long MAX_TIMEOUT_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
 
   private final Rpc<ShippedRead, ShippedReadResponse> rpc;
+  private final Transport transport;
   private final Environment environment;
   private final ClusterTopology topology;
   private final SiteId site;
@@ -45,6 +47,7 @@ public final class RpcShippingTransport implements ShippingTransport {
             Service.SHIPPED_READ,
             Codec.of(ShippedRead.class),
             Codec.of(ShippedReadResponse.class));
+    this.transport = transport;
     this.environment = environment;
     this.topology = topology;
     this.site = topology.getSiteOf(environment.nodeId());
@@ -75,6 +78,11 @@ public final class RpcShippingTransport implements ShippingTransport {
   @Override
   public CompletableFuture<ShippedReadResponse> send(NodeId destination, ShippedRead request) {
     return rpc.call(destination, request, TrafficClass.FOREGROUND, request.timeoutNanos());
+  }
+
+  @Override
+  public Set<NodeId> getUnreachablePeers() {
+    return transport.getUnreachablePeers();
   }
 
   @Override

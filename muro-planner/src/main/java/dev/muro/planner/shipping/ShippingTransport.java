@@ -1,6 +1,7 @@
 package dev.muro.planner.shipping;
 
 import dev.muro.common.NodeId;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
@@ -14,6 +15,9 @@ public interface ShippingTransport {
 
   /** Delivers {@code request} at most once. The future fails after the request's timeout. */
   CompletableFuture<ShippedReadResponse> send(NodeId destination, ShippedRead request);
+
+  /** Returns the peers that do not answer. The set is immutable. */
+  Set<NodeId> getUnreachablePeers();
 
   long getMonotonicNanos();
 
