@@ -7,6 +7,6 @@
 - **Fix:** Once such entries are older than the retained log, they are copied to its end. An ordinary entry record replaces all later
   entries, so a crash in the middle of a copy would lose them. Copies therefore have a record of their own, and take effect with the last one.
 - **Large backlogs:** At first a copy was held in memory, so a group with over 48 MiB of unapplied entries was not copied. It now proceeds in batches of 8 MiB, and a replay keeps only
-  the copies' locations. The records are the same. The first test of this wrote only 400 KB beside 49 MiB, for which no copy is due at any limit, so it now writes 150 MiB.
+  the copies' locations. The records are the same. A copy is due once the log has twice as many segments as the copy will take.
 - **Cost:** One copy per 2 GiB of log, and a new kind of record in log format 3.
 - **Tests:** `LeaderlessLogTest`, `SharedLogTest.crashDuringACopyKeepsEverySyncedEntry`.

@@ -50,9 +50,10 @@ final class LogRetention {
       if (!group.isClosed()
           && group.getAppliedIndex() == log.getBaseIndex()
           && log.getOldestSegmentNumber() < firstRetained) {
+        // A larger entry takes only one segment too.
         totalBytes +=
             LongStream.rangeClosed(log.getBaseIndex() + 1, log.getLastIndex())
-                .map(log::getSizeBytes)
+                .map(index -> Math.min(log.getSizeBytes(index), options.segmentBytes()))
                 .sum();
         if (oldest == null || log.getOldestSegmentNumber() < oldest.getOldestSegmentNumber()) {
           oldest = log;

@@ -20,25 +20,16 @@ final class LeaderlessLogTest {
 
   @Test
   void logStaysBoundedWhileAnotherGroupHasNoMajority() throws IOException {
-    assertLogStaysBounded(
-        TestCluster.SMALL_LOG, 1, 0, 100, 2 * TestCluster.SMALL_LOG.maxSegmentCount());
+    assertLogStaysBounded(1, 0);
   }
 
-  /** A copy is made once the log has twice its size, and adds as much again: 150 MiB in all. */
   @Test
   void logStaysBoundedBesideLargeUnappliedEntries() throws IOException {
-    assertLogStaysBounded(
-        new RaftOptions(200 << 10, 2, 12, 4000, 8 << 10), 250, 200 << 10, 750, 3 * 250 + 24);
+    assertLogStaysBounded(7, 7 << 20);
   }
 
-  private static void assertLogStaysBounded(
-      RaftOptions options,
-      int entryCount,
-      int entryBytes,
-      int writtenSegmentCount,
-      int maxFileCount)
-      throws IOException {
-    TestCluster cluster = new TestCluster(1, 5, 3, options);
+  private static void assertLogStaysBounded(int entryCount, int entryBytes) throws IOException {
+    TestCluster cluster = new TestCluster(1, 5, 3, TestCluster.SMALL_LOG);
     cluster.commitWrite(ROOT, TIMEOUT);
     RaftGroup root = cluster.findGroup(LEADER, ROOT);
     cluster.await(cluster.proposeCommand(root, ChainMachine.encodeSplit(CHILD)), TIMEOUT);
@@ -57,14 +48,16 @@ final class LeaderlessLogTest {
         .limit(entryCount)
         .toList()
         .forEach(proposal -> cluster.await(proposal, TIMEOUT));
-    for (int count = 0; count < writtenSegmentCount; count++) {
-      assertThat(cluster.await(cluster.proposeWrite(root, options.segmentBytes()), TIMEOUT))
+    for (int count = 0; count < 100; count++) {
+      assertThat(cluster.await(cluster.proposeWrite(root, 4 << 10), TIMEOUT))
           .isEqualTo(ProposalOutcome.APPLIED);
     }
     cluster.runFor(TIMEOUT);
 
     int fileCount = cluster.getSimulation().getNode(LEADER).getDisk().list().size();
-    assertThat(fileCount).as("log file count").isLessThan(maxFileCount);
+    assertThat(fileCount)
+        .as("log file count")
+        .isLessThan(2 * TestCluster.SMALL_LOG.maxSegmentCount());
 
     long lastIndex = cluster.findGroup(LEADER, CHILD).getLastIndex();
     cluster.crashNode(LEADER);

@@ -39,22 +39,35 @@ class TellerRoundTripTest {
   @Test
   void concurrentSalariesAndOtherUpdatesTakeOnlyTheirBaselines() {
     createBank();
-    setDiskTime(Duration.ofNanos(25_000));
+    cluster
+        .getSimulation()
+        .getNodes()
+        .forEach(node -> node.setMaxOffloadTime(Duration.ofNanos(50_000)));
     cluster.getSimulation().runFor(Duration.ofMillis(10));
 
     assertThat(measureSalaryExcessMillis()).allMatch(excess -> excess >= 0 && excess < 3);
   }
 
+  @Test
+  void concurrentSalariesOnSteadyDisksTakeOnlyTheirBaselines() {
+    createBank();
+    cluster.getSimulation().getNodes().forEach(node -> node.setOffloadTime(Duration.ofMillis(1)));
+    cluster.getSimulation().runFor(Duration.ofMillis(10));
+    assertThat(measureSalaryExcessMillis())
+        .allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
+  }
+
   /**
-   * A commit has at most two log writes in sequence. Each takes 1 ms, and can wait as long for the
-   * previous one.
+   * A commit has at most two log writes in sequence. Each takes up to 2 ms, and can wait as long
+   * for the previous one, so a rare commit needs 8 ms for them.
    */
   @Test
   void concurrentSalariesWaitForNoAdditionalLogWrite() {
     createBank();
     List<Long> excessMillis = measureSalaryExcessMillis();
 
-    assertThat(excessMillis).allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
+    assertThat(excessMillis).allMatch(excess -> excess >= 0 && excess <= 8);
+    assertThat(excessMillis).filteredOn(excess -> excess >= LOCAL_MILLIS).hasSizeLessThan(3);
     assertThat(excessMillis.stream().mapToLong(Long::longValue).average().orElseThrow())
         .isLessThan(2);
     for (int formIndex = 0; formIndex < SALARY_FORMS.size(); formIndex++) {
@@ -276,10 +289,6 @@ class TellerRoundTripTest {
         .isLessThan(LOCAL_MILLIS);
   }
 
-  private void setDiskTime(Duration duration) {
-    cluster.getSimulation().getNodes().forEach(node -> node.setOffloadTime(duration));
-  }
-
   /** Returns the nodes of site 0. */
   private List<SqlNode> listGateways() {
     return cluster.listRunningNodes().subList(0, cluster.listSiteNodes(0).size());
@@ -296,8 +305,6 @@ class TellerRoundTripTest {
   }
 
   private void createBank() {
-    setDiskTime(Duration.ofMillis(1));
-    cluster.getSimulation().getNetwork().setMaxJitter(Duration.ZERO);
     for (int site = 1; site < SqlCluster.SITE_COUNT; site++) {
       for (int other = 0; other < site; other++) {
         // The sites 0 and 1 are close, and so are the others.
