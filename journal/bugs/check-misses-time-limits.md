@@ -45,6 +45,7 @@ All but the first five and those of b5e29639 and dd50a7aa had a stack sampler in
 | The same | 902 on 5 × 1: one round of all 15 faults | 21 `CONNECTION_LOST`, 4 `LATE_REFUSAL`, 4 `UNJUSTIFIED_REFUSAL` |
 | Before the [fix for rewrites](slow-index-after-restart.md), on three or four shared cores | 31001, 31002, 41011 | All failed: rewrites of up to 113 s, an audit over 20 s, an `UNJUSTIFIED_REFUSAL` |
 | With it, on four cores and with the quick compiler | 61001 on 5 × 1, 12 faults | 24 `CONNECTION_LOST` of batch audits, 1 `NO_RECOVERY` by those and a rewrite of 59 s, 1 [`LATE_REFUSAL`](refusal-after-long-lock-wait.md) |
+| At protocol version 9, on four cores beside other tests | 1 on 3 × 1: the three rounds of `FaultRoundTest`, and its last one once more | Passed |
 
 **The batch audits of seed 61001** had a median of 0.3 to 4 s in most intervals, and timed out in bursts. On idle cores, five concurrent audits of tables of that size take 1.3 to 2.4 s without blocks.
 A further run had `EXPLAIN ANALYZE` beside it and extra rows, so its verdict does not count. Its only slow audits, of 7 to 13 s, followed `kill-all`: five JVMs started on four cores, and all gateways sent

@@ -36,13 +36,13 @@ class TellerRoundTripTest {
   /** Not the simulation's generator, whose sequence shifts with every change of a message. */
   private final RandomGenerator gatewayRandom = new SplittableRandom(1);
 
+  /** With jitter, a commit can meet two full send intervals of 1.5 ms. The next cases have it. */
   @Test
   void concurrentSalariesAndOtherUpdatesTakeOnlyTheirBaselines() {
+    setDiskTime(Duration.ofMillis(1));
+    cluster.getSimulation().getNetwork().setMaxJitter(Duration.ZERO);
     createBank();
-    cluster
-        .getSimulation()
-        .getNodes()
-        .forEach(node -> node.setMaxOffloadTime(Duration.ofNanos(50_000)));
+    setDiskTime(Duration.ofNanos(25_000));
     cluster.getSimulation().runFor(Duration.ofMillis(10));
 
     assertThat(measureSalaryExcessMillis()).allMatch(excess -> excess >= 0 && excess < 3);
@@ -51,7 +51,7 @@ class TellerRoundTripTest {
   @Test
   void concurrentSalariesOnSteadyDisksTakeOnlyTheirBaselines() {
     createBank();
-    cluster.getSimulation().getNodes().forEach(node -> node.setOffloadTime(Duration.ofMillis(1)));
+    setDiskTime(Duration.ofMillis(1));
     cluster.getSimulation().runFor(Duration.ofMillis(10));
     assertThat(measureSalaryExcessMillis())
         .allMatch(excess -> excess >= 0 && excess < LOCAL_MILLIS);
@@ -287,6 +287,10 @@ class TellerRoundTripTest {
     }
     assertThat(cluster.await(measureExcess(REMOTE_MILLIS + REPLICATION_MILLIS, false, statements)))
         .isLessThan(LOCAL_MILLIS);
+  }
+
+  private void setDiskTime(Duration duration) {
+    cluster.getSimulation().getNodes().forEach(node -> node.setOffloadTime(duration));
   }
 
   /** Returns the nodes of site 0. */
