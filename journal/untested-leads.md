@@ -10,9 +10,7 @@ Testers and developers noted these while reading the code. Each needs a reproduc
 | Schema changes | Two clients that keep changing schemas seemed to starve a third. Slice changes have not run beside writers and crashes. |
 | Upgrade | The checksums of a `SliceChange` differ between the builds, so a leader change between its passes may give a false XX001. A rolling upgrade twice cancelled a rewrite whose session's node stopped. |
 | Upgrade | `upgrade --absent` leaves groups blocked until that node returns or is removed. A view of the last release over a scalar function's alias keeps its old column type in `information_schema`. |
-| Upgrade, seen once | Some views of whole rows that are created before `--finalize` fail after the way back. A view of the last release with `VALUES (a.*)` changed its result. |
 | Membership | A `joining` member that never starts counts in majorities. A group does not check the job's fence for a restore's splits and moves. |
 | Recovery | After `recover --dir`, `cluster upgrade` refused until `cluster remove` had named the lost nodes. With no upgraded survivor, a removal's quorum is 0. |
 | Clean stop | One-way link faults and clock steps during the transfer of leaders. |
-| Dumps | A default of the last release whose row type changed before the upgrade is not adapted, so its dump may fail. |
 | TLS | A certificate's renewal under open sessions, and key updates. |

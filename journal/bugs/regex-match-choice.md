@@ -15,6 +15,7 @@
   such as `a++`, gets 2201B.
 - **Not copied:** In 6 of 30,000 further expressions, such as `'ab' ~ '($)?(a{0})\1'`, PostgreSQL misses an empty match at the end
   of the text, which Muro finds. PostgreSQL contradicts itself there: it finds the match without the `?`, although that only narrows the pattern.
+  Muro gives the result that PostgreSQL's manual specifies for them.
   Likewise, it can match `A` but not `A|\2`. `RandomScalarTest` shows two such cases among the 20,000 expressions of seed 7701.
 - **Missed matches:** Seed 8802 showed that the JDK rules out valid starts. An empty iteration ends its loop, as in `((?=a)a*){2}b`, and its
   backtracking does not restore the inner group of `((.){2}.)*(.b)\2`. Such patterns now use the slower `PositionSearch`

@@ -13,8 +13,11 @@ import dev.muro.types.function.PlanFunctions;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -176,11 +179,29 @@ public final class StoredRows {
   }
 
   /**
-   * Adapts the conditions that the previous release has left behind the changes of their tables.
+   * Adapts the conditions, defaults and checks that the previous release has left behind the
+   * changes of their tables.
    */
   public static Catalog adaptConditions(Catalog catalog) {
+    Set<RowType> usedTypes = new LinkedHashSet<>();
+    for (TableDescriptor user : catalog.tables().values()) {
+      var _ =
+          EnumTypes.mapTypes(
+              user,
+              type -> {
+                Optional.ofNullable(type.rowType()).ifPresent(usedTypes::add);
+                return type;
+              });
+    }
+    Catalog adapted = catalog;
+    for (RowType type : usedTypes) {
+      TableDescriptor table = catalog.findTable(type.name()).orElse(null);
+      if (table != null && !RowTypes.describeRow(table).equals(type)) {
+        adapted = adaptTables(adapted, table, table);
+      }
+    }
     return SchemaObjects.mapObjects(
-            catalog,
+            adapted,
             object ->
                 object instanceof TriggerDescriptor trigger
                     ? catalog

@@ -1,8 +1,10 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.ViewDescriptor;
+import dev.muro.catalog.postgres.BuiltInRows;
 import dev.muro.catalog.postgres.PostgresCatalog;
 import dev.muro.sql.binder.ddl.ViewDefinition;
+import dev.muro.sql.binder.query.BuiltInRelations;
 import dev.muro.types.EvaluationContext;
 import dev.muro.types.SearchPath;
 
@@ -12,6 +14,11 @@ record SessionViewFormatter(StatementPlan plan, EvaluationContext evaluation)
   @Override
   public SearchPath getPath() {
     return SearchPath.of(evaluation);
+  }
+
+  @Override
+  public BuiltInRows getBuiltInRows() {
+    return BuiltInRelations.getRows();
   }
 
   @Override

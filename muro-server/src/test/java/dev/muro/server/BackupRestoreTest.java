@@ -293,7 +293,10 @@ class BackupRestoreTest extends ClusterTestBase {
       Files.write(file, Arrays.copyOf(content, content.length - 1));
       assertThatThrownBy(() -> TestCluster.executeSql(restored, restore + ")"))
           .hasMessageContaining("fails its checksum");
-      assertThat(TestCluster.executeSql(restored, "SELECT tablename FROM pg_tables")).isEmpty();
+      assertThat(
+              TestCluster.executeSql(
+                  restored, "SELECT tablename FROM pg_tables WHERE schemaname <> 'pg_catalog'"))
+          .isEmpty();
       Files.write(file, content);
 
       assertThat(

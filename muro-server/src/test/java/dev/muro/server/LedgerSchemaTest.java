@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.muro.server.differential.CascadeScriptGenerator;
 import dev.muro.server.differential.LedgerScriptGenerator;
+import dev.muro.server.differential.SessionScriptGenerator;
 import dev.muro.server.differential.SqlClient;
 import dev.muro.server.differential.SqlScript;
 import dev.muro.testpg.PostgresServer;
@@ -91,9 +92,9 @@ class LedgerSchemaTest extends ClusterTestBase {
         if (request.startsWith(LedgerScriptGenerator.LAYOUT_PREFIX)) {
           assertThat(muro.runRequest(request)).as(request).doesNotContain("error");
         } else {
-          assertThat(runWithoutDetail(muro, request))
+          assertThat(runWithCertainDetail(muro, request))
               .as("seed %d, after:%n%s%n", seed, String.join("\n", script.subList(0, index + 1)))
-              .isEqualTo(runWithoutDetail(postgres, request));
+              .isEqualTo(runWithCertainDetail(postgres, request));
         }
       }
     }
@@ -127,6 +128,11 @@ class LedgerSchemaTest extends ClusterTestBase {
 
   private static LongStream streamSeeds(long factor) {
     return LongStream.range(FIRST_SEED, FIRST_SEED + factor * SEED_COUNT);
+  }
+
+  @Test
+  void agreesOnRandomSessions() {
+    compareScripts(streamSeeds(1), seed -> new SessionScriptGenerator(seed).generateScript());
   }
 
   /** Reports the first difference of each seed. */
@@ -279,6 +285,23 @@ class LedgerSchemaTest extends ClusterTestBase {
       assertThat(executeSql("SELECT tags FROM memos WHERE " + condition)).containsExactly("{1}");
     }
     executeSql("DROP TABLE memos", "DROP EXTENSION pg_trgm");
+  }
+
+  /**
+   * Keeps the detail if {@code request} writes one row, and a table's first violation is that
+   * row's.
+   */
+  private static String runWithCertainDetail(SqlClient client, String request) {
+    boolean writesOneRow =
+        !request.contains("; ")
+            && request.matches(
+                "INSERT INTO [^(]*\\([^)]*\\) VALUES \\([^)]*\\)( [^(,].*)?|COPY .*|(UPDATE|DELETE) .* WHERE id = \\d+( RETURNING .*)?");
+    String answer = client.runRequest(request);
+    // A cascade from that row can violate a constraint in several children.
+    String table = request.replaceFirst("(INSERT INTO|COPY|UPDATE|DELETE FROM) (\\w+).*", "$2");
+    return writesOneRow && answer.contains(" table=" + table + " ")
+        ? answer
+        : answer.replaceFirst(" detail=.*", "");
   }
 
   /** A violation's detail names one of several rows, by their physical order. */

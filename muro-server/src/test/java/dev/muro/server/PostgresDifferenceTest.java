@@ -132,6 +132,17 @@ class PostgresDifferenceTest extends ClusterTestBase {
         .containsExactly("1");
   }
 
+  /** "Aa" and "BB" have one hash. */
+  @Test
+  void resultHasItsOwnCompositeType() throws SQLException {
+    executeSql("CREATE TYPE \"Aa\" AS (x int)", "CREATE TYPE \"BB\" AS (y text)");
+    try (PreparedStatement query =
+        connection.prepareStatement("SELECT NULL::\"Aa\", NULL::\"BB\"")) {
+      assertThat(query.getMetaData().getColumnTypeName(1)).isEqualTo("Aa");
+      assertThat(query.getMetaData().getColumnTypeName(2)).isEqualTo("BB");
+    }
+  }
+
   @Test
   void testsNoPairBeyondTheLimit() throws SQLException {
     assertThat(

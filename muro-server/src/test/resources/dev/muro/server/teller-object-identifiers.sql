@@ -31,4 +31,11 @@ ALTER INDEX vault.by_n RENAME TO by_number
 ALTER TABLE vault.boxes RENAME TO crates
 SELECT name FROM object_oids WHERE id NOT IN (SELECT id FROM old_oids)
 SELECT pg_typeof(NULL::vault.crates)::oid = reltype, pg_typeof(NULL::vault.pair[])::oid = 'vault.pair[]'::regtype::oid, pg_typeof(1::vault.cents)::oid::regtype::text FROM pg_class WHERE relname = 'crates'
+# The catalog also describes the system's own objects.
+SELECT relname, relkind, relnamespace::regnamespace::text, oid::regclass::text FROM pg_class WHERE relname IN ('pg_class', 'pg_tables', 'pg_index', 'columns')
+SELECT attname, atttypid::regtype::text FROM pg_attribute WHERE attrelid = 'pg_enum'::regclass AND attnum > 0
+SELECT table_type::text FROM information_schema.tables WHERE table_name = 'pg_views'
+SELECT proname, provolatile, prorettype::regtype::text, oid::regproc::text FROM pg_proc WHERE proname IN ('now', 'gen_random_uuid')
+CREATE INDEX by_all ON vault.crates (id, note, (n + 0.5), (note::varchar), (ARRAY[n]))
+SELECT position, opcname FROM pg_index, generate_series(0, 4) position, pg_opclass c WHERE indexrelid = 'vault.by_all'::regclass AND c.oid = indclass[position]
 DROP SCHEMA vault CASCADE; DROP VIEW object_oids; DROP TABLE old_oids; DROP PROCEDURE create_objects

@@ -20,6 +20,7 @@ import dev.muro.sql.plan.CatalogEdit;
 import dev.muro.testing.ExpectedFailure;
 import dev.muro.types.CurrentRole;
 import dev.muro.types.EvaluationContext;
+import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
 import dev.muro.types.function.Volatility;
@@ -85,6 +86,23 @@ class EarlierDefinitionTest {
     BoundStatement query =
         Binder.bind(SqlParser.parse("TABLE ratings").getFirst(), catalog, List.of(), List.of());
     assertThat(query.resultColumns().getFirst().type().getUserTypeName()).isEqualTo("rating");
+  }
+
+  @Test
+  void storedViewKeepsTheWholeRowOfItsValues() {
+    String sql = "SELECT v.* FROM (SELECT 1 a, 2 b) t, LATERAL (VALUES (t.*)) v";
+    SqlType rowType = new RowType("", List.of()).toSqlType();
+    Catalog catalog =
+        Views.createView(
+            Catalog.EMPTY,
+            new ViewDescriptor(
+                "pairs", sql, List.of("column1"), List.of(rowType), List.of(), SearchPath.DEFAULT),
+            false);
+
+    BoundStatement query =
+        Binder.bind(SqlParser.parse("TABLE pairs").getFirst(), catalog, List.of(), List.of());
+
+    assertThat(query.resultColumns().getFirst().type().kind()).isEqualTo(rowType.kind());
   }
 
   /** An unbound body reads the literal in the zone of its caller, as PostgreSQL does. */

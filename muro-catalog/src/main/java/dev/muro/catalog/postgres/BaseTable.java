@@ -14,7 +14,7 @@ public enum BaseTable {
   COLUMNS(
       "attrelid oid, attnum int2, attname name, atttypid oid, atttypmod int4, attlen int2, attnotnull bool, attidentity char, default_text text, attacl text[], base_type_oid oid, base_type_modifier int4, domain_oid oid"),
   INDEXES(
-      "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool"),
+      "indexrelid oid, indrelid oid, indisunique bool, indisprimary bool, keys int2[], options int2[], indexprs text, indpred text, indisvalid bool, classes oid[]"),
   CONSTRAINTS(
       "oid oid, conname name, contype char, conrelid oid, conkey int2[], definition text, conindid oid, confrelid oid, confkey int2[], confupdtype char, confdeltype char, confdelsetcols int2[], condeferrable bool, condeferred bool, convalidated bool, contypid oid"),
   SEQUENCES(
@@ -40,6 +40,7 @@ public enum BaseTable {
   DEFAULT_GRANTS(
       "oid oid, defaclrole oid, defaclnamespace oid, defaclobjtype char, defaclacl text[]"),
   ROUTINE_DETAILS("oid oid, identity_arguments text, sql_body text, proconfig text[]"),
+  OPERATOR_CLASSES("oid oid, opcname name"),
   SETTINGS("name text, setting text"),
   KEYWORDS("word text");
 

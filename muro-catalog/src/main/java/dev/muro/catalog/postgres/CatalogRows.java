@@ -343,7 +343,12 @@ final class CatalogRows {
                 .map(key -> definitions.formatExpression(table, key))
                 .collect(Collectors.joining(", ")),
         index.predicate() == null ? null : definitions.formatExpression(table, index.predicate()),
-        index.isValid());
+        index.isValid(),
+        toArray(
+            keys,
+            column ->
+                BuiltInRows.getOperatorClassOid(
+                    index.describeKeys(table).get(index.columns().indexOf(column)).type().kind())));
     if (index.constraint()) {
       addConstraint(
           table,

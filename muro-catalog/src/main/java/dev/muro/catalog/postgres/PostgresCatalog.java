@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The system catalog of one execution of a statement. Its rows are computed at their first use. */
@@ -47,6 +48,8 @@ public final class PostgresCatalog implements CatalogAccess {
     SearchPath getPath();
 
     String formatQuery(ViewDescriptor view);
+
+    BuiltInRows getBuiltInRows();
   }
 
   /** Without a {@code viewFormatter}, views have their stored text. */
@@ -85,7 +88,12 @@ public final class PostgresCatalog implements CatalogAccess {
                 .entrySet().stream()
                     .map(entry -> SqlArray.of(List.of(entry.getKey(), entry.getValue())))
                     .toList()
-            : getRows().getRows(table));
+            : Stream.concat(
+                    viewFormatter == null
+                        ? Stream.empty()
+                        : viewFormatter.getBuiltInRows().getRows(table).stream(),
+                    getRows().getRows(table).stream())
+                .toList());
   }
 
   @Override
@@ -187,6 +195,11 @@ public final class PostgresCatalog implements CatalogAccess {
                 Schemas.splitName(catalog, name).name(),
                 false,
                 oid);
+    if (viewFormatter != null && (kind == TypeKind.REGCLASS || kind == TypeKind.REGPROC)) {
+      viewFormatter
+          .getBuiltInRows()
+          .addObjects(kind == TypeKind.REGCLASS ? BaseTable.RELATIONS : BaseTable.ROUTINES, index);
+    }
     switch (kind) {
       case REGCLASS -> {
         CatalogRows.SYSTEM_RELATION_OIDS.forEach(addSystemName);

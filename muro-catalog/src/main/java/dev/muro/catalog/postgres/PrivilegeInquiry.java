@@ -153,7 +153,7 @@ record PrivilegeInquiry(
               findOid(TypeKind.REGCLASS, argument)
                   .flatMap(
                       oid ->
-                          CatalogRows.SYSTEM_RELATION_OIDS.containsValue(oid)
+                          BuiltInRows.isRelationOid(oid)
                               ? Optional.of(systemObject)
                               : rows.getRelationOids().entrySet().stream()
                                   .filter(entry -> entry.getValue().equals(oid))

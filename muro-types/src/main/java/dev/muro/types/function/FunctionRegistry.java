@@ -55,6 +55,11 @@ public final class FunctionRegistry {
     return OVERLOADS_BY_NAME.getOrDefault(name, List.of());
   }
 
+  /** Returns all functions and operators, in a fixed order. */
+  public static List<FunctionDefinition> listFunctions() {
+    return List.copyOf(DEFINITIONS);
+  }
+
   private static String describeCall(String name, List<TypeKind> arguments) {
     return arguments.stream()
         .map(TypeKind::getSqlName)

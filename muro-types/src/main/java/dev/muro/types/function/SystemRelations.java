@@ -1,6 +1,8 @@
 package dev.muro.types.function;
 
+import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** The names of PostgreSQL's system tables and views, including those that Muro lacks. */
 public final class SystemRelations {
@@ -18,6 +20,11 @@ public final class SystemRelations {
 
   public static boolean containsName(String schema, String name) {
     return TABLES.contains(schema + "." + name) || isView(schema, name);
+  }
+
+  /** Returns the names with their schemas, in ascending order. */
+  public static List<String> listQualifiedNames() {
+    return Stream.concat(TABLES.stream(), VIEWS.stream()).sorted().toList();
   }
 
   public static boolean isView(String schema, String name) {

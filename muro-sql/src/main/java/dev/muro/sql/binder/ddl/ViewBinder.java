@@ -28,16 +28,22 @@ import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.expr.Expression;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the definitions of views, and inlines their queries where a statement reads them. */
 public final class ViewBinder {
+  private static final Pattern STAR_IN_VALUES =
+      Pattern.compile("(?i)(\\bVALUES\\s*+\\(\\s*+\\w++)\\.\\*\\s*+\\)");
+
   private final BindContext context;
 
   public ViewBinder(BindContext context) {
@@ -100,8 +106,9 @@ public final class ViewBinder {
         .toList();
   }
 
-  /** Returns the rows of {@code view}. Its text sees no name of the statement that reads it. */
-  public Relation bindReference(ViewDescriptor view) {
+  /** Returns the rows of {@code stored}. Its text sees no name of the statement that reads it. */
+  public Relation bindReference(ViewDescriptor stored) {
+    ViewDescriptor view = keepWholeRows(context.getNames(), stored);
     Query query = parseUserQuery(view.sql(), view.truncatesByBytes());
     context.countViewReference();
     Set<String> outerNames = Set.copyOf(context.getNamedRelations());
@@ -110,6 +117,34 @@ public final class ViewBinder {
     context.getNamedRelations().retainAll(outerNames);
     context.getColumnSources().addRelation(view.name(), relation.columns());
     return relation;
+  }
+
+  /**
+   * Up to protocol version 8, {@code VALUES (t.*)} had one column with the whole row. Returns
+   * {@code view} with that spelled out, if its stored columns show that it had this meaning.
+   */
+  static ViewDescriptor keepWholeRows(NameResolver resolver, ViewDescriptor view) {
+    Matcher star = STAR_IN_VALUES.matcher(view.sql());
+    if (view.columnTypes().isEmpty() || !view.sql().contains(".*") || !star.find()) {
+      return view;
+    }
+    ViewBinder binder = new ViewBinder(new BindContext(resolver, List.of(), null));
+    Query query = binder.parseUserQuery(view.sql(), view.truncatesByBytes());
+    List<TypeKind> kinds =
+        binder.context.bindViewText(view, () -> binder.planQuery(query)).columns().stream()
+            .map(column -> column.type().kind())
+            .toList();
+    return kinds.equals(view.columnTypes().stream().map(SqlType::kind).toList())
+        ? view
+        : new ViewDescriptor(
+            view.name(),
+            star.replaceAll("$1)"),
+            view.columnNames(),
+            view.columnTypes(),
+            view.dependencies(),
+            view.alteredTables(),
+            view.truncatesByBytes(),
+            view.searchPath());
   }
 
   Relation planQuery(Query query) {

@@ -111,6 +111,17 @@ public final class ViewDefinition {
    */
   public static String formatQuery(
       Catalog catalog, List<SystemView> systemViews, ViewDescriptor view, SearchPath path) {
+    NameResolver reader = new NameResolver(catalog, systemViews, path);
+    try {
+      return formatQuery(reader, ViewBinder.keepWholeRows(reader, view));
+    } catch (MuroException _) {
+      // One definition that no longer binds must not hide the whole system catalog.
+      return view.sql();
+    }
+  }
+
+  private static String formatQuery(NameResolver reader, ViewDescriptor view) {
+    Catalog catalog = reader.getCatalog();
     String lowerCaseText = view.sql().toLowerCase(Locale.ROOT);
     Set<String> overloadedNames =
         catalog.listObjects(RoutineDescriptor.class).stream()
@@ -124,16 +135,9 @@ public final class ViewDefinition {
                             .toLowerCase(Locale.ROOT)
                             .replace("\"", "\"\"")))
             .collect(Collectors.toSet());
-    NameResolver reader = new NameResolver(catalog, systemViews, path);
     ViewDefinition definition = new ViewDefinition(view, overloadedNames, reader);
     LongNames longNames = new LongNames(catalog, view.truncatesByBytes());
-    List<String> outputNames;
-    try {
-      outputNames = definition.bindText(longNames);
-    } catch (MuroException _) {
-      // One definition that no longer binds must not hide the whole system catalog.
-      return view.sql();
-    }
+    List<String> outputNames = definition.bindText(longNames);
     definition.starEdits.forEach(Runnable::run);
     StringBuilder text = definition.formatRange(0, view.sql().length());
     String query = new NameQualifier(view, reader).qualifyRoutinesAndTypes(text, longNames);

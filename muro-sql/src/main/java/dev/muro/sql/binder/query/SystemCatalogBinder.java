@@ -62,7 +62,9 @@ public record SystemCatalogBinder(BindContext context) {
 
   /** The base tables whose rows depend on the schema. */
   public static final Set<BaseTable> SCHEMA_TABLES =
-      Set.copyOf(EnumSet.complementOf(EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS)));
+      Set.copyOf(
+          EnumSet.complementOf(
+              EnumSet.of(BaseTable.SETTINGS, BaseTable.KEYWORDS, BaseTable.OPERATOR_CLASSES)));
 
   /** By qualified name. */
   private static final Map<String, ViewDescriptor> VIEWS = new HashMap<>();
@@ -93,6 +95,10 @@ public record SystemCatalogBinder(BindContext context) {
         FUNCTIONS.put(function.name().name(), function);
       }
     }
+  }
+
+  static Set<String> getRelationNames() {
+    return VIEWS.keySet();
   }
 
   /** Returns whether a routine that contains {@code word} may read the system catalog. */

@@ -13,7 +13,6 @@ CREATE TABLE pg_foreign_table (ftrelid oid, ftserver oid, ftoptions text[]);
 CREATE TABLE pg_init_privs (objoid oid, classoid oid, objsubid int4, privtype text, initprivs text[]);
 CREATE TABLE pg_largeobject_metadata (oid oid, lomowner oid, lomacl text[]);
 CREATE TABLE pg_matviews (schemaname name, matviewname name, matviewowner name, hasindexes bool, ispopulated bool, definition text);
-CREATE TABLE pg_opclass (oid oid, opcmethod oid, opcname name, opcnamespace oid, opcowner oid, opcdefault bool);
 CREATE TABLE pg_operator (oid oid, oprname name, oprnamespace oid, oprowner oid, oprkind text, oprleft oid, oprright oid, oprresult oid, oprcode oid);
 CREATE TABLE pg_opfamily (oid oid, opfmethod oid, opfname name, opfnamespace oid, opfowner oid);
 CREATE TABLE pg_partitioned_table (partrelid oid, partstrat text, partclass oid[]);

@@ -31,7 +31,7 @@ CREATE VIEW pg_catalog.pg_index AS
     false indnullsnotdistinct, indisprimary, false indisexclusion, true indimmediate, false indisclustered, indisvalid,
     true indisready, true indislive, false indisreplident, array_to_string(keys, ' ')::int2vector indkey,
     array_to_string(options, ' ')::int2vector indoption,
-    rtrim(repeat('0 ', cardinality(keys)))::oidvector indclass, indexprs, indpred
+    array_to_string(classes, ' ')::oidvector indclass, indexprs, indpred
   FROM muro_catalog.indexes;
 
 CREATE VIEW pg_catalog.pg_constraint AS
@@ -49,6 +49,9 @@ CREATE VIEW pg_catalog.pg_type AS
     typnotnull, typbasetype, typtypmod, 0 typndims, 0::oid typcollation, typdefault typdefaultbin, typdefault, NULL::text[] typacl,
     CASE typlen WHEN -1 THEN 'x' ELSE 'p' END::"char" typstorage
   FROM muro_catalog.types;
+
+CREATE VIEW pg_catalog.pg_opclass AS
+  SELECT oid, 403::oid opcmethod, opcname, 11::oid opcnamespace, 10::oid opcowner, true opcdefault, 2616::oid tableoid FROM muro_catalog.operator_classes;
 
 CREATE VIEW pg_catalog.pg_enum AS TABLE muro_catalog.enum_labels;
 
@@ -73,7 +76,7 @@ CREATE VIEW pg_catalog.pg_depend AS
 CREATE VIEW pg_catalog.pg_language AS
   SELECT column1::oid oid, column2::name lanname, 10::oid lanowner, column3 lanispl, true lanpltrusted, 0::oid lanplcallfoid, 0::oid laninline,
     0::oid lanvalidator, NULL::text[] lanacl
-  FROM (VALUES (14, 'sql', false), (13001, 'plpgsql', true)) v;
+  FROM (VALUES (12, 'internal', false), (14, 'sql', false), (13001, 'plpgsql', true)) v;
 
 CREATE VIEW pg_catalog.pg_proc AS
   SELECT r.oid, proname, schema_oid pronamespace, proowner, l.oid prolang, prokind, prosecdef, proisstrict, proretset,
