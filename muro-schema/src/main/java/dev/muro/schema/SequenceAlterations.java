@@ -20,6 +20,9 @@ final class SequenceAlterations {
 
   private final List<SequenceDescriptor> replacedDefinitions = new ArrayList<>();
 
+  /** The catalog that other transactions had at the last change. */
+  private Catalog lastCommitted = Catalog.EMPTY;
+
   SequenceAlterations(SequenceAllocator sequences, boolean hasRevisions) {
     this.sequences = sequences;
     this.transactionId = hasRevisions ? ThreadLocalRandom.current().nextLong() | 1 : 0;
@@ -28,6 +31,7 @@ final class SequenceAlterations {
   /** Returns the catalog to store for {@code target}, whose sequences now continue their values. */
   Catalog applyChanges(Catalog committed, Catalog current, Catalog target) {
     if (transactionId != 0) {
+      lastCommitted = committed;
       replacedDefinitions.addAll(
           sequences.applyAlterations(committed, current, target, transactionId));
       return target;
@@ -46,7 +50,7 @@ final class SequenceAlterations {
     for (SequenceDescriptor replaced : List.copyOf(replacedDefinitions)) {
       if (restored.findSequence(replaced.name()).filter(replaced::hasSameValuesAs).isPresent()) {
         replacedDefinitions.remove(replaced);
-        sequences.undoAlteration(replaced, transactionId);
+        sequences.undoAlteration(replaced, lastCommitted, transactionId);
       }
     }
   }

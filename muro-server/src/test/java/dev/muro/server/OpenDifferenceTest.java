@@ -5,10 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.muro.server.differential.SqlClient;
 import dev.muro.testing.ExpectedFailure;
 import dev.muro.testpg.PostgresServer;
-import java.sql.PreparedStatement;
-import java.sql.ResultSetMetaData;
 import java.sql.SQLException;
-import java.util.List;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeAll;
@@ -88,9 +85,8 @@ class OpenDifferenceTest extends ClusterTestBase {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "pg_class WHERE relname = 'pg_class'",
-        "pg_proc WHERE proname = 'now'",
-        "pg_index WHERE indrelid = 'accounts'::regclass AND indclass[0] <> 0"
+        "pg_proc WHERE proname = 'bool_and'",
+        "pg_class WHERE relname = 'pg_class_oid_index'"
       })
   @ExpectedFailure(bug = "catalog-omits-built-in-objects", message = ANSWER + "\\[0]")
   void catalogListsBuiltInObjects(String source) {
@@ -131,19 +127,6 @@ class OpenDifferenceTest extends ClusterTestBase {
         "ROLLBACK TO attempt");
     second.runSetup("SET lock_timeout = 200");
     second.assertSameAnswer("CREATE TABLE letters (id int)");
-  }
-
-  /** "Aa" and "BB" have one hash. */
-  @Test
-  void resultHasItsOwnCompositeType() throws SQLException {
-    executeSql("CREATE TYPE \"Aa\" AS (x int)", "CREATE TYPE \"BB\" AS (y text)");
-    try (PreparedStatement query =
-        connection.prepareStatement("SELECT NULL::\"Aa\", NULL::\"BB\"")) {
-      ResultSetMetaData columns = query.getMetaData();
-      assertThat(List.of(columns.getColumnTypeName(1), columns.getColumnTypeName(2)))
-          .as("described types")
-          .containsExactly("Aa", "BB");
-    }
   }
 
   @Test

@@ -81,6 +81,38 @@ class SequenceDifferenceTest extends ClusterTestBase {
         .containsExactly("t");
   }
 
+  /** Another session takes values at each possible time of a migration with savepoints. */
+  @Test
+  void undoneAlterationsRepeatNoValue() throws SQLException {
+    List<String> steps =
+        List.of(
+            "ALTER SEQUENCE %s MAXVALUE 100000",
+            "SAVEPOINT a",
+            "ALTER SEQUENCE %s MAXVALUE 200000",
+            "SAVEPOINT b",
+            "ALTER SEQUENCE %s START 2",
+            "ROLLBACK TO b",
+            "ROLLBACK TO a");
+    try (Connection other = cluster.connect(0)) {
+      for (int index = 0; index < 2 * steps.size(); index++) {
+        String name = "vouchers" + index;
+        String query = "SELECT nextval('%s') FROM generate_series(1, 3)".formatted(name);
+        executeSql("CREATE SEQUENCE " + name + (index < steps.size() ? "" : " CACHE 5"));
+        List<String> values = new ArrayList<>(executeSql("BEGIN", query));
+        for (int step = 0; step < steps.size(); step++) {
+          executeSql(steps.get(step).formatted(name));
+          if (step == index % steps.size()) {
+            values.addAll(TestCluster.executeSql(other, query));
+          }
+        }
+        values.addAll(executeSql("COMMIT", query));
+        values.addAll(TestCluster.executeSql(other, query));
+
+        assertThat(values).as(name).doesNotHaveDuplicates();
+      }
+    }
+  }
+
   @Test
   void valuesAscendAcrossNodes() throws SQLException {
     executeSql("CREATE SEQUENCE turns", "SELECT nextval('turns')");

@@ -98,7 +98,8 @@ public final class SequenceAllocator {
    * The last {@code value} of {@code definition}, or its next one if {@code isUnused}. Another
    * definition can move the counter back.
    *
-   * @param transactionId a random identifier of the transaction that has replaced the definition
+   * @param transactionId a random identifier of the transaction that has replaced the definition; 0
+   *     once that definition is used again
    */
   record Fallback(
       SequenceDescriptor definition,
@@ -215,9 +216,15 @@ public final class SequenceAllocator {
    * Discards the values that the transaction {@code transactionId} has taken or set since it
    * altered {@code restored}. Blocks. A failure only leaves a gap.
    */
-  public void undoAlteration(SequenceDescriptor restored, long transactionId) {
+  public void undoAlteration(SequenceDescriptor restored, Catalog committed, long transactionId) {
     try {
-      counters.undoAlteration(restored, transactionId);
+      counters.undoAlteration(
+          restored,
+          committed.listObjects(SequenceDescriptor.class).stream()
+              .filter(sequence -> sequence.counterId() == restored.counterId())
+              .findFirst()
+              .orElse(null),
+          transactionId);
     } catch (MuroException error) {
       LOG.debug("sequence {} keeps the values of an undone transaction", restored.name(), error);
     }

@@ -209,14 +209,20 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
 
   /**
    * Moves the counter to the last value of {@code restored}, after the rollback of its alteration
-   * in {@code transactionId}. It does nothing if another transaction has altered or set it since.
+   * in {@code transactionId}. It does nothing if another transaction has used or altered the
+   * sequence since its first alteration.
+   *
+   * @param committed the definition that other transactions have for this counter, if any
    */
-  void undoAlteration(SequenceDescriptor restored, long transactionId) {
+  void undoAlteration(
+      SequenceDescriptor restored, @Nullable SequenceDescriptor committed, long transactionId) {
     changeUnleasedCounter(
         restored,
         (counter, writer) -> {
           Position position =
-              findFallback(counter, restored)
+              findFallback(counter, committed == null ? restored : committed)
+                  .filter(fallback -> fallback.transactionId() == transactionId)
+                  .flatMap(_ -> findFallback(counter, restored))
                   .filter(fallback -> fallback.transactionId() == transactionId)
                   .map(fallback -> new Position(restored, fallback.value(), !fallback.isUnused()))
                   .orElse(null);
@@ -308,14 +314,10 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   private static List<Fallback> updateFallback(Counter counter, Position position) {
     return findFallback(counter, position.definition())
         .map(
-            old ->
+            _ ->
                 replaceFallback(
                     counter.fallbacks(),
-                    new Fallback(
-                        position.definition(),
-                        position.value(),
-                        !position.isCalled(),
-                        old.transactionId())))
+                    new Fallback(position.definition(), position.value(), !position.isCalled(), 0)))
         .orElse(counter.fallbacks());
   }
 
