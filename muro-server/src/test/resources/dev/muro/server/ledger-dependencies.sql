@@ -40,6 +40,7 @@ CREATE TABLE docs (body json, n int); CREATE INDEX ON docs ((body::jsonb)); CREA
 CREATE INDEX ON docs (n, body)
 CREATE INDEX ON docs ((body -> 'a'))
 ALTER TABLE docs ADD PRIMARY KEY (body)
+ALTER TABLE docs ALTER n TYPE json USING to_json(n)
 DROP TABLE docs, links, pairs
 # A function writes only through the routines that its calls can reach.
 CREATE SCHEMA east; CREATE SCHEMA west; CREATE TABLE east.sums AS SELECT 100 AS amount; CREATE FUNCTION east.fee() RETURNS int LANGUAGE sql AS 'SELECT 1';

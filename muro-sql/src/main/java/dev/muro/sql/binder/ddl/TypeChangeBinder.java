@@ -59,6 +59,11 @@ record TypeChangeBinder(BindContext context, SchemaBinder definitions, TableDesc
       ColumnDescriptor old = columns.get(index);
       SqlType type = context.getNames().resolveType(clause.type());
       definitions.checkColumnType(type);
+      // A clustering path alone is no index of the user's.
+      if (table.primaryKey().contains(index)
+          || table.indexes().stream().skip(1).anyMatch(each -> each.columns().contains(index))) {
+        IndexBinder.checkKeyType(type);
+      }
       Expression value =
           context
               .getBuilder()
