@@ -3,6 +3,7 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.server.differential.SqlClient;
+import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -151,6 +152,24 @@ class ExplicitLockTest extends ClusterTestBase {
     executeSql("BEGIN READ ONLY", "LOCK jobs IN SHARE MODE");
     cluster.executeWhenAvailable(3, "TRUNCATE jobs");
     assertSqlState("40001", nextStatement);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"LOCK jobs IN SHARE MODE", "SELECT FROM jobs WHERE id = 1 FOR UPDATE"})
+  void commitOfAHolderFailsAfterATruncation(String lock) throws SQLException {
+    executeSql("BEGIN", lock);
+    cluster.executeWhenAvailable(3, "TRUNCATE jobs");
+    assertSqlState("40001", "COMMIT");
+  }
+
+  @Test
+  @ExpectedFailure(
+      bug = "schema-change-ignores-explicit-locks",
+      message = "Expecting code to raise")
+  void truncationWaitsForATableLock() throws SQLException {
+    executeOther("BEGIN", "LOCK jobs IN SHARE MODE");
+    executeSql("SET lock_timeout = '200ms'");
+    assertSqlState("55P03", "TRUNCATE jobs");
   }
 
   @Test

@@ -37,7 +37,13 @@ final class TableLocks {
       transaction = client.begin(catalog.version(), null);
     }
     transaction.setSchemaVersion(catalog.version());
-    ExplicitLocks.lockTable(transaction, catalog.getTable(tableId), isExclusive, mayWait, () -> {});
+    try {
+      ExplicitLocks.lockTable(
+          transaction, catalog.getTable(tableId), isExclusive, mayWait, () -> {});
+    } finally {
+      // The snapshot outlasts the fences of other schema changes, and so must the locks.
+      transaction.setSchemaVersion(KvClient.ANY_SCHEMA_VERSION);
+    }
     tableIds.add(tableId);
     // A later snapshot must have the commit whose locks have passed on to this transaction.
     confirmLocks();

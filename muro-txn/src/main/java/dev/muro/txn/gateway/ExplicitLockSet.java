@@ -110,6 +110,12 @@ final class ExplicitLockSet {
         .flatMapToInt(grant -> IntStream.range(grant.firstIndex(), grant.endIndex()));
   }
 
+  /** Makes the next confirmation ask the leaders, since a promise does not cover their fences. */
+  void discardPromises() {
+    needsFullCheck = true;
+    updateExpiry();
+  }
+
   /** Makes each later check fail, and returns its error. */
   MuroException recordLoss(String reason) {
     lossReason = reason;
@@ -188,7 +194,7 @@ final class ExplicitLockSet {
     owner.getLockedGroups().add(group);
     return gateway
         .callGroup(
-            new Request.CheckLocks(group, transaction, locks),
+            new Request.CheckLocks(group, owner.getSchemaVersion(), transaction, locks),
             CallOptions.DEFAULT.withCancellation(cancelled))
         .thenAccept(
             response -> {

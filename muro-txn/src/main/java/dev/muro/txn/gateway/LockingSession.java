@@ -238,6 +238,10 @@ final class LockingSession {
     snapshot.close();
     explicitLocks.streamReadIndexes().forEach(readSet::requireOriginalHolder);
     CommitPart whole = new CommitPart(writes, conditions, readSet.listCommitReads());
+    if (writes.isEmpty() && spill == null) {
+      // Such a commit may send no request of its own.
+      explicitLocks.discardPromises();
+    }
     return explicitLocks.isConfirmed()
         ? startCommit(whole, spill)
         : enqueueRead(() -> explicitLocks.confirmLocks(watchRunningRead()))

@@ -362,7 +362,8 @@ public sealed interface Request {
    * interruption, for {@code LocksHeld} or {@code Conflict}. Like a grant, the former holds for
    * {@link Timeouts#EXPLICIT_LOCK_NANOS} from the send time.
    */
-  record CheckLocks(GroupId group, TransactionId transaction, List<ObservedRead> reads)
+  record CheckLocks(
+      GroupId group, long schemaVersion, TransactionId transaction, List<ObservedRead> reads)
       implements ToGroup {
     @Override
     public List<KeyRange> listRanges() {

@@ -3,7 +3,6 @@ package dev.muro.txn.server.commit;
 import dev.muro.common.Bytes;
 import dev.muro.storage.mvcc.GetResult;
 import dev.muro.storage.mvcc.Mvcc;
-import dev.muro.txn.api.KvClient;
 import dev.muro.txn.lock.Lock;
 import dev.muro.txn.lock.LockHolder;
 import dev.muro.txn.lock.LockMode;
@@ -104,7 +103,7 @@ public final class LockingService {
 
   public void checkLocks(Request.CheckLocks request, Call call) {
     Runnable retry = () -> checkLocks(request, call);
-    if (!gate.admitRead(request.listRanges(), KvClient.ANY_SCHEMA_VERSION, call, retry)) {
+    if (!gate.admitRead(request.listRanges(), request.schemaVersion(), call, retry)) {
       return;
     }
     LockHolder holder = locks.findHolder(request.transaction());
