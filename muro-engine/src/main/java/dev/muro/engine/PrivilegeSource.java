@@ -22,7 +22,8 @@ public record PrivilegeSource(EngineServices services) {
    * @param needsEveryGrant false if it suffices that the catalog has every revocation
    */
   public Catalog awaitCatalog(boolean acceptsOldGrants, boolean needsEveryGrant) {
-    var _ = awaitUsableCache(acceptsOldGrants, needsEveryGrant);
+    // A stale read meets no fence, and so would not notice that its objects were dropped.
+    var _ = awaitUsableCache(acceptsOldGrants, needsEveryGrant || acceptsOldGrants);
     return services.catalogStore().getCache().getCatalog();
   }
 

@@ -5,7 +5,6 @@ import dev.muro.catalog.Schemas;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Recognizes the changes after which an earlier catalog would permit too much. */
@@ -26,17 +25,26 @@ public final class Revocations {
         .allMatch(role -> isRetained(role, newAccess.roles().get(role.id())))) {
       return true;
     }
-    List<SecuredObject> reducedObjects =
-        Stream.concat(oldAccess.acls().keySet().stream(), newAccess.acls().keySet().stream())
-            .filter(object -> !isRetained(oldAccess.getAcl(object), newAccess.getAcl(object)))
-            .filter(object -> !isTemporary(before, object))
-            .toList();
-    if (reducedObjects.isEmpty()) {
-      return false;
+    Set<SecuredObject> oldObjects = collectPermanentObjects(before);
+    Set<SecuredObject> newObjects = collectPermanentObjects(after);
+    List<SecuredObject> addedObjects =
+        newObjects.stream().filter(object -> !oldObjects.contains(object)).toList();
+    for (SecuredObject object : oldObjects) {
+      // An object that has lost its name may have become any added one.
+      for (SecuredObject successor : newObjects.contains(object) ? List.of(object) : addedObjects) {
+        if (successor.kind() == object.kind()
+            && !isRetained(oldAccess.getAcl(object), newAccess.getAcl(successor))) {
+          return true;
+        }
+      }
     }
-    Set<SecuredObject> retainedObjects = SecuredObject.collectObjects(before);
-    retainedObjects.retainAll(SecuredObject.collectObjects(after));
-    return reducedObjects.stream().anyMatch(retainedObjects::contains);
+    return false;
+  }
+
+  private static Set<SecuredObject> collectPermanentObjects(Catalog catalog) {
+    Set<SecuredObject> objects = SecuredObject.collectObjects(catalog);
+    objects.removeIf(object -> isTemporary(catalog, object));
+    return objects;
   }
 
   private static boolean isTemporary(Catalog catalog, SecuredObject object) {

@@ -104,6 +104,39 @@ class RevocationTest {
   }
 
   @Test
+  void renameHidesNoRevocation() {
+    cluster.runStatement(0, "CREATE TABLE salaries (id int)");
+    cluster.runStatement(0, "GRANT SELECT ON salaries TO clerk");
+    partitionSites();
+    cluster.runStatement(0, "ALTER TABLE salaries RENAME TO wages");
+
+    assertUnavailable(
+        () ->
+            cluster.await(
+                cluster.submitTask(
+                    0,
+                    node ->
+                        SqlSession.runTransaction(
+                            node,
+                            false,
+                            "ALTER TABLE wages RENAME TO old_wages",
+                            "REVOKE ALL ON old_wages FROM clerk"))));
+  }
+
+  @Test
+  void staleReadsEndWithThePrivilegeAge() {
+    cluster.runStatement(0, "ALTER SYSTEM SET muro.max_privilege_age = '5s'");
+    partitionSites();
+
+    assertThat(runAsClerk(QUERY).rows()).hasSize(1);
+    assertUnavailable(
+        () ->
+            cluster.await(
+                cluster.submitTask(
+                    TABLE_SITE, node -> SqlSession.runStaleAsRole(node, clerkId, QUERY))));
+  }
+
+  @Test
   void revocationLetsAnOpenTransactionCommit() {
     SqlNode node = cluster.getFirstNode();
     Consumer<String> writer = cluster.await(node.submitTask(SqlSession::beginWriter));

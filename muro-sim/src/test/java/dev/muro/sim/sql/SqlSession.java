@@ -70,13 +70,24 @@ final class SqlSession implements StatementContext {
 
   /** Executes {@code sql} with the privileges of the role {@code roleId}. Blocks. */
   static Result runAsRole(SqlNode node, int roleId, String sql) {
+    return runAsRole(new SqlSession(node), roleId, sql);
+  }
+
+  /** The same in a session that allows stale reads. */
+  static Result runStaleAsRole(SqlNode node, int roleId, String query) {
     SqlSession session = new SqlSession(node);
+    session.allowsStaleReads = true;
+    return runAsRole(session, roleId, query);
+  }
+
+  private static Result runAsRole(SqlSession session, int roleId, String sql) {
     String id = Integer.toString(roleId);
     session.evaluation =
         EvaluationContext.EMPTY.withSettings(
             ZoneOffset.UTC, Map.of(SessionValues.USER_ID, id, SessionValues.ROLE_ID, id));
-    session.triesDirectQuery = sql.startsWith("SELECT");
-    return session.runWithReplays(session.triesDirectQuery, true, List.of(sql));
+    boolean isQuery = sql.startsWith("SELECT");
+    session.triesDirectQuery = isQuery && !session.allowsStaleReads;
+    return session.runWithReplays(isQuery, true, List.of(sql));
   }
 
   /** Executes {@code sql} after {@code earlierWait}, which counts towards its deadline. */
