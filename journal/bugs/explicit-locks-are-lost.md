@@ -15,7 +15,7 @@
 | Protect all locks of such a holder | A queue's anti join share-locks the payments, so idle workers would block older ones' commits. |
 | Assume a deadlock once the holder has waited 1 s | Built first. Three transactions that locked in ascending order got 40001. Only a wait outside the lock table still counts so, after 5 s. |
 
-- **Its tester** found that a row which the transaction had already written got no explicit lock, and that a holder without writes was not told of a `TRUNCATE`. The tester of clients found that
+- **Its testers** found that a probe which followed only one blocker missed a cycle beside an idle `FOR SHARE`, that a row which the transaction had already written got no explicit lock, and that a holder without writes was not told of a `TRUNCATE`. The tester of clients found that
   `pg_restore --jobs` lost loads with 40001, since older schema changes took the catalog's lock. That lock is now explicit in an open transaction, and an unrelated earlier change no longer fails its first one.
 - **Cost:** Two log entries per locking statement and group at most, and one more round for a commit in several groups or without writes. After 0.4 s a result waits for one round to the leaders. A deadlock of three
   takes about 1 s to end, not 20 ms. A commit that is refused, as during a failover, gets 40001 instead of a second attempt. It needs protocol 9.

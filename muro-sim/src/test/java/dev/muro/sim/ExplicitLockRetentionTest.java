@@ -202,6 +202,27 @@ class ExplicitLockRetentionTest {
     cluster.await(last);
   }
 
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void idleSharerHidesNoDeadlock(boolean idleLocksFirst) {
+    KvTransaction youngest = beginTransaction(HOME_LEADER, FAR_ACCOUNT + 2);
+    KvTransaction idle = beginTransaction(HOME_LEADER, FAR_ACCOUNT + 2);
+    List<ReadRequest> row = List.of(new ReadRequest.Get(encodeAccountKey(HOME_ACCOUNT)));
+    for (KvTransaction sharer : idleLocksFirst ? List.of(idle, older) : List.of(older, idle)) {
+      cluster.await(sharer.read(row, false, ReadMode.EXPLICIT));
+    }
+    cluster.await(lockAccount(holder, NEAR_ACCOUNT));
+    cluster.await(lockAccount(youngest, FAR_ACCOUNT + 3));
+
+    CompletableFuture<?> anyEnd =
+        CompletableFuture.anyOf(
+            lockAccount(older, NEAR_ACCOUNT),
+            lockAccount(holder, FAR_ACCOUNT + 3),
+            lockAccount(youngest, HOME_ACCOUNT));
+
+    assertThat(cluster.measureDuration(anyEnd)).isLessThan(Duration.ofSeconds(2));
+  }
+
   @Test
   void deadlockOfThreeEnds() {
     KvTransaction youngest = beginTransaction(HOME_LEADER, FAR_ACCOUNT + 2);

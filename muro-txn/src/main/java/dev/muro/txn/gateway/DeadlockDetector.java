@@ -5,8 +5,8 @@ import dev.muro.txn.protocol.Request;
 import dev.muro.txn.protocol.Timeouts;
 import dev.muro.txn.protocol.TransactionId;
 import dev.muro.txn.routing.NodeServices;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -28,8 +28,8 @@ final class DeadlockDetector {
   /** A wait that lasts is reported again within this time. */
   private static final long REPORT_NANOS = 2 * Timeouts.HOLD_NANOS;
 
-  /** Ends a probe that has entered a cycle without its victim. */
-  private static final int MAX_HOP_COUNT = 1000;
+  /** The probes of one victim pass at most this often, which bounds branches and other cycles. */
+  private static final long PROBE_INTERVAL_NANOS = Timeouts.HOLD_NANOS / 2;
 
   private record Wait(GroupId group, long reportedNanos) {}
 
@@ -38,11 +38,14 @@ final class DeadlockDetector {
   /** The older transactions that wait for this one. */
   private final Map<TransactionId, Wait> olderWaiters = new LinkedHashMap<>(0);
 
-  /** The transactions that the running operation has waited for. */
-  private final Set<TransactionId> blockers = new HashSet<>(0);
+  /**
+   * The transactions that the running operation waits for, with the times of their last reports.
+   */
+  private final Map<TransactionId, Long> blockers = new LinkedHashMap<>(0);
 
-  private @Nullable TransactionId lastBlocker;
-  private long blockedUntilNanos;
+  /** When the last probe of each victim was forwarded. */
+  private final Map<TransactionId, Long> probeNanos = new LinkedHashMap<>(0);
+
   private long blocksUntilNanos = Long.MIN_VALUE;
   private long operationStartNanos;
   private @Nullable CompletableFuture<?> operation;
@@ -62,7 +65,6 @@ final class DeadlockDetector {
     operation = result;
     operationStartNanos = node.getMonotonicNanos();
     blockers.clear();
-    lastBlocker = null;
   }
 
   private boolean isWaiting() {
@@ -80,9 +82,7 @@ final class DeadlockDetector {
     boolean isHolder = report.holder().id().equals(self);
     TransactionId other = (isHolder ? report.waiter() : report.holder()).id();
     if (!isHolder) {
-      blockers.add(other);
-      lastBlocker = other;
-      blockedUntilNanos = nowNanos + REPORT_NANOS;
+      blockers.put(other, nowNanos);
     } else {
       blocksUntilNanos = nowNanos + REPORT_NANOS;
       if (report.waiter().compareTo(report.holder()) < 0) {
@@ -94,10 +94,10 @@ final class DeadlockDetector {
     if (blocked == null || !isWaiting()) {
       return;
     }
-    if (blockers.contains(other)) {
+    if (blockers.containsKey(other)) {
       deadlockListener.accept(blocked.group(), self);
     } else {
-      forwardProbe(new Request.ProbeDeadlock(blocked.group(), self, self, 0));
+      forwardProbe(new Request.ProbeDeadlock(blocked.group(), self, self));
     }
   }
 
@@ -108,21 +108,24 @@ final class DeadlockDetector {
     }
     if (probe.target().equals(probe.victim())) {
       deadlockListener.accept(probe.group(), probe.victim());
-    } else if (probe.hopCount() < MAX_HOP_COUNT) {
+    } else {
       forwardProbe(probe);
     }
   }
 
   private void forwardProbe(Request.ProbeDeadlock probe) {
     long nowNanos = node.getMonotonicNanos();
-    TransactionId next = nowNanos < blockedUntilNanos ? lastBlocker : null;
-    if (next == null && nowNanos - operationStartNanos >= UNEXPLAINED_WAIT_NANOS) {
-      next = probe.victim();
-    }
-    if (next != null) {
-      node.sendNotification(
-          next.gateway(),
-          new Request.ProbeDeadlock(probe.group(), probe.victim(), next, probe.hopCount() + 1));
+    probeNanos.values().removeIf(nanos -> nowNanos - nanos >= PROBE_INTERVAL_NANOS);
+    blockers.values().removeIf(nanos -> nowNanos - nanos > REPORT_NANOS);
+    Set<TransactionId> targets =
+        blockers.isEmpty() && nowNanos - operationStartNanos >= UNEXPLAINED_WAIT_NANOS
+            ? Set.of(probe.victim())
+            : blockers.keySet();
+    if (!targets.isEmpty() && probeNanos.putIfAbsent(probe.victim(), nowNanos) == null) {
+      for (TransactionId target : List.copyOf(targets)) {
+        node.sendNotification(
+            target.gateway(), new Request.ProbeDeadlock(probe.group(), probe.victim(), target));
+      }
     }
   }
 }

@@ -9,6 +9,7 @@ import dev.muro.txn.protocol.TransactionId;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
@@ -235,6 +236,19 @@ public final class LockTable {
   /** Returns whether {@code request} of {@code holder} still waits. */
   public boolean isWaiting(LockHolder holder, LockRequest request) {
     return holder.request != null && holder.request.onAvailable().equals(request.onAvailable());
+  }
+
+  /**
+   * Returns the holders of the locks that {@code holder} awaits, and the request that it is behind.
+   */
+  public Set<LockHolder> listBlockers(LockHolder holder) {
+    Set<LockHolder> blockers =
+        new LinkedHashSet<>(
+            heldLocks.findConflicts(holder, requireNonNull(holder.request).locks()));
+    if (holder.blocker != null) {
+      blockers.add(holder.blocker);
+    }
+    return blockers;
   }
 
   /** Lets the waiting request of {@code holder} wound the younger holders that block it. */

@@ -381,6 +381,6 @@ public sealed interface Request {
    * Follows the waits from {@code victim}, whose explicit locks in {@code group} block an older
    * transaction. It goes to the gateway of {@code target}, and ends a deadlock if it returns.
    */
-  record ProbeDeadlock(GroupId group, TransactionId victim, TransactionId target, int hopCount)
+  record ProbeDeadlock(GroupId group, TransactionId victim, TransactionId target)
       implements Request {}
 }

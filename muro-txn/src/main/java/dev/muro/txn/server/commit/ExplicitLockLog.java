@@ -20,6 +20,7 @@ import dev.muro.txn.server.LeaderLog;
 import dev.muro.txn.server.read.LatestReader;
 import dev.muro.txn.state.Command;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -37,6 +38,8 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
 
   /** A gateway that is reachable but answers no probe keeps its locks for this long. */
   private static final long MAX_SILENCE_NANOS = 3000 * Timeouts.MILLISECOND;
+
+  private static final int MAX_REPORTED_BLOCKER_COUNT = 64;
 
   /** {@code index} is that of its entry, or 0 if that is applied or absent. */
   private record Grant(Command.HoldLocks locks, long index) {}
@@ -214,15 +217,18 @@ public final class ExplicitLockLog implements LockTable.ExplicitLockListener {
         && log.appendCommand(new Command.ReleaseLocks(transaction, firstNumber, lastNumber));
   }
 
-  /**
-   * Tells the gateway of any {@code waiter} whose request has been held of one blocker. While that
-   * one stays, the waiter could not go on even if a cycle through another were ended.
-   */
+  /** Tells the gateway of any {@code waiter} whose request has been held of its blockers. */
   void reportLongWait(LockHolder waiter) {
-    LockHolder blocker = waiter.getBlocker();
-    if (blocker == null || blocker.equals(waiter) || !group.node().isVersionActive(9)) {
-      return;
+    if (group.node().isVersionActive(9)) {
+      // A hot row has hundreds of holders, but those of a deadlock stay after the others have left.
+      locks.listBlockers(waiter).stream()
+          .sorted(Comparator.comparingLong(LockHolder::getFirstGrantId))
+          .limit(MAX_REPORTED_BLOCKER_COUNT)
+          .forEach(blocker -> reportLongWait(waiter, blocker));
     }
+  }
+
+  private void reportLongWait(LockHolder waiter, LockHolder blocker) {
     Request report =
         new Request.ReportLockWait(
             group.getGroupId(), waiter.getContender(), blocker.getContender());
