@@ -21,7 +21,6 @@ public final class TestPorts {
   private static final int RANGE_SIZE = 200;
 
   private static final ServerSocket RANGE_LOCK = lockRange();
-  private static int nextOffset;
 
   private TestPorts() {}
 
@@ -30,14 +29,10 @@ public final class TestPorts {
     return RANGE_LOCK.getLocalPort() + 1;
   }
 
-  /**
-   * Returns {@code count} free ports. Calls rotate through the range, so a second cluster does not
-   * get the ports of a stopped node of the first.
-   */
-  public static synchronized int[] findFreePorts(int count) {
+  /** Returns the lowest {@code count} free ports, so a restarted cluster gets its own again. */
+  public static int[] findFreePorts(int count) {
     int[] ports =
-        IntStream.generate(() -> getFirstPort() + nextOffset++ % (RANGE_SIZE - 1))
-            .limit(RANGE_SIZE - 1)
+        IntStream.range(getFirstPort(), getFirstPort() + RANGE_SIZE - 1)
             .filter(TestPorts::isFree)
             .limit(count)
             .toArray();
