@@ -172,6 +172,22 @@ class PlacementConstraintTest extends ClusterTestBase {
   }
 
   @Test
+  void failedJobStoresNoValueAtAForbiddenSite() throws Exception {
+    executeSql(
+        "CREATE TABLE markers (text text)",
+        "INSERT INTO customers VALUES (2, 1, '%1$s'), (3, 1, '%1$s')".formatted(CUSTOMER_NAME));
+
+    assertSqlState("23505", "CREATE UNIQUE INDEX ON customers (name)");
+    assertSqlState(
+        "22P02",
+        "CALL muro.run_batch('casts', 'SELECT name FROM customers WHERE id = 2', 'SELECT name::int FROM unnest($1) name')");
+    executeSql(
+        "CALL muro.run_batch('casts', 'SELECT name FROM customers WHERE id = 2', 'SELECT 1')");
+
+    assertFirstSiteLacksCustomerName(cluster);
+  }
+
+  @Test
   void restoreKeepsTheConstraintOrReportsItsLoss(@TempDir Path directory) throws Exception {
     String location = "('" + directory.resolve("backup") + "')";
     executeSql(

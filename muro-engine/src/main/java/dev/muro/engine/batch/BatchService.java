@@ -3,6 +3,7 @@ package dev.muro.engine.batch;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.JobFailures;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.TablePlacement;
 import dev.muro.catalog.access.SecuredObject;
@@ -155,6 +156,19 @@ public final class BatchService implements JobType {
 
   @Override
   public void runJob(JobContext context) {
+    try {
+      applyBatch(context);
+    } catch (MuroException e) {
+      boolean isConstrained =
+          !JobError.isTransient(e)
+              && BatchRecord.findRecord(store.client(), context.getJob().name())
+                  .filter(BatchRecord::hasOwnKeySpace)
+                  .isPresent();
+      throw isConstrained ? JobFailures.omitRowValues(e) : e;
+    }
+  }
+
+  private void applyBatch(JobContext context) {
     BatchRequest request = BatchRequest.CODEC.decode(context.getJob().payload());
     checkNotRestoring();
     Optional<BatchRecord> stored = findMatchingRecord(request);

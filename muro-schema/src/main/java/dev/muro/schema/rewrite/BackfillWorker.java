@@ -3,8 +3,10 @@ package dev.muro.schema.rewrite;
 import static java.util.Objects.requireNonNull;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.JobFailures;
 import dev.muro.catalog.RewriteJob;
 import dev.muro.catalog.StorageKeys;
+import dev.muro.catalog.TableDescriptor;
 import dev.muro.common.Bytes;
 import dev.muro.common.CancellationScope;
 import dev.muro.common.Futures;
@@ -145,8 +147,11 @@ final class BackfillWorker implements SpanPass.Worker<RunPass, PassResult> {
         if (!JobError.isTransient(e)
             || (request.pass() == TableBackfill.Pass.COPY && e.getSqlState() == SqlState.DISK_FULL)
             || (request.pass().isReadOnly() && e.getSqlState() == SqlState.SERIALIZATION_FAILURE)) {
+          Catalog newest = context.store().getCache().getCatalog();
+          TableDescriptor table = newest.tables().get(tableId);
+          MuroException failure = table == null ? e : JobFailures.omitRowValues(e, newest, table);
           return new PassProgress(
-              progress.remainder(), progress.result().addResult(PassResult.ofFailure(e)));
+              progress.remainder(), progress.result().addResult(PassResult.ofFailure(failure)));
         }
         LOG.debug("a batch of rewrite {} failed: {}", request.rewriteId(), e.getMessage());
         if (e.getSqlState() != SqlState.SERIALIZATION_FAILURE) {

@@ -12,6 +12,7 @@ import dev.muro.catalog.KeySpacePlacement;
 import dev.muro.common.GroupId;
 import dev.muro.common.NodeId;
 import dev.muro.common.Span;
+import dev.muro.common.SqlState;
 import dev.muro.replica.GroupRoute;
 import java.time.Duration;
 import java.util.List;
@@ -71,7 +72,7 @@ class ConstrainedMoveTest {
         .forEach(sql -> cluster.runStatement(0, sql));
     assertThatThrownBy(
             () -> cluster.runStatement(0, batch.formatted("SELECT 1 / (($1)[1] - ($2)[1])")))
-        .hasMessageContaining("division by zero");
+        .hasFieldOrPropertyWithValue("sqlState", SqlState.DIVISION_BY_ZERO);
 
     // The allocator merges a group without tables after two minutes.
     cluster.getSimulation().runFor(Duration.ofSeconds(150));
