@@ -1,4 +1,4 @@
-# Idle sessions make others' large statements fail
+# Idle sessions make others' large statements fail (partly fixed)
 
 - **Found by** the review of documented limits.
 - **Symptom:** a statement that fits the memory limit gets 53200 while idle sessions hold the rest. 22 of 24 clients that each sent 12 MB failed.
@@ -15,5 +15,7 @@
   waiter would stall again.
 - **Other forms:** small named statements were outside the ledger, and now count for the first session that names them. Counting them for every session
   would charge thousands of tellers for the same few trees. The locks of idle transactions filled a leader's memory; it now releases the largest holders.
+- **Still open:** explicit locks, which a leader must not take away, and, by reading, the tasks of a suspended query at other nodes. Both need a request
+  to the gateway to end that session. `LeaderMemoryTest.idleExplicitLocksFailNoOtherTransaction` is an expected failure.
 - **Cost:** an idle session can be ended, after another has waited 5 s. One unsynced write for each such statement, and up to 384 MiB of disk. A hung disk can delay the session's next statement.
 - **Test:** `MemoryLimitTest.largeMessagesWaitForMemory`, `idleTransactionsRetainNoUsedParameters`, `readSetsAreLimitedTogether`, `MemoryLedgerTest`, `LeaderMemoryTest` and `IdleSessionMemoryTest`.

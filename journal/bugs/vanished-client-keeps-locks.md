@@ -7,8 +7,11 @@
   window probes with `TCP_INFO`. It first parsed the kernel's socket tables, which took 1 to 3% of a core per node on a machine with 3,000 connections. `TCP_USER_TIMEOUT` was rejected, since it also ends a healthy client that reads slowly.
 - **Measured** on a node, once each, with a filter that drops all input of the client's socket: a waiting writer got the row after 3.2 and 4.0 s,
   and after 8.7 s with unacknowledged output. A transaction survived 1.9 s of silence, and a session without locks 9 s.
-- **Still open:** the 1 s. TCP sends its first probe after 1 s at the earliest, and the protocol has no heartbeat. A stopped process, or a proxy in
-  front of a vanished host, answers all probes, so only `idle_in_transaction_session_timeout` ends it. Window probes back off to 2 minutes, so a
+- **Second fix:** a session with locks is checked every 0.5 s, and `TCP_RTO_MAX_MS` (Linux 6.15) keeps its retransmissions and window probes 1 s apart.
+  Measured once each: 3.6 s when idle, 4.1 s with unacknowledged output, and 5.4 s after 15 s with a full window.
+- **Still open:** the 1 s. A healthy client whose packets are lost for 1 s looks the same, so a timeout that short would abort it after two or three
+  retransmissions on a wide-area link. Heartbeats as ParameterStatus messages were not tried for that reason. TCP sends its first probe after 1 s at the earliest, and the protocol has no heartbeat. A stopped process, or a proxy in
+  front of a vanished host, answers all probes, so only `idle_in_transaction_session_timeout` ends it. On older kernels window probes back off to 2 minutes, so a
   client that had long stopped reading takes longer. An older transaction takes such locks at once.
 - **Cost:** one thread. A network outage of over 2 s can end a session with locks, and one of over 12 s another with unacknowledged output.
 - **Test:** `VanishedClientTest`, whose `silentHostIsDisconnectedWithinOneSecond` is an expected failure.

@@ -8,9 +8,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.muro.common.Bytes;
 import dev.muro.common.SqlState;
+import dev.muro.testing.ExpectedFailure;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
@@ -50,16 +53,27 @@ class LeaderMemoryTest {
         .isEqualTo(SqlState.SERIALIZATION_FAILURE);
   }
 
+  @Test
+  @ExpectedFailure(bug = "idle-sessions-keep-memory", message = "holds too many locks")
+  void idleExplicitLocksFailNoOtherTransaction() {
+    cluster.await(beginTransaction().read(listReads(0, 900), true, ReadMode.EXPLICIT));
+    cluster.runFor(Duration.ofSeconds(5));
+
+    cluster.await(lockKeys(beginTransaction(), 1000, 1500));
+  }
+
   private KvTransaction beginTransaction() {
     return cluster.getClient(HOME_NEIGHBOR).begin(1, null);
   }
 
   private static CompletableFuture<?> lockKeys(KvTransaction transaction, int start, int end) {
-    return transaction.readForUpdate(
-        IntStream.range(start, end)
-            .<ReadRequest>mapToObj(
-                index -> new ReadRequest.Get(encodeLedgerKey(HOME_ACCOUNT, index)))
-            .toList());
+    return transaction.readForUpdate(listReads(start, end));
+  }
+
+  private static List<ReadRequest> listReads(int start, int end) {
+    return IntStream.range(start, end)
+        .<ReadRequest>mapToObj(index -> new ReadRequest.Get(encodeLedgerKey(HOME_ACCOUNT, index)))
+        .toList();
   }
 
   private static CompletableFuture<?> writeAndCommit(KvTransaction transaction, int index) {
