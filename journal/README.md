@@ -19,6 +19,7 @@ Each entry records one design decision: the problem, the options with their numb
 - [The full bank on 41 sites](full-bank-on-41-sites.md)
 - [Leads that nobody has run](untested-leads.md)
 - [What the fixes after 0c2ac4b6 cost payday](cost-of-fixes.md)
+- [Where the time goes in payday](where-the-time-goes.md)
 - [Planted protocol bugs](planted-bugs.md)
 - [Checking the promises against real processes](promise-check.md)
 - [Simulating blocking SQL code, and what the seeds found](schema-simulation.md)
