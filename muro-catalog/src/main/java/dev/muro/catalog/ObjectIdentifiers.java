@@ -8,7 +8,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -33,8 +32,10 @@ public final class ObjectIdentifiers {
   /**
    * Gives new OIDs to the objects other than tables and views that {@code before} lacks. Drivers
    * cache the fields of a type by its OID. Protocol version 8 would discard them.
+   *
+   * @param salt differs between calls
    */
-  public static Catalog assignOtherOids(Catalog before, Catalog after) {
+  public static Catalog assignOtherOids(Catalog before, Catalog after, long salt) {
     Set<String> newKeys = ObjectKeys.collectKeys(after);
     Map<String, String> formerKeys = ObjectKeys.mapFormerKeys(before, after);
     newKeys.addAll(formerKeys.keySet());
@@ -49,7 +50,7 @@ public final class ObjectIdentifiers {
       String formerKey = formerKeys.getOrDefault(key, key);
       Long oid = formerKey.equals(key) ? null : oids.storedOids.get(formerKey);
       if (oid == null) {
-        String seed = key + ThreadLocalRandom.current().nextLong();
+        String seed = key + salt;
         oid = ObjectKeys.isType(key) ? typeOids.assignOid(seed) : oids.assignOid(seed);
       }
       added.add(new RelationOid(key, oid));

@@ -45,16 +45,18 @@ import org.jspecify.annotations.Nullable;
  *
  * @param numbersForeignKeys whether all nodes can read the creation number and the declared order
  *     of a foreign key, and keep the OIDs of all objects
+ * @param oidSalt differs between statements
  */
 record CatalogEditor(
     Catalog catalog,
     ToDoubleFunction<TableDescriptor> tableSizes,
     Consumer<Notice> notices,
-    boolean numbersForeignKeys) {
+    boolean numbersForeignKeys,
+    long oidSalt) {
   RewriteTarget applyChange(BoundStatement.SchemaChange change) {
     Catalog edited = editCatalog(change);
     return new RewriteTarget(
-        numbersForeignKeys ? ObjectIdentifiers.assignOtherOids(catalog, edited) : edited,
+        numbersForeignKeys ? ObjectIdentifiers.assignOtherOids(catalog, edited, oidSalt) : edited,
         change instanceof BoundStatement.AlterTable alter ? alter.fillValues() : Map.of());
   }
 

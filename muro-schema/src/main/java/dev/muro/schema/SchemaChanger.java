@@ -89,7 +89,8 @@ public final class SchemaChanger {
     }
     Catalog target;
     try {
-      target = new CatalogEditor(catalog, tableSizes, _ -> {}, false).applyChange(change).catalog();
+      target =
+          new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).applyChange(change).catalog();
     } catch (MuroException _) {
       // The online rewrite decides under the catalog's lock.
       return false;
@@ -134,7 +135,7 @@ public final class SchemaChanger {
   private LayoutChange.ReclusterTables createDetachment(
       BoundStatement.SchemaChange change, Catalog catalog) {
     return new LayoutChange.ReclusterTables(
-        new CatalogEditor(catalog, tableSizes, _ -> {}, false).listDetachments(change));
+        new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).listDetachments(change));
   }
 
   private static List<Span> listChangedSpans(Catalog catalog, Catalog target) {
@@ -179,7 +180,8 @@ public final class SchemaChanger {
                           stored.catalog(),
                           tableSizes,
                           notices::add,
-                          store.getTopology().isVersionActive(9))
+                          store.getTopology().isVersionActive(9),
+                          rewrites.getMonotonicNanos())
                       .applyChange(change));
             },
             statement::get,

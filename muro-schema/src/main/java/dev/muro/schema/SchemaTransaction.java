@@ -196,7 +196,8 @@ public final class SchemaTransaction {
                 current.catalog(),
                 tableSizes,
                 notice -> context.reportNotice(notice.sqlState().getCode(), notice.message()),
-                store.getTopology().isVersionActive(9))
+                store.getTopology().isVersionActive(9),
+                rewrites.getMonotonicNanos())
             .applyChange(change);
     PostponedRewrites.checkNoConflict(
         current,
@@ -239,7 +240,7 @@ public final class SchemaTransaction {
   public void detachChildren(BoundStatement.SchemaChange change, StatementContext context) {
     Catalog catalog = current.catalog();
     List<LayoutChange.Recluster> changes =
-        new CatalogEditor(catalog, tableSizes, _ -> {}, false).listDetachments(change);
+        new CatalogEditor(catalog, tableSizes, _ -> {}, false, 0).listDetachments(change);
     if (!changes.isEmpty()) {
       rewriteTables(
           RewriteTarget.of(catalog.applyLayoutChange(new LayoutChange.ReclusterTables(changes))),

@@ -108,7 +108,7 @@ class LedgerSchemaTest extends ClusterTestBase {
   @Test
   void agreesOnRandomCascadesWithSuspendedKeys() {
     compareScripts(
-        streamSeeds(2), seed -> new CascadeScriptGenerator(seed).generateSuspensionScript());
+        streamSeeds(3), seed -> new CascadeScriptGenerator(seed).generateSuspensionScript());
   }
 
   @Test
