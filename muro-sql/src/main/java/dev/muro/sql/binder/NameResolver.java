@@ -472,6 +472,11 @@ public final class NameResolver {
         return type.refreshLabels(candidate.toEnumType());
       }
     }
+    // A prepared statement follows a type that was created again, with a new OID.
+    addDependency(new Dependency(Dependency.Kind.TYPE, enumType.name()));
+    if (UserType.findType(catalog, enumType.name()).orElse(null) instanceof EnumDescriptor found) {
+      return type.kind().isArray() ? found.toSqlType().getArrayType() : found.toSqlType();
+    }
     addDependency(Dependency.of(BaseTable.TYPES));
     throw ObjectBinder.createUndefinedError(Statement.ObjectKind.TYPE, type.toString());
   }
