@@ -36,6 +36,13 @@ SELECT relname, relkind, relnamespace::regnamespace::text, oid::regclass::text F
 SELECT attname, atttypid::regtype::text FROM pg_attribute WHERE attrelid = 'pg_enum'::regclass AND attnum > 0
 SELECT table_type::text FROM information_schema.tables WHERE table_name = 'pg_views'
 SELECT proname, provolatile, prorettype::regtype::text, oid::regproc::text FROM pg_proc WHERE proname IN ('now', 'gen_random_uuid')
+CREATE FUNCTION round(x float8, digits int) RETURNS int RETURN 1; CREATE FUNCTION abs(x int) RETURNS int RETURN 1; CREATE FUNCTION vault.round(x float8, digits int) RETURNS int RETURN 2; CREATE FUNCTION vault.round(x text) RETURNS int RETURN 3
+SELECT proname, pronamespace::regnamespace::text, pronargs, pg_function_is_visible(oid) FROM pg_proc WHERE proname IN ('round', 'abs') AND pronamespace <> 11
+SET search_path = vault, public
+SELECT proname, pronamespace::regnamespace::text, pronargs, pg_function_is_visible(oid) FROM pg_proc WHERE proname IN ('round', 'abs') AND pronamespace <> 11
+RESET search_path
+SELECT bool_and(pg_function_is_visible(oid)), pg_function_is_visible(1) FROM pg_proc WHERE proname = 'round' AND pronamespace = 11
+DROP FUNCTION public.round(float8, int); DROP FUNCTION public.abs(int)
 CREATE INDEX by_all ON vault.crates (id, note, (n + 0.5), (note::varchar), (ARRAY[n]))
 SELECT position, opcname FROM pg_index, generate_series(0, 4) position, pg_opclass c WHERE indexrelid = 'vault.by_all'::regclass AND c.oid = indclass[position]
 DROP SCHEMA vault CASCADE; DROP VIEW object_oids; DROP TABLE old_oids; DROP PROCEDURE create_objects

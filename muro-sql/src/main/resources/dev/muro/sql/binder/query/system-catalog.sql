@@ -278,7 +278,12 @@ CREATE FUNCTION pg_get_keywords(OUT word text) RETURN unnest(ARRAY(TABLE muro_ca
 CREATE FUNCTION pg_table_is_visible(_oid oid) RETURNS bool RETURN _oid::regclass::text ~ '^("[^"]*"|[^."])*$';
 CREATE FUNCTION pg_type_is_visible(_oid oid) RETURNS bool RETURN _oid::regtype::text ~ '^("[^"]*"|[^."])*$';
 CREATE FUNCTION pg_collation_is_visible(_oid oid) RETURNS bool RETURN true;
-CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool RETURN _oid::regproc::text ~ '^("[^"]*"|[^."])*$';
+-- Only a function with the same name and argument types hides another.
+CREATE FUNCTION pg_function_is_visible(_oid oid) RETURNS bool
+  RETURN (SELECT is_visible FROM (
+      SELECT oid, coalesce(path_index = min(path_index) OVER (PARTITION BY proname, input_types), false) is_visible
+      FROM (SELECT oid, proname, input_types, array_position(current_schemas(true), schema_name) path_index FROM muro_catalog.routines) r) v
+    WHERE oid = _oid);
 CREATE FUNCTION pg_get_triggerdef(_oid oid, _pretty bool = false) RETURNS text
   RETURN (SELECT event_clause || CASE WHEN _pretty THEN tgrelid::regclass::text ELSE quote_ident(nspname) || '.' || quote_ident(relname) END
       || firing_clause || tgfoid::regproc::text || arguments
