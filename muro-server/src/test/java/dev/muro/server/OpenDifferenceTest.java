@@ -86,7 +86,10 @@ class OpenDifferenceTest extends ClusterTestBase {
   @ValueSource(
       strings = {
         "pg_proc WHERE proname = 'bool_and'",
-        "pg_class WHERE relname = 'pg_class_oid_index'"
+        "pg_class WHERE relname = 'pg_class_oid_index'",
+        "pg_class JOIN pg_type t ON t.oid = reltype WHERE relname = 'pg_class'",
+        "pg_views WHERE viewname = 'pg_tables' AND definition IS NOT NULL",
+        "pg_opclass WHERE opcname = 'text_pattern_ops'"
       })
   @ExpectedFailure(bug = "catalog-omits-built-in-objects", message = ANSWER + "\\[0]")
   void catalogListsBuiltInObjects(String source) {

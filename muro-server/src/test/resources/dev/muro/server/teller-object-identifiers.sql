@@ -43,6 +43,8 @@ SELECT proname, pronamespace::regnamespace::text, pronargs, pg_function_is_visib
 RESET search_path
 SELECT bool_and(pg_function_is_visible(oid)), pg_function_is_visible(1) FROM pg_proc WHERE proname = 'round' AND pronamespace = 11
 DROP FUNCTION public.round(float8, int); DROP FUNCTION public.abs(int)
+SELECT relname, pg_relation_size(oid) >= 0, pg_total_relation_size(oid) >= 0 FROM pg_class WHERE relname IN ('pg_class', 'pg_tables', 'object_oids')
+SELECT has_function_privilege(oid, 'execute'), has_function_privilege('public', oid, 'execute'), has_function_privilege('public', oid, 'execute with grant option') FROM pg_proc WHERE proname = 'now'
 CREATE INDEX by_all ON vault.crates (id, note, (n + 0.5), (note::varchar), (ARRAY[n]))
 SELECT position, opcname FROM pg_index, generate_series(0, 4) position, pg_opclass c WHERE indexrelid = 'vault.by_all'::regclass AND c.oid = indclass[position]
 DROP SCHEMA vault CASCADE; DROP VIEW object_oids; DROP TABLE old_oids; DROP PROCEDURE create_objects

@@ -83,7 +83,9 @@ record PrivilegeInquiry(
       boolean needsOption = !plainName.equals(name);
       hasAny |=
           (object.kind() == SecuredObject.Kind.SYSTEM
-                  && (name.equals("select") || name.equals("usage")))
+                  && (functionName.equals("has_function_privilege")
+                      ? name.equals("execute")
+                      : (name.equals("select") || name.equals("usage"))))
               || access.isSuperuser(roleId)
               || ObjectHistory.findNewestAcl(catalog, newest, object)
                   .hasGrant(access.collectGroups(roleId, true), privilege, columns, needsOption);
@@ -112,7 +114,7 @@ record PrivilegeInquiry(
     };
   }
 
-  /** The system's schemas and relations have the kind {@code SYSTEM}. */
+  /** The system's schemas, relations and functions have the kind {@code SYSTEM}. */
   private @Nullable SecuredObject findObject(String functionName, Object argument) {
     SecuredObject systemObject = new SecuredObject(SecuredObject.Kind.SYSTEM, argument.toString());
     return switch (functionName) {
@@ -145,7 +147,14 @@ record PrivilegeInquiry(
               catalog.listObjects(RoutineDescriptor.class).stream()
                   .filter(routine -> isDenotedBy(routine, argument))
                   .findFirst()
-                  .map(SecuredObject::of),
+                  .map(SecuredObject::of)
+                  .or(
+                      () ->
+                          Optional.of(systemObject)
+                              .filter(
+                                  _ ->
+                                      argument instanceof Long oid
+                                          && BuiltInRows.isFunctionOid(oid))),
               argument,
               SqlState.UNDEFINED_FUNCTION);
       default ->

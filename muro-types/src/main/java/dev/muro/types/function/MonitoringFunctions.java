@@ -27,8 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** {@code pg_blocking_pids} and the size functions. */
 public final class MonitoringFunctions {
   /**
-   * The functions whose argument is a relation, which they look up in the {@link CatalogAccess} if
-   * it is text.
+   * The functions whose argument is a relation, which they look up in the {@link CatalogAccess}.
    */
   public static final Set<String> RELATION_FUNCTION_NAMES =
       Set.of("pg_relation_size", "pg_table_size", "pg_indexes_size", "pg_total_relation_size");
@@ -102,10 +101,22 @@ public final class MonitoringFunctions {
         (values, context) -> {
           NamedOid relation = (NamedOid) values[0];
           long sizeBytes = getCluster(context).estimateRelationBytes(relation.oid(), scope);
-          return sizeBytes == 0 && relation.name().equals(NamedOid.ofUnnamed(relation.oid()).name())
-              ? null
-              : sizeBytes;
+          return sizeBytes == 0 && !containsRelation(context, relation) ? null : sizeBytes;
         });
+  }
+
+  /** The implicit cast from oid leaves {@code relation} unnamed, even if it exists. */
+  private static boolean containsRelation(EvaluationContext context, NamedOid relation) {
+    String number = NamedOid.ofUnnamed(relation.oid()).name();
+    if (!relation.name().equals(number)) {
+      return true;
+    }
+    SearchPath path = SearchPath.of(context);
+    NamedOid found =
+        context
+            .getAttachment(CatalogAccess.class)
+            .findObject(TypeKind.REGCLASS, number, path, path);
+    return found != null && !found.name().equals(number);
   }
 
   private static @Nullable Object estimateDatabaseBytes(
