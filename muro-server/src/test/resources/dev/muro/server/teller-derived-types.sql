@@ -54,3 +54,10 @@ CREATE FUNCTION count_staged() RETURNS bigint RETURN (SELECT count(*) FROM stagi
 SELECT count_staged()
 DROP TABLE staging
 DROP FUNCTION count_staged; DROP TABLE pg_temp.staging, public.staging
+# A new view expands a star in VALUES, even if a whole row would give the same column types.
+CREATE TABLE star_source (a int, b text); INSERT INTO star_source VALUES (1, 'x')
+CREATE VIEW star_values AS SELECT to_jsonb(column1) first_value, column2 FROM star_source t, LATERAL (VALUES (t.*, 'y'), (t.*, 'z')) v
+CREATE VIEW star_json AS SELECT to_jsonb(column1) FROM star_source t, LATERAL (VALUES (t.*)) v
+ALTER TABLE star_source ADD c int; ALTER TABLE star_source RENAME a TO renamed
+SELECT * FROM star_values, star_json
+DROP VIEW star_values, star_json; DROP TABLE star_source

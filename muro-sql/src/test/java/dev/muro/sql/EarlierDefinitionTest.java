@@ -14,6 +14,7 @@ import dev.muro.sql.ast.Statement;
 import dev.muro.sql.binder.Binder;
 import dev.muro.sql.binder.NameResolver;
 import dev.muro.sql.binder.ddl.ReturnBodyBinder;
+import dev.muro.sql.binder.ddl.ViewDefinition;
 import dev.muro.sql.parser.SqlParser;
 import dev.muro.sql.plan.BoundStatement;
 import dev.muro.sql.plan.CatalogEdit;
@@ -23,6 +24,7 @@ import dev.muro.types.EvaluationContext;
 import dev.muro.types.RowType;
 import dev.muro.types.SearchPath;
 import dev.muro.types.SqlType;
+import dev.muro.types.TypeKind;
 import dev.muro.types.function.Volatility;
 import java.time.Instant;
 import java.time.ZoneOffset;
@@ -103,6 +105,49 @@ class EarlierDefinitionTest {
         Binder.bind(SqlParser.parse("TABLE pairs").getFirst(), catalog, List.of(), List.of());
 
     assertThat(query.resultColumns().getFirst().type().kind()).isEqualTo(rowType.kind());
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "to_jsonb(column1) | (t.*) | (COALESCE(t.*))",
+        "to_jsonb(column1) | (\"t\" . *, 7) | (COALESCE(\"t\" . *), 7)",
+        "to_jsonb((column1).b) | (t.*), (t.*) | (COALESCE(t.*)), (COALESCE(t.*))",
+        "to_jsonb(column1) | ((t.*).*) | ((t.*).*)",
+        "to_jsonb(column2) | (t.*) | (t.*)"
+      })
+  void storedViewSpellsOutWholeRows(String output, String storedRows, String expectedRows) {
+    String prefix = "SELECT " + output + " AS j FROM (SELECT 1 a, 2 b) t, LATERAL (VALUES ";
+    ViewDescriptor view =
+        new ViewDescriptor(
+            "pairs",
+            prefix + storedRows + ") v",
+            List.of("j"),
+            List.of(SqlType.of(TypeKind.JSONB)),
+            List.of(),
+            SearchPath.DEFAULT);
+    Catalog catalog = Views.createView(Catalog.EMPTY, view, false);
+
+    assertThat(ViewDefinition.formatQuery(catalog, List.of(), view, SearchPath.DEFAULT))
+        .isEqualTo(prefix + expectedRows + ") v");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "upgrade-changes-star-in-values", message = "stored body")
+  void storedBodyKeepsTheWholeRowOfItsValues() {
+    RoutineDescriptor function =
+        createFunction(
+            "format_pair",
+            "SELECT (SELECT column1::text FROM (SELECT 1 a, 2 b) t, LATERAL (VALUES (t.*)) v)");
+    Catalog catalog =
+        ReturnBodyBinder.bindStoredBodies(
+            SchemaObjects.replaceObjects(Catalog.EMPTY, _ -> false, List.of(function)));
+    ViewDescriptor body = catalog.findRoutine(function.getSignature()).orElseThrow().boundBody();
+
+    assertThat(ViewDefinition.formatQuery(catalog, List.of(), body, SearchPath.DEFAULT))
+        .as("stored body")
+        .contains("COALESCE(t.*)");
   }
 
   /** An unbound body reads the literal in the zone of its caller, as PostgreSQL does. */

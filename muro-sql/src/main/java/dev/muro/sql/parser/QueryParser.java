@@ -182,7 +182,10 @@ final class QueryParser {
     }
     if (tokens.accept("values")) {
       return new Query.Values(
-          tokens.parseList(() -> tokens.parseParenthesizedList(expressions::parseExpression)));
+          tokens.parseList(
+              () ->
+                  tokens.parseParenthesizedList(
+                      () -> tokens.recordValuesEntry(expressions.parseExpression()))));
     }
     int start = tokens.peek().start();
     if (tokens.accept("table")) {

@@ -2,7 +2,10 @@ package dev.muro.sql.parser;
 
 import dev.muro.sql.ast.Expr;
 import dev.muro.sql.ast.TypeName;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +27,22 @@ public final class SourceRanges {
   private final NavigableMap<Integer, Object> namedNodes = new TreeMap<>();
   private final IdentityHashMap<Object, Integer> nameOffsets = new IdentityHashMap<>();
   private final IdentityHashMap<Object, Range> ranges = new IdentityHashMap<>();
+  private final List<Selection> valuesStars = new ArrayList<>();
+
+  /** Returns each {@code table.*} that is an entry of a VALUES row, in the order of the text. */
+  public List<Selection> listValuesStars() {
+    return valuesStars.stream()
+        .distinct()
+        .sorted(Comparator.comparingInt(Selection::start))
+        .toList();
+  }
+
+  void recordValuesEntry(Expr entry) {
+    Selection selection = selections.get(entry);
+    if (entry instanceof Expr.WholeRow && selection != null) {
+      valuesStars.add(selection);
+    }
+  }
 
   public @Nullable Range findRange(Object node) {
     return ranges.get(node);

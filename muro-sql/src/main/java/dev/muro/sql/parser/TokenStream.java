@@ -82,6 +82,13 @@ final class TokenStream {
     return node;
   }
 
+  Expr recordValuesEntry(Expr entry) {
+    if (ranges != null) {
+      ranges.recordValuesEntry(entry);
+    }
+    return entry;
+  }
+
   /** Records that {@code node} starts at the offset {@code start}, and ends with the last token. */
   <T> T recordSelection(T node, int start) {
     if (ranges != null) {

@@ -33,17 +33,13 @@ import dev.muro.types.expr.Expression;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Binds the definitions of views, and inlines their queries where a statement reads them. */
 public final class ViewBinder {
-  private static final Pattern STAR_IN_VALUES =
-      Pattern.compile("(?i)(\\bVALUES\\s*+\\(\\s*+\\w++)\\.\\*\\s*+\\)");
-
   private final BindContext context;
 
   public ViewBinder(BindContext context) {
@@ -90,7 +86,11 @@ public final class ViewBinder {
     return new BoundStatement.CreateView(
         new ViewDescriptor(
             name,
-            context.getTimeLiterals().replaceLiterals(create.sql()),
+            wrapValuesStars(
+                context.getNames(),
+                context.getTimeLiterals().replaceLiterals(create.sql()),
+                "(",
+                ").*"),
             columnNames,
             types,
             listDependencies(context),
@@ -121,30 +121,63 @@ public final class ViewBinder {
 
   /**
    * Up to protocol version 8, {@code VALUES (t.*)} had one column with the whole row. Returns
-   * {@code view} with that spelled out, if its stored columns show that it had this meaning.
+   * {@code view} with that spelled out. A new view stores {@code (t.*).*} instead. One of an early
+   * build of version 9 does not, and stays expanded if only that gives its stored column types.
    */
   static ViewDescriptor keepWholeRows(NameResolver resolver, ViewDescriptor view) {
-    Matcher star = STAR_IN_VALUES.matcher(view.sql());
-    if (view.columnTypes().isEmpty() || !view.sql().contains(".*") || !star.find()) {
+    if (view.columnTypes().isEmpty()) {
       return view;
     }
-    ViewBinder binder = new ViewBinder(new BindContext(resolver, List.of(), null));
-    Query query = binder.parseUserQuery(view.sql(), view.truncatesByBytes());
-    List<TypeKind> kinds =
-        binder.context.bindViewText(view, () -> binder.planQuery(query)).columns().stream()
-            .map(column -> column.type().kind())
-            .toList();
-    return kinds.equals(view.columnTypes().stream().map(SqlType::kind).toList())
-        ? view
-        : new ViewDescriptor(
+    String sql = wrapValuesStars(resolver, view.sql(), "COALESCE(", ")");
+    if (sql.equals(view.sql())) {
+      return view;
+    }
+    ViewDescriptor wholeRowView =
+        new ViewDescriptor(
             view.name(),
-            star.replaceAll("$1)"),
+            sql,
             view.columnNames(),
             view.columnTypes(),
             view.dependencies(),
             view.alteredTables(),
             view.truncatesByBytes(),
             view.searchPath());
+    return hasStoredKinds(resolver, wholeRowView) || !hasStoredKinds(resolver, view)
+        ? wholeRowView
+        : view;
+  }
+
+  /** Puts {@code prefix} and {@code suffix} around each {@code table.*} in a VALUES row. */
+  private static String wrapValuesStars(
+      NameResolver resolver, String sql, String prefix, String suffix) {
+    if (!sql.contains("*") || !sql.toLowerCase(Locale.ROOT).contains("values")) {
+      return sql;
+    }
+    SourceRanges ranges = new SourceRanges();
+    SqlParser.parseWithRanges(sql, new LongNames(resolver.getCatalog()), ranges);
+    StringBuilder text = new StringBuilder(sql);
+    for (SourceRanges.Selection star : ranges.listValuesStars().reversed()) {
+      text.insert(star.end(), suffix).insert(star.start(), prefix);
+    }
+    return text.toString();
+  }
+
+  /** Returns whether the text of {@code view} binds, with the kinds of its stored columns. */
+  private static boolean hasStoredKinds(NameResolver resolver, ViewDescriptor view) {
+    ViewBinder binder = new ViewBinder(new BindContext(resolver, List.of(), null));
+    Query query = binder.parseUserQuery(view.sql(), view.truncatesByBytes());
+    try {
+      List<TypeKind> kinds =
+          binder.context.bindViewText(view, () -> binder.planQuery(query)).columns().stream()
+              .map(column -> column.type().kind())
+              .toList();
+      return kinds.equals(view.columnTypes().stream().map(SqlType::kind).toList());
+    } catch (MuroException e) {
+      if (e.getSqlState() == SqlState.OUT_OF_MEMORY || e.getSqlState() == SqlState.QUERY_CANCELED) {
+        throw e;
+      }
+      return false;
+    }
   }
 
   Relation planQuery(Query query) {
