@@ -1,13 +1,14 @@
 package dev.muro.catalog;
 
 import dev.muro.common.MuroException;
+import dev.muro.common.SqlState;
 import java.util.Set;
 
 /** Keeps the values of constrained tables out of the errors that the system group stores. */
 public final class JobFailures {
   /** The classes of SQLSTATE whose messages name only objects and limits. */
   private static final Set<String> CLASSES_WITHOUT_VALUES =
-      Set.of("0A", "23", "40", "42", "53", "54", "55", "57", "XX");
+      Set.of("0A", "23", "40", "53", "54", "55", "57", "XX");
 
   private static final String EXPLANATION =
       "a job stores no values of a table with a placement constraint";
@@ -26,6 +27,7 @@ public final class JobFailures {
     }
     String code = error.getSqlState().getCode();
     return CLASSES_WITHOUT_VALUES.contains(code.substring(0, 2))
+            || error.getSqlState() == SqlState.INSUFFICIENT_PRIVILEGE
         ? error
         : new MuroException(
             error.getSqlState(),

@@ -2,6 +2,7 @@ package dev.muro.server;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.replica.GroupDescriptor;
@@ -183,8 +184,22 @@ class PlacementConstraintTest extends ClusterTestBase {
         "CALL muro.run_batch('casts', 'SELECT name FROM customers WHERE id = 2', 'SELECT name::int FROM unnest($1) name')");
     executeSql(
         "CALL muro.run_batch('casts', 'SELECT name FROM customers WHERE id = 2', 'SELECT 1')");
+    assertSqlState(
+        "22P02", formatBatchCall("UPDATE customers SET region = name::int WHERE id = ANY ($1)"));
+    assertSqlState(
+        "42P01",
+        formatBatchCall(
+            "UPDATE customers SET region = nextval(quote_ident(name)) WHERE id = ANY ($1)"));
+    assertThatThrownBy(() -> executeSql(formatBatchCall("UPDATE customers SET missing = 1")))
+        .hasMessageContaining("missing");
+    executeSql(formatBatchCall("SELECT 1"));
 
     assertFirstSiteLacksCustomerName(cluster);
+  }
+
+  /** The query of this batch reads no table. */
+  private static String formatBatchCall(String statement) {
+    return "CALL muro.run_batch('indirect', 'SELECT 2', '%s')".formatted(statement);
   }
 
   @Test

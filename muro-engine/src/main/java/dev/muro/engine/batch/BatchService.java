@@ -156,19 +156,6 @@ public final class BatchService implements JobType {
 
   @Override
   public void runJob(JobContext context) {
-    try {
-      applyBatch(context);
-    } catch (MuroException e) {
-      boolean isConstrained =
-          !JobError.isTransient(e)
-              && BatchRecord.findRecord(store.client(), context.getJob().name())
-                  .filter(BatchRecord::hasOwnKeySpace)
-                  .isPresent();
-      throw isConstrained ? JobFailures.omitRowValues(e) : e;
-    }
-  }
-
-  private void applyBatch(JobContext context) {
     BatchRequest request = BatchRequest.CODEC.decode(context.getJob().payload());
     checkNotRestoring();
     Optional<BatchRecord> stored = findMatchingRecord(request);
@@ -178,20 +165,39 @@ public final class BatchService implements JobType {
             .orElseGet(() -> storeChunks(context, request, stored.orElse(null)));
     BatchRecord.Chunks chunks = requireNonNull(batch.chunks());
     Progress progress = new Progress(context, chunks.count());
-    var _ =
-        pass.processSpans(
-            context,
-            new ChunkWorker.Request(
-                batch.getChunkPrefix(),
-                request.statement(),
-                chunks.parameterTypes(),
-                request.settings()),
-            List.of(chunks.anchors()),
-            progress);
+    try {
+      var _ =
+          pass.processSpans(
+              context,
+              new ChunkWorker.Request(
+                  batch.getChunkPrefix(),
+                  request.statement(),
+                  chunks.parameterTypes(),
+                  request.settings()),
+              List.of(chunks.anchors()),
+              progress);
+    } catch (MuroException e) {
+      throw !JobError.isTransient(e) && usesConstrainedTable(request, batch)
+          ? JobFailures.omitRowValues(e)
+          : e;
+    }
     // A former owner of an earlier release may have added to the abandoned generations.
     clearChunks(context, batch, batch.getChunkPrefix());
     new ChunkPlacer(services).dropAppliedChunks(context.getJob().getFence(), batch);
     saveRecord(context, batch.toComplete(request.statement()));
+  }
+
+  /** Throws the error of a statement that no longer binds, which quotes no row. */
+  private boolean usesConstrainedTable(BatchRequest request, BatchRecord batch) {
+    Settings settings = Settings.createDefaults(request.settings());
+    CompiledStatement statement =
+        BatchStatements.prepareStatement(
+            services,
+            request.statement(),
+            ChunkTypes.resolveTypes(
+                services, requireNonNull(batch.chunks()).parameterTypes(), settings),
+            settings);
+    return batch.hasOwnKeySpace() || ChunkPlacer.streamConstraints(statement).findAny().isPresent();
   }
 
   private BatchRecord storeChunks(
@@ -225,12 +231,16 @@ public final class BatchService implements JobType {
     }
     Cancellation cancellation = BackgroundSession.createCancellation(services.clock());
     context.addStopListener(cancellation::cancelPermanently);
-    batch =
-        batch.withChunks(
-            new ChunkWriter(services, store, fence, query, batch.getChunkPrefix())
-                .storeChunks(
-                    new BackgroundSession(
-                        settings, services.clock(), new Object[0], cancellation)));
+    try {
+      batch =
+          batch.withChunks(
+              new ChunkWriter(services, store, fence, query, batch.getChunkPrefix())
+                  .storeChunks(
+                      new BackgroundSession(
+                          settings, services.clock(), new Object[0], cancellation)));
+    } catch (MuroException e) {
+      throw !JobError.isTransient(e) && constraint.isPresent() ? JobFailures.omitRowValues(e) : e;
+    }
     saveRecord(context, batch);
     return batch;
   }

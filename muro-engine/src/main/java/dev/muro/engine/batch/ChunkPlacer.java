@@ -13,18 +13,13 @@ import dev.muro.jobs.JobFence;
 import dev.muro.schema.store.DroppedSpanCollector;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Keeps the chunks of a batch at the sites that all tables of its query allow. Methods block. */
 record ChunkPlacer(EngineServices services) {
   /** Returns the combined constraint of the tables that {@code query} may read, if it has sites. */
   static Optional<TablePlacement> findConstraint(CompiledStatement query) {
-    Catalog catalog = query.getSchema().catalog();
-    return query
-        .getDependencies()
-        .streamRelationNames()
-        .flatMap(name -> catalog.findTable(name).stream())
-        .flatMap(table -> TablePlacement.findEffective(catalog, table).stream())
-        .filter(placement -> !placement.allowedSites().isEmpty())
+    return streamConstraints(query)
         .map(
             placement ->
                 new TablePlacement(
@@ -32,6 +27,17 @@ record ChunkPlacer(EngineServices services) {
         .reduce(
             (first, second) ->
                 first.intersect(second).orElseThrow(() -> createConflict(first, second)));
+  }
+
+  /** Returns the constraints with allowed sites of the tables that {@code statement} may use. */
+  static Stream<TablePlacement> streamConstraints(CompiledStatement statement) {
+    Catalog catalog = statement.getSchema().catalog();
+    return statement
+        .getDependencies()
+        .streamRelationNames()
+        .flatMap(name -> catalog.findTable(name).stream())
+        .flatMap(table -> TablePlacement.findEffective(catalog, table).stream())
+        .filter(placement -> !placement.allowedSites().isEmpty());
   }
 
   private static MuroException createConflict(TablePlacement first, TablePlacement second) {
