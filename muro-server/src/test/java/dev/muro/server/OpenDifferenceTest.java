@@ -97,6 +97,21 @@ class OpenDifferenceTest extends ClusterTestBase {
   }
 
   @Test
+  @ExpectedFailure(bug = "interval-array-cast-is-refused", message = ANSWER + "error 0A000")
+  void computedArrayIsCastToRestrictedIntervals() {
+    first.assertSameAnswer(
+        "SELECT ARRAY[balance * interval '1 hour']::text::interval day[] FROM accounts");
+  }
+
+  @Test
+  @ExpectedFailure(bug = "index-expression-becomes-json", message = ANSWER + "ALTER TABLE")
+  void indexExpressionCannotBecomeJson() {
+    first.runSetup(
+        "CREATE TABLE notes (body text)", "CREATE INDEX ON notes ((coalesce(body, body)))");
+    first.assertSameAnswer("ALTER TABLE notes ALTER body TYPE json USING body::json");
+  }
+
+  @Test
   @ExpectedFailure(bug = "regex-match-choice", message = ANSWER + "\\[t]")
   void emptyMatchWithABackReferenceIsMissed() {
     first.assertSameAnswer("SELECT 'ab' ~ '($)?(a{0})\\1'");

@@ -68,3 +68,7 @@ DROP FUNCTION read_literals, read_sql_literal, run_loop, list_counts, count_days
 DROP TABLE days
 DROP SEQUENCE numbers
 DISCARD PLANS
+# FOUND and ROW_COUNT cover all queries of RETURN QUERY EXECUTE.
+CREATE FUNCTION list_counted_rows() RETURNS SETOF int LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN RETURN QUERY EXECUTE 'SELECT 7; SELECT 8; SELECT 9 WHERE false'; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT n * 10 + FOUND::int; END $$
+SELECT list_counted_rows()
+DROP FUNCTION list_counted_rows

@@ -35,6 +35,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.regex.Matcher;
@@ -397,8 +398,17 @@ final class Interpreter {
         || type.getUserTypeName().equals(descriptor.resultTableName());
   }
 
+  /** FOUND and ROW_COUNT cover all statements of a dynamic {@code query}. */
   private void emitRows(Sql query) {
-    emitRowsOf(prepareStatement(query, false, this::emitRowsOf));
+    AtomicLong rowCount = new AtomicLong();
+    Consumer<StatementRunner.Invocation> emitter =
+        statement -> {
+          emitRowsOf(statement);
+          rowCount.addAndGet(lastRowCount);
+        };
+    emitter.accept(prepareStatement(query, false, emitter));
+    lastRowCount = rowCount.get();
+    frame.setValue(routine.body.foundSlot(), lastRowCount > 0);
   }
 
   private void emitRowsOf(StatementRunner.Invocation statement) {
