@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -77,6 +78,22 @@ class ConsistentResultTest extends ClusterTestBase {
         "DO $$ BEGIN FOR n IN 1..750 LOOP PERFORM FROM tokens WHERE id = repeat('x', 10000) || n; END LOOP; END $$");
     executeSql("ROLLBACK TO s", "INSERT INTO tokens VALUES ('a')", "COMMIT");
     assertThat(executeSql("SELECT * FROM tokens")).containsExactly("a");
+  }
+
+  @Test
+  void transactionCommitsAfterUndoingAReadThatExceededItsLimit() throws SQLException {
+    executeSql(
+        "CREATE TABLE secrets (id text PRIMARY KEY)",
+        "BEGIN",
+        "INSERT INTO accounts VALUES (4)",
+        "SAVEPOINT s");
+    assertThatThrownBy(
+            () -> executeSql("SELECT FROM secrets WHERE id = repeat('x', 8000000) FOR UPDATE"))
+        .hasFieldOrPropertyWithValue("SQLState", "54000")
+        .hasMessageContaining("read locks exceed the limit");
+    executeSql("ROLLBACK TO s", "INSERT INTO secrets VALUES ('a')", "COMMIT");
+    assertThat(executeSql("SELECT * FROM secrets")).containsExactly("a");
+    assertThat(executeSql("SELECT count(*) FROM accounts")).containsExactly("4");
   }
 
   @Test

@@ -22,9 +22,9 @@ import java.time.Instant;
 import java.util.List;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PSQLWarning;
 
 /** Site 3 stores branch 1 with its accounts, and no global index. All other sites are stopped. */
@@ -42,8 +42,7 @@ class CutOffSiteTest {
 
   private TestCluster cluster;
 
-  @BeforeEach
-  void cutOffSite(@TempDir Path directory) throws Exception {
+  private void cutOffSite(Path directory, boolean isAnalyzed) throws Exception {
     cluster = new TestCluster(directory, 4);
     try (Connection connection = cluster.connect(SITE)) {
       executeSql(
@@ -57,9 +56,11 @@ class CutOffSiteTest {
               + " PRIMARY KEY (account_id, posting_id))",
           "INSERT INTO branches VALUES (1), (2)",
           "INSERT INTO accounts VALUES (11, 'A', 100, 1), (12, 'B', 200, 1), (21, 'C', 300, 2)",
-          "INSERT INTO entries VALUES (12, 1, 7)",
-          "ANALYZE");
-      assertThat(executeSql(connection, "EXPLAIN " + POSTINGS).toString()).contains("Range Scan");
+          "INSERT INTO entries VALUES (12, 1, 7)");
+      if (isAnalyzed) {
+        executeSql(connection, "ANALYZE");
+        assertThat(executeSql(connection, "EXPLAIN " + POSTINGS).toString()).contains("Range Scan");
+      }
       moveBranchToSite();
       assertThat(executeSql(connection, POSTINGS)).containsExactly("0");
       executeSql(
@@ -76,8 +77,12 @@ class CutOffSiteTest {
     cluster.close();
   }
 
-  @Test
-  void servesOnlyMarkedStaleReadsOfItsOwnRowsAlsoAfterARestart() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void servesOnlyMarkedStaleReadsOfItsOwnRowsAlsoAfterARestart(
+      boolean isAnalyzed, @TempDir Path directory) throws Exception {
+    cutOffSite(directory, isAnalyzed);
+
     // The stopping nodes can hand the branch's group to the site. Until its lease has expired, its
     // fresh reads are right, and are not refused. But it acknowledges no write.
     Instant leaseEnd = Instant.now().plus(MAX_LEASE_DURATION);

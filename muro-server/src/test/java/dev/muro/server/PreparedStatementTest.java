@@ -1,6 +1,7 @@
 package dev.muro.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -33,6 +34,23 @@ class PreparedStatementTest extends ClusterTestBase {
   @Test
   void truncatesANameParameter() throws SQLException {
     assertResult("63", "SELECT length(?)", createValue("name", "x".repeat(70)));
+  }
+
+  @Test
+  void infersAPartialIndexFromTheValueOfAParameter() throws SQLException {
+    executeSql(
+        "CREATE TABLE holds (id int, state int)",
+        "CREATE UNIQUE INDEX ON holds (id) WHERE state = 1");
+    try (PreparedStatement insert =
+        connection.prepareStatement(
+            "INSERT INTO holds VALUES (1, 1) ON CONFLICT (id) WHERE state = ? DO NOTHING")) {
+      insert.setInt(1, 1);
+      for (int execution = 0; execution < EXECUTION_COUNT; execution++) {
+        assertThat(insert.executeUpdate()).isEqualTo(execution == 0 ? 1 : 0);
+      }
+      insert.setInt(1, 2);
+      assertThatThrownBy(insert::executeUpdate).hasFieldOrPropertyWithValue("SQLState", "42P10");
+    }
   }
 
   @Test

@@ -108,6 +108,19 @@ class SchemaChangeTest extends ClusterTestBase {
     assertThat(executeSql("SELECT * FROM pets")).containsExactly("7");
   }
 
+  @Test
+  void olderTransactionWaitsForTheCatalogLock() throws SQLException {
+    executeSql("CREATE TABLE rates (id int PRIMARY KEY)", "INSERT INTO rates VALUES (1)");
+    try (Connection older = cluster.connect(3)) {
+      TestCluster.executeSql(older, "SET lock_timeout = 500", "BEGIN", "SELECT * FROM rates");
+      executeSql("BEGIN", "CREATE TABLE IF NOT EXISTS rates (id int PRIMARY KEY)");
+      assertThatThrownBy(() -> TestCluster.executeSql(older, "TRUNCATE rates"))
+          .hasFieldOrPropertyWithValue("SQLState", "55P03");
+    }
+    assertThat(executeSql("SELECT * FROM rates")).containsExactly("1");
+    executeSql("COMMIT");
+  }
+
   /** Before protocol 9, an older transaction takes the lock away. */
   @Test
   void transactionThatLostTheCatalogLockReadsNoDroppedKeySpace(@TempDir Path directory)

@@ -49,6 +49,15 @@ class TellerRoundTripTest {
   }
 
   @Test
+  void concurrentSalariesWithJitterExceedTheirBaselinesByTwoSendIntervalsAtMost() {
+    createBank();
+    setDiskTime(Duration.ofNanos(25_000));
+    cluster.getSimulation().runFor(Duration.ofMillis(10));
+
+    assertThat(measureSalaryExcessMillis()).allMatch(excess -> excess >= 0 && excess <= 3);
+  }
+
+  @Test
   void concurrentSalariesOnSteadyDisksTakeOnlyTheirBaselines() {
     createBank();
     setDiskTime(Duration.ofMillis(1));
