@@ -1,8 +1,12 @@
-# A dump omits placement constraints (open)
+# A dump omitted placement constraints
 
 - **Found by:** a review of the documented limits.
-- **Symptom:** `pg_dump` succeeds without a table's constraint, so its restore can store the rows at forbidden sites.
+- **Symptom:** `pg_dump` succeeded without a table's constraint, so its restore stored the rows at forbidden sites.
 - **Cause:** pg_dump writes only what PostgreSQL's catalog can express.
-- **Attempt:** The node sends a notice when pg_dump locks a constrained table. pg_dump 15 prints notices only with `--verbose`, so a plain run stays silent.
-  A table option or a security label would carry the constraint, but PostgreSQL refuses both when it loads such a dump, which works today. Neither was built.
-- **Test:** `PlacementConstraintTest.dumpHasOrReportsTheConstraints`, an expected failure.
+- **Rejected:** A notice, which pg_dump prints only with `--verbose`. A table option or a security label, which PostgreSQL refuses. A comment, which `--no-comments` omits.
+- **Fix:** pg_dump's sessions see an always true `CHECK` with the constraint as text (`DumpedPlacement`). Other sessions do not, since migration tools would try to drop it.
+  `CREATE TABLE` replaces it by the constraint (`PlacementImporter`). A new root table now gets a group at its allowed sites if there is none; before, its first rows could be written
+  elsewhere, also under a constraint that had outlasted a dropped table. The allocator no longer merges such a group away while the creating transaction is open.
+- **Cost:** A table that is restored into PostgreSQL has one more check. An inherited constraint becomes the descendant's own. Restoring a constraint needs a superuser, like setting one.
+  The allocator learns of a constraint at its commit, so during a restore with `--single-transaction` a repair does not obey it yet, nor does a move of another table's group that lay at the allowed sites.
+- **Test:** `PlacementConstraintTest.dumpCarriesTheConstraintsThroughPostgres` and the cases after it; `FamiliesTest`.

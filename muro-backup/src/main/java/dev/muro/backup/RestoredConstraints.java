@@ -131,17 +131,12 @@ final class RestoredConstraints {
   }
 
   private Optional<TablePlacement> translateConstraint(TablePlacement source) {
-    List<String> names = source.allowedSites().stream().map(sourceSiteNames::get).toList();
-    List<SiteId> sites =
-        topology.getSites().stream()
-            .filter(site -> names.isEmpty() || names.contains(topology.getSiteName(site)))
-            .toList();
-    return sites.size() < TablePlacement.MIN_COPY_COUNT
-        ? Optional.empty()
-        : Optional.of(
-            new TablePlacement(
-                source.tableName(),
-                Math.min(source.minCopyCount(), sites.size()),
-                names.isEmpty() ? List.of() : sites));
+    return TablePlacement.resolveSiteNames(
+        source.tableName(),
+        source.minCopyCount(),
+        source.allowedSites().stream()
+            .map(site -> sourceSiteNames.getOrDefault(site, "?"))
+            .toList(),
+        topology);
   }
 }

@@ -1,5 +1,6 @@
 package dev.muro.catalog;
 
+import dev.muro.common.ClusterTopology;
 import dev.muro.common.MuroException;
 import dev.muro.common.SiteId;
 import dev.muro.common.SqlState;
@@ -31,6 +32,25 @@ public record TablePlacement(String tableName, int minCopyCount, List<SiteId> al
   public static Function<TableDescriptor, Optional<TablePlacement>> createFinder(Catalog catalog) {
     Catalog reduced = catalog.withObjects(List.copyOf(catalog.listObjects(TablePlacement.class)));
     return table -> findEffective(reduced, table);
+  }
+
+  /**
+   * Returns the constraint for those of {@code siteNames} that {@code topology} has, or empty if
+   * they are too few. Empty {@code siteNames} allow all sites.
+   */
+  public static Optional<TablePlacement> resolveSiteNames(
+      String tableName, int minCopyCount, List<String> siteNames, ClusterTopology topology) {
+    List<SiteId> sites =
+        topology.getSites().stream()
+            .filter(site -> siteNames.isEmpty() || siteNames.contains(topology.getSiteName(site)))
+            .toList();
+    return sites.size() < MIN_COPY_COUNT
+        ? Optional.empty()
+        : Optional.of(
+            new TablePlacement(
+                tableName,
+                Math.min(minCopyCount, sites.size()),
+                siteNames.isEmpty() ? List.of() : sites));
   }
 
   /** Returns {@code catalog} without the constraint of {@code tableName}. */
@@ -101,7 +121,7 @@ public record TablePlacement(String tableName, int minCopyCount, List<SiteId> al
         .flatMap(ancestor -> findOwn(catalog, ancestor.name()).stream());
   }
 
-  private static Optional<TablePlacement> findOwn(Catalog catalog, String tableName) {
+  public static Optional<TablePlacement> findOwn(Catalog catalog, String tableName) {
     return catalog.listObjects(TablePlacement.class).stream()
         .filter(placement -> placement.tableName.equals(tableName))
         .findFirst();

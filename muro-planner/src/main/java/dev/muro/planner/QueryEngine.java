@@ -1,6 +1,7 @@
 package dev.muro.planner;
 
 import dev.muro.catalog.Catalog;
+import dev.muro.catalog.DumpedPlacement;
 import dev.muro.common.ClusterTopology;
 import dev.muro.common.Environment;
 import dev.muro.common.Futures;
@@ -443,6 +444,15 @@ public final class QueryEngine implements AutoCloseable {
       EvaluationContext evaluation,
       Runnable cancellationCheck) {
     return new StatementExecution(this, plan, services, evaluation, cancellationCheck);
+  }
+
+  /**
+   * Returns {@code catalog} as the system catalog describes it to a session with {@code settings}.
+   */
+  Catalog getDescribedCatalog(Catalog catalog, Map<String, String> settings) {
+    return DumpedPlacement.isDumpSession(settings)
+        ? DumpedPlacement.addChecks(catalog, node.topology())
+        : catalog;
   }
 
   /** Returns what this node plans for now. */

@@ -135,7 +135,8 @@ final class RoutineExecution implements RoutineAccess, RoutineHost, ReferentialA
                     .attachSequences(callerEvaluation, this::chooseSequenceCatalog)
                     .attach(
                         new PostgresCatalog(
-                            caller.getCatalog(),
+                            engine.getDescribedCatalog(
+                                caller.getCatalog(), callerEvaluation.getSettings()),
                             callerEvaluation.getSettings(),
                             new SessionViewFormatter(caller, callerEvaluation)))
                 : callerEvaluation)

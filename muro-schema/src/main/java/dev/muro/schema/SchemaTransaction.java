@@ -199,6 +199,13 @@ public final class SchemaTransaction {
                 store.getTopology().isVersionActive(9),
                 rewrites.getMonotonicNanos())
             .applyChange(change);
+    if (change instanceof BoundStatement.CreateTable create
+        && !current.catalog().containsName(create.definition().name())) {
+      target =
+          RewriteTarget.of(
+              new PlacementImporter(store.getTopology(), context)
+                  .importConstraint(target.catalog(), create.definition().name()));
+    }
     PostponedRewrites.checkNoConflict(
         current,
         target.catalog(),
@@ -434,7 +441,13 @@ public final class SchemaTransaction {
         .forEach(table -> usedSpans.addAll(table.listSpans()));
     AllowedSitePlacer placer = rewrites.createPlacer(catalog);
     streamChangedTables(catalog, current.catalog())
-        .forEach(table -> placer.placeKeySpaces(table, span -> !usedSpans.contains(span)));
+        .forEach(
+            table ->
+                placer.placeKeySpaces(
+                    table,
+                    span -> !usedSpans.contains(span),
+                    /* createsGroup= */ table.parentKey() == null
+                        && !original.catalog().tables().containsKey(table.id())));
     current = current.withCatalog(catalog);
   }
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.muro.replica.GroupDescriptor;
-import dev.muro.testing.ExpectedFailure;
+import dev.muro.testpg.PostgresServer;
 import java.io.File;
 import java.io.IOException;
 import java.io.StringReader;
@@ -14,15 +14,19 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.List;
 import java.util.UUID;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
@@ -31,6 +35,9 @@ import org.postgresql.PGConnection;
  */
 class PlacementConstraintTest extends ClusterTestBase {
   private static final String CUSTOMER_NAME = "Q7wZ-confidential-K3pX";
+  private static final String STOP_OPTION = "--set=ON_ERROR_STOP=1";
+  private static final String CHECK_QUERY =
+      "SELECT conname FROM pg_constraint WHERE contype = 'c' AND conrelid <> 0";
 
   @BeforeEach
   void createConstrainedTables() throws SQLException {
@@ -236,22 +243,99 @@ class PlacementConstraintTest extends ClusterTestBase {
   }
 
   @Test
-  void verboseDumpReportsTheConstraintsThatItOmits(@TempDir Path directory) throws Exception {
-    assertThat(dumpSchema(directory, "--verbose"))
-        .contains("the dump omits the placement constraint of table \"customers\"");
+  void dumpCarriesTheConstraintsThroughPostgres(@TempDir Path directory) throws Exception {
+    executeSql(
+        "CREATE TABLE markers (text text)",
+        "CREATE INDEX ON customers (name)",
+        "CREATE TABLE cards (id serial PRIMARY KEY, holder text)",
+        "CALL muro.set_constraint('cards', 3, 's1,s2,s3')",
+        "CALL muro.place_rows('cards', NULL, NULL, 's1', 's1,s2,s3')",
+        "INSERT INTO cards (holder) VALUES ('%s')".formatted(CUSTOMER_NAME),
+        "UPDATE customers SET name = '%s'".formatted(CUSTOMER_NAME));
+    PostgresPrograms programs = new PostgresPrograms(directory);
+    String dump = programs.runProgram("pg_dump", cluster.getSqlPort(3), "", "--no-comments");
+    try (PostgresServer postgres = PostgresServer.start()) {
+      programs.runPsql(postgres.getPort(), dump, STOP_OPTION);
+      dump = programs.runProgram("pg_dump", postgres.getPort(), "");
+    }
+
+    try (TestCluster target = new TestCluster(directory.resolve("same"), 4);
+        Connection restored = target.connect(0)) {
+      TestCluster.executeSql(restored, "CALL muro.pause_allocator()");
+      assertThat(programs.runPsql(target.getSqlPort(1), dump, STOP_OPTION))
+          .doesNotContain("placement");
+
+      assertThat(TestCluster.executeSql(restored, "SELECT * FROM muro.placement_constraints"))
+          .containsExactly("accounts|3|s1,s2,s3", "cards|3|s1,s2,s3", "customers|3|s1,s2,s3");
+      assertThat(
+              TestCluster.executeSql(
+                  restored,
+                  "SELECT DISTINCT replica_sites FROM muro.fragments WHERE table_name <> 'markers'"))
+          .containsExactly("s1,s2,s3");
+      assertThat(TestCluster.executeSql(restored, CHECK_QUERY)).isEmpty();
+      assertThat(TestCluster.executeSql(restored, "SELECT name FROM customers"))
+          .containsExactly(CUSTOMER_NAME);
+      assertFirstSiteLacksCustomerName(target);
+    }
   }
 
   @Test
-  @ExpectedFailure(bug = "dump-omits-constraints", message = "mentions the constraint")
-  void dumpHasOrReportsTheConstraints(@TempDir Path directory) throws Exception {
-    assertThat(dumpSchema(directory, "--no-comments").matches("(?s).*(s1,s2,s3|placement).*"))
-        .as("the output mentions the constraint")
-        .isTrue();
+  void onlyADumpSeesTheCheck() throws SQLException {
+    assertThat(executeSql(CHECK_QUERY)).isEmpty();
+    assertThat(executeSql("BEGIN", "SET LOCAL synchronize_seqscans = off", CHECK_QUERY))
+        .containsExactly("muro_placement", "muro_placement");
+    executeSql("COMMIT");
   }
 
-  private static String dumpSchema(Path directory, String option) throws Exception {
-    return new PostgresPrograms(directory)
-        .runProgram("pg_dump", cluster.getSqlPort(3), "", "--schema-only", option);
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = ';',
+      value = {
+        "cards; min_copies=4 allowed_sites=s3,s2,s1,s9; replaced by min_copies=3; cards|3|s1,s2,s3",
+        "cards; min_copies=3 allowed_sites=s1,s2,s9; not restored;",
+        "customers; min_copies=3 allowed_sites=; has a constraint; customers|3|s1,s2,s3"
+      })
+  void changedConstraintOfADumpIsReported(
+      String tableName, String text, String warning, @Nullable String expected)
+      throws SQLException {
+    executeSql("DROP TABLE customers, accounts");
+    try (Statement statement = connection.createStatement()) {
+      statement.execute(formatDumpedTable(tableName, text));
+
+      assertThat((Throwable) statement.getWarnings()).hasMessageContaining(warning);
+    }
+    assertThat(
+            executeSql(
+                "SELECT * FROM muro.placement_constraints WHERE table_name = '" + tableName + "'"))
+        .isEqualTo(Stream.ofNullable(expected).toList());
+  }
+
+  @Test
+  void onlyASuperuserRestoresAConstraint() throws SQLException {
+    String creation = formatDumpedTable("cards", "min_copies=4 allowed_sites=");
+    executeSql("CREATE USER loader PASSWORD 'secret'", "GRANT CREATE ON SCHEMA public TO loader");
+    try (Connection loader =
+        DriverManager.getConnection(
+            "jdbc:postgresql://127.0.0.1:%d/muro".formatted(cluster.getSqlPort(1)),
+            "loader",
+            "secret")) {
+      assertThatThrownBy(() -> TestCluster.executeSql(loader, creation))
+          .hasMessageContaining("must be superuser");
+    }
+
+    executeSql("SET SESSION AUTHORIZATION loader", creation, "RESET SESSION AUTHORIZATION");
+
+    assertThat(
+            executeSql(
+                "SELECT min_copies FROM muro.placement_constraints WHERE table_name = 'cards'"))
+        .containsExactly("4");
+    executeSql(
+        "DROP TABLE cards", "REVOKE CREATE ON SCHEMA public FROM loader", "DROP USER loader");
+  }
+
+  private static String formatDumpedTable(String tableName, String text) {
+    return "CREATE TABLE %s (id int, CONSTRAINT muro_placement CHECK ('%s'::text IS NOT NULL))"
+        .formatted(tableName, text);
   }
 
   /** Waits until s0 has stored a later entry of the group of the table {@code markers}. */

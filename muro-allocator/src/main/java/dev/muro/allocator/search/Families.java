@@ -33,6 +33,9 @@ public final class Families {
   private final Map<Integer, PlacementConstraint> constraints;
   private final boolean rewriting;
 
+  /** The first key space that only an open transaction can have allocated. */
+  private final int nextKeySpaceId;
+
   /**
    * Creates the index of {@code families}.
    *
@@ -41,6 +44,15 @@ public final class Families {
    */
   public Families(
       List<Family> families, Map<Integer, PlacementConstraint> constraints, boolean rewriting) {
+    this(families, constraints, rewriting, Catalog.RESTORING_KEY_SPACE);
+  }
+
+  private Families(
+      List<Family> families,
+      Map<Integer, PlacementConstraint> constraints,
+      boolean rewriting,
+      int nextKeySpaceId) {
+    this.nextKeySpaceId = nextKeySpaceId;
     this.constraints = constraints;
     this.rewriting = rewriting;
     for (Family family : families) {
@@ -78,7 +90,19 @@ public final class Families {
     boolean rewriting =
         expectsRewrite
             || catalog.tables().values().stream().anyMatch(TableDescriptor::isBeingRewritten);
-    return new Families(catalog.listFamilies(), constraints, rewriting);
+    return new Families(catalog.listFamilies(), constraints, rewriting, catalog.nextKeySpaceId());
+  }
+
+  /**
+   * Returns whether an open transaction has split off the normalized {@code spans} for a new table.
+   * It does that for a constraint that the catalog may not have yet.
+   */
+  boolean holdsOnlyUncommittedTables(List<Span> spans) {
+    Bytes start = StorageKeys.createKey(nextKeySpaceId, Bytes.EMPTY);
+    Bytes end = StorageKeys.createKey(Catalog.RESTORING_KEY_SPACE, Bytes.EMPTY);
+    return spans.stream()
+            .anyMatch(span -> span.start().compareTo(start) >= 0 && span.end().compareTo(end) < 0)
+        && cutByKeySpace(spans).isEmpty();
   }
 
   boolean isRewriting() {

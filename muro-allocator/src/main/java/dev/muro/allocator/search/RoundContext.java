@@ -111,11 +111,12 @@ final class RoundContext {
         && !decisionsByGroup.containsKey(group.id());
   }
 
-  /** Returns whether {@code group} is idle, and no operator wants it left as it is. */
+  /** Returns whether {@code group} is idle, and no operator or transaction has just placed it. */
   boolean isMovable(GroupState group) {
     return isIdle(group)
         && !cluster.policy().paused()
-        && !cluster.heldGroups().contains(group.id());
+        && !cluster.heldGroups().contains(group.id())
+        && !cluster.families().holdsOnlyUncommittedTables(group.spans());
   }
 
   /** Returns whether clients are waiting for a copy, with which less urgent ones would compete. */

@@ -271,10 +271,6 @@ public final class CompiledStatement implements PreparedStatement {
     return bound;
   }
 
-  public boolean isTableLock() {
-    return source.syntax() instanceof Statement.LockTables;
-  }
-
   public Collection<String> getRelationNames() {
     return bound.relationNames();
   }

@@ -112,7 +112,6 @@ public abstract sealed class AbstractTransaction
       audit.recordError(denial);
       throw denial;
     }
-    DumpNotices.reportOmittedConstraints(statement, context);
   }
 
   @Override

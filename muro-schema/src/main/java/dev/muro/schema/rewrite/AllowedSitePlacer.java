@@ -40,8 +40,10 @@ public final class AllowedSitePlacer {
   /**
    * Moves the key spaces for which {@code isNew} holds. Blocks. Fails with 57P03 without a
    * reachable majority there, and with 55006 if the moves keep failing.
+   *
+   * @param createsGroup whether to create a group if none lies at the allowed sites
    */
-  public void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew) {
+  public void placeKeySpaces(TableDescriptor table, Predicate<Span> isNew, boolean createsGroup) {
     List<SiteId> allowedSites =
         TablePlacement.findEffective(catalog, table)
             .map(TablePlacement::allowedSites)
@@ -56,8 +58,11 @@ public final class AllowedSitePlacer {
                 KeySpacePlacement.listCounterSpans(catalog, table).stream()
                     .filter(span -> !isAllowed(layout.locateKey(span.start()), allowedSites)))
             .toList();
-    // Without a group there, the allocator has yet to enforce the constraint, for these keys too.
-    if (!spans.isEmpty() && !placeSpans(table, SpanSets.normalize(spans), allowedSites, false)) {
+    if (!spans.isEmpty()
+        && !placeSpans(table, SpanSets.normalize(spans), allowedSites, createsGroup)) {
+      if (createsGroup && findTarget(layout, table, spans, allowedSites).isEmpty()) {
+        throw createUnavailableError(table);
+      }
       throw new MuroException(
           SqlState.OBJECT_IN_USE,
           "cannot move the new key spaces of table \"%s\" to its allowed sites"
@@ -124,6 +129,7 @@ public final class AllowedSitePlacer {
     Layout layout = context.directory().getLayout();
     Optional<GroupRoute> target = findTarget(layout, table, spans, allowedSites);
     if (target.isEmpty()) {
+      // Otherwise the allocator has yet to enforce the constraint, for these keys too.
       return !createsGroup || tryCreateGroups(layout, spans, allowedSites);
     }
     for (GroupRoute owner : layout.getRoutes()) {

@@ -111,7 +111,7 @@ final class RewriteDriver {
       for (TableDescriptor table : Rewrites.listTables(catalog, rewriteId)) {
         List<Span> oldSpans = table.listKeySpaces().stream().map(StorageKeys::createSpan).toList();
         new AllowedSitePlacer(context, catalog)
-            .placeKeySpaces(table, span -> !oldSpans.contains(span));
+            .placeKeySpaces(table, span -> !oldSpans.contains(span), /* createsGroup= */ false);
       }
       return PassResult.EMPTY;
     } catch (MuroException e) {
