@@ -4,6 +4,7 @@ import dev.muro.common.Clock;
 import dev.muro.common.resource.ResourceControls;
 import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.copy.DocumentSeparator;
+import dev.muro.engine.transaction.SnapshotConflicts;
 import dev.muro.pgwire.engine.AuditLog;
 import dev.muro.pgwire.engine.SessionDirectory;
 import dev.muro.planner.QueryEngine;
@@ -39,6 +40,7 @@ public record EngineServices(
     SessionDirectory sessions,
     AdvisoryLockService advisoryLocks,
     TemporarySchemas temporarySchemas,
+    SnapshotConflicts snapshotConflicts,
     AuditLog auditLog,
     ClusterAccess cluster,
     List<SystemView> systemViews) {}

@@ -8,6 +8,7 @@ import dev.muro.engine.TemporarySchemas;
 import dev.muro.engine.advisory.AdvisoryLockService;
 import dev.muro.engine.batch.BatchService;
 import dev.muro.engine.copy.DocumentSeparator;
+import dev.muro.engine.transaction.SnapshotConflicts;
 import dev.muro.exec.ExecutionLimits;
 import dev.muro.exec.distributed.LocalStorage;
 import dev.muro.exec.schedule.SpanSampler;
@@ -186,6 +187,7 @@ public record SqlServices(
             cluster.getSessions(),
             advisoryLocks,
             new TemporarySchemas(environment.nodeId(), topology),
+            new SnapshotConflicts(),
             resources.auditLog(),
             cluster,
             views.listViews());

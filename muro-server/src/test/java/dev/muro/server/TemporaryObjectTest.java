@@ -3,9 +3,9 @@ package dev.muro.server;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.muro.testing.ExpectedFailure;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -112,14 +112,61 @@ class TemporaryObjectTest extends ClusterTestBase {
     executeSql("DROP TABLE results");
   }
 
+  /** The forms share a session, since each session's cleanup takes seconds. */
   @Test
-  @ExpectedFailure(bug = "temporary-objects-disturb-others", message = "lock timeout")
   void copyIntoATemporaryTableBlocksNoWriter() throws SQLException {
-    executeAsGuest(
-        "CREATE TEMP TABLE report (id int, balance int)",
-        "BEGIN; INSERT INTO report SELECT * FROM accounts");
+    for (String copy :
+        List.of(
+            "BEGIN; INSERT INTO report SELECT * FROM accounts",
+            "BEGIN READ ONLY; TABLE accounts; INSERT INTO report SELECT * FROM accounts",
+            "BEGIN; INSERT INTO report VALUES (1, 0); TABLE accounts;"
+                + "UPDATE report SET balance = a.balance FROM accounts a WHERE a.id = report.id",
+            "BEGIN; DO $$ BEGIN INSERT INTO report SELECT * FROM accounts; END $$")) {
+      executeSql("UPDATE accounts SET balance = 5");
+      executeAsGuest("CREATE TEMP TABLE report (id int PRIMARY KEY, balance int)", copy);
 
-    executeSql("SET lock_timeout = '1s'", UPDATE_ROW);
+      executeSql("SET lock_timeout = '5s'", UPDATE_ROW);
+
+      executeAsGuest("UPDATE report SET balance = balance + 1 WHERE id = 1");
+      assertThat(TestCluster.executeSql(guest, "SELECT balance FROM accounts"))
+          .as(copy)
+          .containsExactly("5");
+      assertThat(TestCluster.executeSql(guest, "COMMIT", "SELECT balance FROM report"))
+          .as(copy)
+          .containsExactly("6");
+      executeAsGuest("DROP TABLE report");
+    }
+  }
+
+  @Test
+  void permanentWriteValidatesTheCopyAndItsRetryLocks() throws SQLException {
+    executeSql("CREATE TABLE totals (balance int)");
+    executeAsGuest(
+        "RESET ROLE; CREATE TEMP TABLE report (id int, balance int)",
+        "CREATE FUNCTION pg_temp.add_total() RETURNS trigger LANGUAGE plpgsql"
+            + " AS $$ BEGIN INSERT INTO totals VALUES (OLD.balance); RETURN NULL; END $$",
+        "CREATE TRIGGER add_total AFTER DELETE ON report"
+            + " FOR EACH ROW EXECUTE FUNCTION pg_temp.add_total()");
+    for (String write :
+        List.of(
+            "DELETE FROM report",
+            "INSERT INTO totals SELECT balance FROM report",
+            "DO $$ BEGIN INSERT INTO totals SELECT balance FROM report; END $$")) {
+      executeAsGuest("TRUNCATE report");
+      executeSql("UPDATE accounts SET balance = 5; DELETE FROM totals");
+      String copy = "INSERT INTO report SELECT * FROM accounts AS source_" + write.length();
+      executeAsGuest("BEGIN", copy);
+      executeSql("SET lock_timeout = '5s'", UPDATE_ROW);
+
+      assertThatThrownBy(() -> executeAsGuest(write, "COMMIT"), write)
+          .hasFieldOrPropertyWithValue("SQLState", "40001");
+
+      executeAsGuest("ROLLBACK", "BEGIN", copy);
+      executeSql("SET lock_timeout = '100ms'");
+      assertSqlState("55P03", "UPDATE accounts SET balance = 2 WHERE id = 1");
+      executeAsGuest(write, "COMMIT");
+      assertThat(executeSql("RESET lock_timeout", "TABLE totals")).containsExactly("1");
+    }
   }
 
   private void executeAsGuest(String... statements) throws SQLException {

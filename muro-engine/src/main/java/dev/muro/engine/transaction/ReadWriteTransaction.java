@@ -59,6 +59,8 @@ public final class ReadWriteTransaction extends AbstractTransaction
   private final ReplacedRowTracker replacedRows = new ReplacedRowTracker();
   private final TransactionSavepoints savepoints = new TransactionSavepoints(catalog, replacedRows);
 
+  final TemporaryWrites temporaryWrites = new TemporaryWrites(services.snapshotConflicts());
+
   /** The attempt whose lock priority this one inherits. */
   private final @Nullable KvTransaction previousAttempt;
 
@@ -201,6 +203,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
     }
   }
 
+  /** An analytic query before the first lock is distributed, and streams its rows. */
   private ResultCursor executePlan(
       CompiledStatement statement,
       StatementPlan plan,
@@ -211,7 +214,12 @@ public final class ReadWriteTransaction extends AbstractTransaction
         statement,
         () ->
             (!isLocking && plan.isAnalyticQuery())
-                ? executeOnSnapshot(statement, plan, current, context)
+                ? analyticReads.executeQuery(
+                    statement.getPlan(false, context.getEvaluationContext()),
+                    plan,
+                    current,
+                    createEvaluation(context),
+                    context.getCancellation()::throwIfCancelled)
                 : services
                     .queries()
                     .executeInTransaction(
@@ -248,22 +256,6 @@ public final class ReadWriteTransaction extends AbstractTransaction
     Optional.ofNullable(transaction).ifPresent(KvTransaction::rollback);
     transaction = null;
     savepoints.setTransaction(null);
-  }
-
-  /**
-   * Runs an analytic query as a read-only transaction does: distributed, and streaming its rows.
-   */
-  private ResultCursor executeOnSnapshot(
-      CompiledStatement statement,
-      StatementPlan gatewayPlan,
-      KvTransaction current,
-      StatementContext context) {
-    return analyticReads.executeQuery(
-        statement.getPlan(false, context.getEvaluationContext()),
-        gatewayPlan,
-        current,
-        createEvaluation(context),
-        context.getCancellation()::throwIfCancelled);
   }
 
   /** Completes the read set, which only a transaction that locks or writes needs. */
@@ -339,6 +331,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
     KvTransaction current = beginAccess(statement, policy);
     current.setLockTimeout(context.getLockTimeout());
     lastContext = context;
+    if (policy == ReadPolicy.LOCK) {
+      temporaryWrites.beginStatement(statement, current.getPrivateScope());
+    }
     return current;
   }
 
@@ -375,6 +370,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public long changeSchema(
       Function<Catalog, BoundStatement.SchemaChange> binder, EvaluationContext evaluation) {
+    temporaryWrites.closeScope();
     return resumeStatement().applyRoutineChange(binder, evaluation);
   }
 
@@ -499,6 +495,9 @@ public final class ReadWriteTransaction extends AbstractTransaction
   @Override
   public void recordAdvisoryLock() {
     hasOutdatedSnapshot = transaction != null;
+    if (hasOutdatedSnapshot) {
+      temporaryWrites.closeScope();
+    }
     catalog.recordAdvisoryLock(this::awaitNewestCatalog);
   }
 
@@ -559,6 +558,7 @@ public final class ReadWriteTransaction extends AbstractTransaction
 
   @Override
   MuroException translateError(MuroException error) {
+    temporaryWrites.recordError(error);
     if (error instanceof ConditionFailedException failed) {
       MuroException violation = copies == null ? null : copies.findUniqueViolation(failed);
       return violation == null

@@ -8,7 +8,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param readOnly every statement will be read-only, because the client declared it (the session
  *     enforces that) or because the whole transaction has arrived and has only such statements
- * @param mayStayReadOnly no statement that has arrived writes or locks rows
+ * @param mayStayReadOnly no statement that has arrived writes or locks rows, except that later ones
+ *     may write to temporary tables
  * @param singleStatement exactly one statement will execute before the commit; unless it is
  *     read-only, no message between them can fail
  * @param mayDeferChecks the commit has already arrived and the session can replay the transaction,

@@ -37,6 +37,10 @@ final class TransactionLookahead {
 
   private boolean isInBlock;
   private boolean isReadOnly;
+
+  /** Whether no scanned statement changes or locks the rows of a permanent table. */
+  private boolean writesOnlyTemporaryTables;
+
   private boolean hasCopy;
 
   /** Whether a scanned statement may acquire an advisory lock. */
@@ -91,6 +95,7 @@ final class TransactionLookahead {
     isInBlock = state.status() == SessionState.Status.IN_BLOCK;
     hasUnpredictedWrite &= previousAttempt != null;
     isReadOnly = prepared.isReadOnly() && !hasUnpredictedWrite;
+    writesOnlyTemporaryTables = isReadOnly;
     searchPath = objects.getSearchPath(state);
     hasCopy = first.getSyntax() instanceof Statement.CopyFrom;
     statementCount =
@@ -110,7 +115,7 @@ final class TransactionLookahead {
     boolean readOnly = cannotWrite(state) || (isComplete && isReadOnly && !readsAfterLock);
     return new TransactionOptions(
         readOnly,
-        isReadOnly,
+        writesOnlyTemporaryTables && (isReadOnly || !readsAfterLock),
         ending == Ending.COMMIT && statementCount == 1 && (readOnly || !hasFallibleStep),
         ending == Ending.COMMIT
             && !readOnly
@@ -152,6 +157,7 @@ final class TransactionLookahead {
       return 0;
     }
     isReadOnly = false;
+    writesOnlyTemporaryTables = false;
     scanSteps();
     return 1 + followingWriteCount;
   }
@@ -265,9 +271,10 @@ final class TransactionLookahead {
       default -> {
         statementCount++;
         hasCopy |= statement.syntax() instanceof Statement.CopyFrom;
-        if (isReadOnly) {
+        if (writesOnlyTemporaryTables) {
           PreparedStatement prepared = statement.prepared().get();
-          isReadOnly = prepared.isReadOnly();
+          isReadOnly &= prepared.isReadOnly();
+          writesOnlyTemporaryTables = prepared.isReadOnly() || prepared.writesOnlyTemporaryTables();
           readsAfterLock |= hasAdvisoryLock || prepared.readsAfterLock();
           hasAdvisoryLock |= prepared.acquiresAdvisoryLock();
         }

@@ -194,6 +194,10 @@ public interface KvTransaction extends LockingReader {
    */
   default void discardReads(int retainedCount) {}
 
+  default PrivateScope getPrivateScope() {
+    return new PrivateScope();
+  }
+
   /** Makes each later lock wait fail with 55P03 after {@code timeout}, unless that is zero. */
   default void setLockTimeout(Duration timeout) {}
 

@@ -13,6 +13,7 @@ import dev.muro.replica.GroupRoute;
 import dev.muro.txn.api.ConditionFailedException;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSnapshot;
+import dev.muro.txn.api.PrivateScope;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
@@ -140,6 +141,11 @@ final class LockingSession {
   }
 
   /** Thread-safe. */
+  PrivateScope getPrivateScope() {
+    return readSet.getPrivateScope();
+  }
+
+  /** Thread-safe. */
   void requireRowLocks() {
     readSet.requireRowLocks();
   }
@@ -185,7 +191,10 @@ final class LockingSession {
                         .toList(),
                     List.of());
           }
-          reservations.recordRequest(part, !readSet.listReads().isEmpty());
+          if (getPrivateScope().isOpen()) {
+            part.listRanges().forEach(range -> getPrivateScope().recordLock(range.start()));
+          }
+          reservations.recordRequest(part, readSet.getReadCount() > 0);
           conditions.recordRequest(part);
           return createPartLocker()
               .lockUnleasedParts(part)
@@ -383,6 +392,15 @@ final class LockingSession {
 
   private CompletableFuture<List<ReadResult>> readRound(
       List<ReadRequest> requests, boolean exclusive, ReadMode mode) {
+    PrivateScope scope = getPrivateScope();
+    if (scope.isOpen()
+        && KeyRange.ofReads(requests).stream()
+            .anyMatch(each -> scope.isSnapshotKey(each.start()))) {
+      if (!exclusive && mode instanceof ReadMode.Default) {
+        return snapshot.read(requests);
+      }
+      scope.close();
+    }
     if (mode instanceof ReadMode.NoWait) {
       return ReadFanOut.readAll(
           gateway.node(), requests, (route, reads, _) -> readGroup(route, reads, exclusive, mode));
@@ -446,7 +464,7 @@ final class LockingSession {
     }
     if (!speculates
         || !isDefault
-        || readSet.listReads().size() + reads.size() > MAX_CHAINED_READ_COUNT
+        || readSet.getReadCount() + reads.size() > MAX_CHAINED_READ_COUNT
         || readSet.hasManyReads()
         || !reads.stream().allMatch(ReadRequest.Get.class::isInstance)) {
       return Request.LockedRead.Mode.EXCLUSIVE;

@@ -8,6 +8,7 @@ import dev.muro.common.SqlState;
 import dev.muro.replica.GroupDescriptor;
 import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KeyValue;
+import dev.muro.txn.api.PrivateScope;
 import dev.muro.txn.api.ReadRequest;
 import dev.muro.txn.api.ReadResult;
 import dev.muro.txn.protocol.CommitPart;
@@ -59,7 +60,11 @@ final class ReadSet {
   private final Set<ReadStamp> dependencies = new LinkedHashSet<>();
 
   private final ReadValidity validity = new ReadValidity();
+  private final PrivateScope privateScope = new PrivateScope();
   private volatile boolean confirmed = true;
+
+  /** The same without the reads of the snapshot. */
+  private volatile boolean confirmedInPrivateScope = true;
 
   private volatile int readCount;
   private long sizeBytes;
@@ -86,8 +91,21 @@ final class ReadSet {
     this.gateway = gateway;
   }
 
+  /** Thread-safe. */
+  PrivateScope getPrivateScope() {
+    return privateScope;
+  }
+
+  /** Returns the reads that must stay valid. */
   List<ObservedRead> listReads() {
-    return reads;
+    return privateScope.isOpen()
+        ? reads.stream()
+            .filter(
+                read ->
+                    !read.stamp().isSnapshotRead()
+                        || !privateScope.isSnapshotKey(read.range().start()))
+            .toList()
+        : reads;
   }
 
   /** Thread-safe. */
@@ -107,7 +125,7 @@ final class ReadSet {
         index = rowLockIndexes.previousSetBit(index - 1)) {
       requireOriginalHolder(index);
     }
-    return reads;
+    return listReads();
   }
 
   /** Makes the commit fail if the lock of the read at {@code index} was lost. */
@@ -170,7 +188,7 @@ final class ReadSet {
 
   /** Returns whether the reads are known to be one snapshot of replicated writes. Thread-safe. */
   boolean isConfirmed() {
-    return confirmed;
+    return privateScope.isOpen() ? confirmedInPrivateScope : confirmed;
   }
 
   /** Returns a read of an undecided prepare, or null. Only a commit with writes can confirm one. */
@@ -322,14 +340,15 @@ final class ReadSet {
   /** Validates the reads that are not known to be valid at {@code timestamp}. */
   CompletableFuture<Void> validateReads(
       LockOwner owner, long timestamp, BooleanSupplier cancelled) {
+    boolean ignoresSnapshot = privateScope.isOpen();
     List<ObservedRead> older =
-        reads.stream().filter(read -> !validity.isValid(read.stamp(), timestamp)).toList();
+        listReads().stream().filter(read -> !validity.isValid(read.stamp(), timestamp)).toList();
     lastValidation =
         owner
             .lockPart(new CommitPart(List.of(), List.of(), older), timestamp, cancelled, _ -> {})
             .thenRun(
                 () -> {
-                  validity.recordValidation(timestamp);
+                  validity.recordValidation(timestamp, ignoresSnapshot);
                   updateConfirmed();
                 });
     return lastValidation;
@@ -373,7 +392,8 @@ final class ReadSet {
   }
 
   private void updateConfirmed() {
-
-    confirmed = speculativeRead == null && dependencies.isEmpty() && validity.isOneSnapshot();
+    boolean isDurable = speculativeRead == null && dependencies.isEmpty();
+    confirmed = isDurable && validity.isOneSnapshot(false);
+    confirmedInPrivateScope = confirmed || (isDurable && validity.isOneSnapshot(true));
   }
 }

@@ -20,6 +20,8 @@ final class ReadValidity {
     }
   }
 
+  private static final Holder SNAPSHOT = new Holder(ReadStamp.ofSnapshotRead(0));
+
   /** The reads of one holder. They are extended only within the generation of the first. */
   private record Interval(long generation, long endTimestamp) {}
 
@@ -39,10 +41,13 @@ final class ReadValidity {
   }
 
   /** Records that every read so far is valid at {@code timestamp}. */
-  void recordValidation(long timestamp) {
+  void recordValidation(long timestamp, boolean ignoresSnapshot) {
     intervals.replaceAll(
-        (_, interval) ->
-            new Interval(interval.generation(), Math.max(interval.endTimestamp(), timestamp)));
+        (holder, interval) ->
+            ignoresSnapshot && holder.equals(SNAPSHOT)
+                ? interval
+                : new Interval(
+                    interval.generation(), Math.max(interval.endTimestamp(), timestamp)));
   }
 
   /** Returns the lowest timestamp at which the reads can be one snapshot. */
@@ -57,9 +62,10 @@ final class ReadValidity {
   }
 
   /** Returns whether all reads are valid at {@link #getNewestTimestamp}. */
-  boolean isOneSnapshot() {
-    for (Interval interval : intervals.values()) {
-      if (interval.endTimestamp() < newestTimestamp) {
+  boolean isOneSnapshot(boolean ignoresSnapshot) {
+    for (Map.Entry<Holder, Interval> entry : intervals.entrySet()) {
+      if (entry.getValue().endTimestamp() < newestTimestamp
+          && !(ignoresSnapshot && entry.getKey().equals(SNAPSHOT))) {
         return false;
       }
     }

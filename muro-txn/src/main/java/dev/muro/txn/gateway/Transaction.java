@@ -16,6 +16,7 @@ import dev.muro.txn.api.FilteredSpan;
 import dev.muro.txn.api.KvSavepoint;
 import dev.muro.txn.api.KvSnapshot;
 import dev.muro.txn.api.KvTransaction;
+import dev.muro.txn.api.PrivateScope;
 import dev.muro.txn.api.ReadMode;
 import dev.muro.txn.api.ReadPolicy;
 import dev.muro.txn.api.ReadRequest;
@@ -136,8 +137,9 @@ final class Transaction implements KvTransaction {
     List<Condition> conditions = buffer.takeAssumptions();
     List<Bytes> operationKeys = buffer.listOperationKeys();
     buffer.reserveReads(conditions.size() + operationKeys.size());
-    verifyConditions(conditions, false);
-    verifyConditions(conditions, true);
+    ConditionVerifier.verifyConditions(
+        conditions,
+        (reads, isExclusive) -> Futures.await(submitRead(() -> session.read(reads, isExclusive))));
     if (!operationKeys.isEmpty()) {
       Futures.await(submitRead(() -> applyOperations(operationKeys)));
     }
@@ -162,22 +164,6 @@ final class Transaction implements KvTransaction {
     session.requireRowLocks();
   }
 
-  /** Checks those of {@code conditions} that require {@code present} against the stored keys. */
-  private void verifyConditions(List<Condition> conditions, boolean present) {
-    List<ReadRequest> reads =
-        conditions.stream()
-            .filter(condition -> condition.present() == present)
-            .<ReadRequest>map(condition -> new ReadRequest.Get(condition.key()))
-            .toList();
-    Supplier<CompletableFuture<List<ReadResult>>> read = () -> session.read(reads, !present);
-    List<ReadResult> results = reads.isEmpty() ? List.of() : Futures.await(submitRead(read));
-    for (int index = 0; index < results.size(); index++) {
-      if (results.get(index).rows().isEmpty() == present) {
-        throw new ConditionFailedException(KeyRange.ofRead(reads.get(index)).start());
-      }
-    }
-  }
-
   @Override
   public List<Span> partitionScan(Span span) {
     return gateway.node().getLayout().partitionSpan(span).stream()
@@ -188,7 +174,7 @@ final class Transaction implements KvTransaction {
   @Override
   public void put(Bytes key, Bytes value) {
     buffer.addWrite(key, value);
-    spillIfFull();
+    finishWrite(key);
   }
 
   @Override
@@ -199,13 +185,13 @@ final class Transaction implements KvTransaction {
   @Override
   public void delete(Bytes key) {
     buffer.addWrite(key, null);
-    spillIfFull();
+    finishWrite(key);
   }
 
   @Override
   public void putIfAbsent(Bytes key, Bytes value) {
     buffer.addInsert(key, value);
-    spillIfFull();
+    finishWrite(key);
   }
 
   private <T> CompletableFuture<T> submitRead(Supplier<CompletableFuture<T>> read) {
@@ -265,7 +251,8 @@ final class Transaction implements KvTransaction {
     }
   }
 
-  private void spillIfFull() {
+  private void finishWrite(Bytes key) {
+    getPrivateScope().recordLock(key);
     // A rollback on another thread may have missed the new spill.
     if (buffer.spillIfFull() && ended.get()) {
       buffer.discardSpill();
@@ -279,6 +266,11 @@ final class Transaction implements KvTransaction {
       buffer.discardSpill();
     }
     return new LockingSavepoint(savepoint, owner, owner.startSavepoint());
+  }
+
+  @Override
+  public PrivateScope getPrivateScope() {
+    return session.getPrivateScope();
   }
 
   @Override
@@ -322,7 +314,7 @@ final class Transaction implements KvTransaction {
   @Override
   public void putAbsent(Bytes key, Bytes value) {
     buffer.addAbsentWrite(key, value);
-    spillIfFull();
+    finishWrite(key);
   }
 
   @Override
@@ -352,6 +344,7 @@ final class Transaction implements KvTransaction {
 
   /** Passes {@code operation} to {@code adder}, combined with the guard of {@code key}, if any. */
   private boolean joinGuard(Bytes key, Bytes operation, BiPredicate<Bytes, Bytes> adder) {
+    getPrivateScope().recordLock(key);
     Bytes guard = buffer.removeGuard(key);
     boolean isAdded =
         adder.test(key, guard == null ? operation : transformer.addGuard(operation, guard));

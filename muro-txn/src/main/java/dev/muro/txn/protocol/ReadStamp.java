@@ -39,6 +39,11 @@ public record ReadStamp(
     return new ReadStamp(group, term, grantId, timestamp, 0, speculative);
   }
 
+  /** Returns whether the stamp is one of {@link #ofSnapshotRead}. */
+  public boolean isSnapshotRead() {
+    return term == NO_TERM && grantId == 0;
+  }
+
   /** Returns whether the read took a lock at a leader. */
   public boolean isLocked() {
     return term != NO_TERM;
