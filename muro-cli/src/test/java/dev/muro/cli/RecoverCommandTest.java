@@ -48,6 +48,13 @@ class RecoverCommandTest {
     executeSql("INSERT INTO \"Bank Accounts\" VALUES (1, 1)");
     executeSql(
         "CREATE TABLE partners (id int DEFAULT nextval('customers_id_seq')); INSERT INTO partners VALUES (6000000)");
+    executeSql(
+        """
+        CREATE TABLE orders (id serial); CREATE TABLE invoices (id serial);
+        CREATE TABLE refunds (id int DEFAULT nextval(pg_get_serial_sequence('orders', 'id')));
+        CREATE TABLE credits (id int DEFAULT nextval('invoices_id_seq'::text));
+        INSERT INTO refunds VALUES (7000000); INSERT INTO credits VALUES (6500000)
+        """);
     assertThat(runCommand("recover --lost hq --accept-data-loss")).isEqualTo(1);
     assertThat(output.toString()).contains("hq-1 is running");
 
@@ -84,6 +91,8 @@ class RecoverCommandTest {
         .doesNotContain("stays invalid");
     assertThat(executeSql("INSERT INTO customers (name) VALUES ('c') RETURNING id > 6000000"))
         .isEqualTo("t");
+    assertThat(executeSql("SELECT nextval('orders_id_seq') || ' ' || nextval('invoices_id_seq')"))
+        .isEqualTo("7000001 6500001");
     assertThat(executeSql("SELECT count(*) FROM customers WHERE name IN ('a', 'b', 'c')"))
         .isEqualTo("3");
   }
@@ -102,6 +111,10 @@ class RecoverCommandTest {
         CREATE TABLE "old.accounts" (id serial PRIMARY KEY, number int, branch int, kind int NOT NULL CHECK (kind > 0),
           balance int, credit amount, fees fee[], code code, note jsonb CHECK (note ? 'a'));
         CREATE INDEX ON "old.accounts" (balance);
+        CREATE TABLE cards (id bigserial); CREATE TABLE loans (id serial);
+        ALTER TABLE cards ALTER id SET DEFAULT 4000000000 + nextval('cards_id_seq');
+        CREATE FUNCTION take_reference() RETURNS text LANGUAGE sql AS $$ SELECT 'L' || nextval('loans_id_seq') $$;
+        CREATE TABLE contracts (reference text DEFAULT take_reference());
         ALTER TABLE "old.accounts" OWNER TO teller;
         INSERT INTO "old.accounts" VALUES (1, NULL, NULL, 1, -1, -1, '{"(-1)"}', NULL), (2, 2, NULL, 1, 1, 1, '{}', 'a')
         """);
@@ -141,7 +154,9 @@ class RecoverCommandTest {
             "column credit of table \"old.accounts\" violates a domain",
             "column fees of table \"old.accounts\" violates a domain",
             "column code of table \"old.accounts\" violates a domain",
-            "6 of the findings above need a repair")
+            "sequence cards_id_seq may repeat values that column id of table cards",
+            "sequence loans_id_seq may repeat values that column reference of table contracts",
+            "8 of the findings above need a repair")
         .doesNotContain("scratch", "stays invalid");
     assertThat(
             executeSql(

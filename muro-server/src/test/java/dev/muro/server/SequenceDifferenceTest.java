@@ -9,8 +9,11 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 import org.postgresql.copy.CopyManager;
 
@@ -36,6 +39,31 @@ class SequenceDifferenceTest extends ClusterTestBase {
                 "ALTER SEQUENCE taken RESTART 50",
                 "SELECT lastval() || ' ' || currval('assigned')"))
         .containsExactly("1 7");
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 10})
+  void undoneAlterationsRepeatNoCommittedValue(int cacheSize) throws SQLException {
+    String name = "receipts_" + cacheSize;
+    String take = "SELECT nextval('" + name + "')";
+    String alter = "ALTER SEQUENCE " + name + " MAXVALUE 2000000000";
+    List<List<String>> changes =
+        List.of(
+            List.of(alter),
+            List.of("BEGIN", alter, take, "ROLLBACK"),
+            List.of("BEGIN", alter, "SAVEPOINT s", alter, take, "ROLLBACK TO s", "COMMIT"),
+            List.of("BEGIN", alter, take, "SAVEPOINT s", alter, take, "ROLLBACK"));
+    executeSql("CREATE SEQUENCE " + name + " CACHE " + cacheSize);
+    Random random = new Random(cacheSize);
+    List<String> values = new ArrayList<>();
+    try (Connection other = cluster.connect(1)) {
+      for (int step = 0; step < 16; step++) {
+        Connection taking = step < 4 || random.nextBoolean() ? other : connection;
+        values.addAll(TestCluster.executeSql(taking, take + " FROM generate_series(1, 5)"));
+        executeSql(changes.get(random.nextInt(changes.size())).toArray(String[]::new));
+      }
+    }
+    assertThat(values).doesNotHaveDuplicates();
   }
 
   @Test

@@ -6,15 +6,12 @@ import dev.muro.catalog.Catalog;
 import dev.muro.catalog.ColumnDescriptor;
 import dev.muro.catalog.ForeignKey;
 import dev.muro.catalog.InvalidIndexes;
-import dev.muro.catalog.SchemaObjects;
 import dev.muro.catalog.Schemas;
 import dev.muro.catalog.SequenceDescriptor;
 import dev.muro.catalog.SuspendedCounter;
 import dev.muro.catalog.TableDescriptor;
 import dev.muro.cli.cluster.ClusterDescription;
 import dev.muro.schema.store.RecoveredSchema;
-import dev.muro.types.expr.Expression;
-import dev.muro.types.function.GatewayFunctions;
 import java.io.PrintWriter;
 import java.sql.SQLException;
 import java.util.LongSummaryStatistics;
@@ -128,15 +125,16 @@ public final class ConsistencyChecks {
       for (int index = 0; index < table.columns().size(); index++) {
         ColumnDescriptor column = table.columns().get(index);
         boolean isOwner = table.name().equals(owner.tableName()) && index == owner.columnIndex();
+        SequenceUse use = SequenceUse.classifyDefault(catalog, column.defaultValue(), sequence);
         if (!isOwner
             && (column.hidden()
                 || Schemas.isTemporary(catalog, table.name())
-                || !SchemaObjects.usesSequence(column, sequence))) {
+                || use == SequenceUse.NONE)) {
           continue;
         }
-        if (!isOwner && !storesSequenceValues(column, sequence)) {
+        if (use == SequenceUse.COMPUTED) {
           reportFinding(
-              "sequence %s may repeat values that column %s of table %s has computed from it; call muro.raise_sequence"
+              "sequence %s may repeat values that column %s of table %s may have computed from it; call muro.raise_sequence"
                   .formatted(
                       quoteIfNeeded(sequence.name()),
                       quoteIfNeeded(column.name()),
@@ -160,15 +158,6 @@ public final class ConsistencyChecks {
     long value = sequence.increment() > 0 ? usedValues.getMax() : usedValues.getMin();
     client.runQuery("CALL muro.raise_sequence(?, ?::int8)", sequence.name(), String.valueOf(value));
     out.printf("sequence %s continues beyond %s%n", quoteIfNeeded(sequence.name()), value);
-  }
-
-  private static boolean storesSequenceValues(
-      ColumnDescriptor column, SequenceDescriptor sequence) {
-    Expression value = column.defaultValue();
-    while (value instanceof Expression.Cast cast) {
-      value = cast.operand();
-    }
-    return GatewayFunctions.buildNextValue(sequence.name()).equals(value);
   }
 
   private void waitForIndexes() throws SQLException, InterruptedException {

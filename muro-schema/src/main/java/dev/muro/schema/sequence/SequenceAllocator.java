@@ -72,7 +72,8 @@ public final class SequenceAllocator {
    * The stored state of a sequence: {@code value} was reserved last if {@code isCalled}, and is the
    * next one otherwise.
    *
-   * @param epoch the number of calls of {@code setval}, each of which voids the earlier blocks
+   * @param epoch rises with each {@code setval} and undone alteration, which void the earlier
+   *     blocks
    * @param holders the nodes that have reserved a block
    * @param fallbacks for the definitions that a rollback of the last alterations can restore
    * @param lease if present, its holder issues the values up to {@code value}, which is the ceiling

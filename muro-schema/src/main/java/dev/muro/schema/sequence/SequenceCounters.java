@@ -210,7 +210,8 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
   /**
    * Moves the counter to the last value of {@code restored}, after the rollback of its alteration
    * in {@code transactionId}. It does nothing if another transaction has used or altered the
-   * sequence since its first alteration.
+   * sequence since its first alteration. A new epoch voids the transaction's blocks, whose values
+   * can be reserved again.
    *
    * @param committed the definition that other transactions have for this counter, if any
    */
@@ -227,7 +228,15 @@ record SequenceCounters(KvClient client, NodeId self, LeaseReleaser releaser) {
                   .map(fallback -> new Position(restored, fallback.value(), !fallback.isUnused()))
                   .orElse(null);
           writer.accept(
-              position == null ? removeLease(counter) : moveCounter(counter, position, null));
+              position == null
+                  ? removeLease(counter)
+                  : new Counter(
+                      position.value(),
+                      position.isCalled(),
+                      counter.epoch() + 1,
+                      counter.holders(),
+                      updateFallback(counter, position),
+                      null));
           return true;
         });
   }
